@@ -747,18 +747,18 @@ fn a_store_beside_a_writer_undoes_neither_an_append_nor_a_cut() {
     assert_eq!(after_a_write_and(|file| file.set_len(3).unwrap(), |_, it| it.store(0, b'S')), b"Saa");
 }
 
-/// That fetch keeps the first page locked.
+/// That fetch keeps its pages locked.
 #[test]
 fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_store() {
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
-    bash(&cluster.mount(1), "head -c 1M /dev/urandom >f; sync -f .");
+    bash(&cluster.mount(1), "head -c 32M /dev/urandom >f; sync -f .");
     let (writer, last) = (File::options().write(true).open(&there).unwrap(), 64 << 20);
     writer.write_all_at(b"old", last).and_then(|()| writer.sync_all()).unwrap();
     let first = format!(
         "pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[{last}]"
     );
-    let mut slow = start_python(&here, &first, "pages[0]");
+    let mut slow = start_python(&here, &first, "pages[24 << 20]");
     let mut looker = start_python(&here, &first, &format!("assert pages[{last}:] == b'new'"));
     without_store(&cluster, || {
         drop(slow.stdin.take());
