@@ -750,7 +750,7 @@ fn a_store_beside_a_writer_undoes_neither_an_append_nor_a_cut() {
 /// That fetch keeps its pages locked.
 #[test]
 fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_store() {
-    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
     bash(&cluster.mount(1), "head -c 32M /dev/urandom >f; sync -f .");
     let (writer, last) = (File::options().write(true).open(&there).unwrap(), 64 << 20);
@@ -760,13 +760,14 @@ fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_stor
     );
     let mut slow = start_python(&here, &first, "pages[24 << 20]");
     let mut looker = start_python(&here, &first, &format!("assert pages[{last}:] == b'new'"));
-    without_store(&cluster, || {
-        drop(slow.stdin.take());
-        eventually("the read waits", || {
-            cluster.metric(Node::Mount(0), "deputy_mount_store_retries_total") > 0.0
-        });
-        writer.write_all_at(b"new", last).unwrap();
-        assert!(looker.wait().unwrap().success());
-    });
+    // The small write needs no store.
+    let [store, away] = ["store", "store.away"].map(|name| cluster.layout.root().join(name));
+    fs::rename(&store, &away).unwrap();
+    drop(slow.stdin.take());
+    eventually("the read waits", || cluster.metric(Node::Mount(0), "deputy_mount_store_retries_total") > 0.0);
+    writer.write_all_at(b"new", last).unwrap();
+    let looked = looker.wait().unwrap();
+    fs::rename(&away, &store).unwrap();
+    assert!(looked.success());
     assert!(slow.wait().unwrap().success());
 }

@@ -28,10 +28,10 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
 const PATIENCE: Duration = Duration::from_millis(50);
 /// The same, for a request that holds no page.
 const PATIENCE_WITH_CUTS: Duration = Duration::from_secs(1);
-/// The kernel discards every size during a change of its own, which may be waiting for the page too.
-const MAX_STATS: u32 = 16;
-/// A `stat` that takes longer may have brought an older size, and be waiting for the page.
-const STAT_PATIENCE: Duration = Duration::from_millis(250);
+/// The kernel discards every size during a change of its own, which may be waiting for the page too. So many take a second or more.
+const MAX_STATS: u32 = 200;
+/// A `stat` that takes longer may have brought an older size, and be waiting for the page. Each such one keeps a thread.
+const STAT_PATIENCE: Duration = Duration::from_millis(50);
 
 impl<H: Host> Server<H> {
     /// A read into the page cache. `reserves` says that its descriptor is open for writing.
