@@ -37,7 +37,7 @@ pub enum Job {
     Settle(Settle),
     /// Gives the kernel a file's size, after raising its own to the one here. The token is dropped when that is over.
     BringSize(NodeId, Option<NonZeroU64>, Arc<()>),
-    /// After a truncation that may have been made without the kernel's knowing.
+    /// After the cuts that are to come, or a truncation that may have been made without the kernel's knowing.
     DropPages(NodeId),
     Purge(Purge),
     WatchRecipients,
@@ -168,6 +168,9 @@ pub trait Callers {
 
     /// The parts of its buffers that are to get the bytes `read` of a file, and are seen to lie in this mount's shared mappings.
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer>;
+
+    /// Whether it is seen to sleep in a drop of pages, which unlike a cut changes none.
+    fn is_dropping_pages(&self, thread: Tid) -> bool;
 
     /// Whether it is awake, or is seen to sleep in the cutting of a file's pages.
     fn may_be_cutting(&self, thread: Tid) -> bool;

@@ -389,6 +389,10 @@ impl Callers for Linux {
             .unwrap_or_default()
     }
 
+    fn is_dropping_pages(&self, thread: Tid) -> bool {
+        Task::from(thread).is_dropping_pages()
+    }
+
     fn may_be_cutting(&self, thread: Tid) -> bool {
         self.is_awake(thread) || Task::from(thread).is_cutting()
     }

@@ -80,6 +80,14 @@ impl<H: Host> Server<H> {
             if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {
                 return Ok(());
             }
+            // One that is dropping pages has made its cut, or will drop the last page before it does.
+            let is_dropping =
+                |it: &Recipient| self.are_stuck(&[*it]) && self.host.is_dropping_pages(it.thread);
+            if !lacks_size && !is_copied_to && !self.storers.has(ino) && cutters.iter().all(is_dropping) {
+                self.cache.lock().doubt_pages(node);
+                self.host.start(Job::DropPages(node));
+                return Ok(());
+            }
             let is_on_its_way = last_stat.as_ref().is_some_and(|(token, size, began)| {
                 Arc::strong_count(token) > 1
                     && *size == stat.attr.size

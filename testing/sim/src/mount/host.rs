@@ -235,6 +235,11 @@ impl Callers for Daemon {
         Vec::new()
     }
 
+    /// The model counts no such thread as a cutter.
+    fn is_dropping_pages(&self, _: Tid) -> bool {
+        false
+    }
+
     fn may_be_cutting(&self, thread: Tid) -> bool {
         self.is_awake(thread) || self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_cutting)
     }
