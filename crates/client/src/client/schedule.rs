@@ -190,6 +190,8 @@ mod tests {
         let (saved, answer) = (Seq(0), Answer::Moved(ShardId(1)));
         let moved = Reply::Answer { id: QueryId(1), saved, at: Default::default(), parts: 0, answer };
         client.on_reply(at(1), ServerId(0), SHARD, moved);
+        client.on_timer(at(1));
+        assert!(client.deadline() > Some(ms(1)), "the audit would be skipped");
         client.audit_waits();
     }
 
