@@ -1,6 +1,7 @@
 //! Random faults under load. `DEPUTY_REPLICA_SEEDS=N` runs more seeds than the usual few.
 
-use deputy_replica::{MemoryDisk, Role, Stored};
+use deputy_proto::ServerId;
+use deputy_replica::{MemoryDisk, Override, Refusal, Role, Stored, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::ledger::Ledger;
@@ -117,6 +118,62 @@ fn run_with_overrides(seed: u64, longest_ms: u64) -> Vec<u64> {
     cluster.history
 }
 
+/// Disks go bad, and the operator goes on with any copy. The shard then keeps all that this copy had applied, and
+/// every server either follows it or stands aside.
+fn run_with_losses(seed: u64, longest_ms: u64) -> Vec<u64> {
+    let mut cluster = Cluster::seeded(SERVERS, seed);
+    let mut old_disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    cluster.is_always_marked = true;
+    for _ in 0..4 {
+        for _ in 0..4 {
+            let (number, count) = (cluster.rng.usize(..SERVERS), cluster.rng.usize(1..400));
+            cluster.save(count);
+            old_disks[number] = cluster.servers[number].disk.clone();
+            place_anywhere(&mut cluster);
+            let millis = cluster.rng.u64(..longest_ms);
+            cluster.run_ms(millis);
+        }
+        (0..SERVERS).for_each(|number| cluster.crash(number));
+        cluster.run_ms(1000);
+        // Each has a history of its own until one is chosen.
+        for (number, old) in old_disks.iter().enumerate() {
+            let disks = [MemoryDisk::blank(), old.clone(), old.clone(), cluster.servers[number].disk.clone()];
+            let disk = cluster.rng.choice(disks).unwrap();
+            cluster.start_with(number, disk);
+            cluster.give_up(number);
+        }
+        cluster.run_ms(5000);
+        let (all, from) = (Vec::from_iter(0..SERVERS), cluster.rng.u32(..2 * SERVERS as u32));
+        let asked = Override { from: (from < SERVERS as u32).then_some(ServerId(from)), stopped: Vec::new() };
+        let outcome = cluster.try_override(&all, &asked).or_else(|_| cluster.override_among(&all));
+        let kept = match outcome {
+            Ok(choice) => cluster.replica(choice.unwrap().from.0 as usize).machine().numbers.clone(),
+            Err(_) if all.iter().all(|&number| cluster.status(number).last_index == 0) => break,
+            Err(refusal) => {
+                assert_eq!(refusal, Refusal::NotWaiting);
+                cluster.history.clone()
+            }
+        };
+        cluster.until("it serves", |cluster| cluster.leader().is_some());
+        cluster.history = cluster.replica(cluster.leader().unwrap()).machine().numbers.clone();
+        assert!(cluster.history.starts_with(&kept));
+        cluster.run_ms(5000);
+        // Those that have kept another history get an empty disk, as does every backup.
+        for number in 0..SERVERS {
+            let numbers = cluster.replica(number).machine().numbers.clone();
+            let status = cluster.status(number);
+            if status.role == Role::Spare || status.waiting == Some(Waiting::Diverged) {
+                cluster.start_with(number, MemoryDisk::blank());
+            } else {
+                assert_eq!(numbers, cluster.history, "server {number} follows with another history");
+                cluster.servers[number].given_up_after = None;
+            }
+            old_disks[number] = MemoryDisk::blank();
+        }
+    }
+    cluster.history
+}
+
 /// Unless a server that is down has a better log than any that runs.
 fn override_if_harmless(cluster: &mut Cluster) {
     let running = Vec::from_iter(cluster.running().map(|(number, _)| number));
@@ -174,6 +231,11 @@ fn no_number_of_old_disks_loses_what_the_store_knows_of() {
 #[test]
 fn no_override_loses_anything_if_the_best_log_is_on_a_running_server() {
     run_seeds(run_with_overrides, 100, 3 * QUICK_MS);
+}
+
+#[test]
+fn an_override_from_any_copy_among_old_and_blank_disks_keeps_that_copy_and_mixes_no_histories() {
+    run_seeds(run_with_losses, 60, QUICK_MS);
 }
 
 fn run_seeds(run: fn(u64, u64) -> Vec<u64>, usual_count: u64, longest_ms: u64) {

@@ -100,3 +100,23 @@ fn an_override_that_is_broken_off_after_the_fence_elects_nobody_until_it_is_give
     cluster.save(10);
     cluster.settle();
 }
+
+/// Three voters would have a quorum of two.
+#[test]
+fn after_an_override_with_three_of_five_a_change_is_still_saved_on_three_disks() {
+    let mut cluster = Cluster::of(5);
+    cluster.replica(0).place(ids(&[0, 1, 2, 3, 4])).unwrap();
+    cluster.until("there are five voters", |cluster| cluster.status(0).membership.voters.len() == 5);
+    (0..5).for_each(|number| cluster.crash(number));
+    (0..3).for_each(|number| cluster.start(number));
+    cluster.run_ms(5000);
+    cluster.go_on_with(&[0, 1, 2]);
+    cluster.settle();
+    let leader = cluster.leader().unwrap();
+    cluster.servers[(leader + 1) % 3].is_log_stalled = true;
+    cluster.submit(leader);
+    cluster.run_ms(500);
+    assert!(cluster.confirmed.is_empty());
+    cluster.servers[(leader + 1) % 3].is_log_stalled = false;
+    cluster.until("it is confirmed", |cluster| cluster.confirmed.len() == 1);
+}
