@@ -20,7 +20,7 @@ one now runs with the notice, and the other lets each override finish. If the ch
 
 **Weighed.** Making the whole placement the voters at once needs no promotions, but the others then wait for the dead voter by the start-up rule, and need a waiver each. Taking a refused connection for "stopped" would have kept old scripts working, but a firewall refuses too.
 
-**Tests.** `overriding`, `replacing` and `old_members` in the replica's tests; `chaos::no_override_loses_anything_…` (1,500 seeds passed); one simulator seed in 16; `deputy check --storms override`.
+**Tests.** `overriding`, `replacing` and `old_members` in the replica's tests; `chaos::no_override_loses_anything_…` and `chaos::an_override_from_any_copy_…` (1,500 seeds each passed); one simulator seed in 16; `deputy check --storms override`. No test fails without the wait for a report.
 
 ## No era before the store has it
 

@@ -168,8 +168,8 @@ fn run_with_losses(seed: u64, longest_ms: u64) -> Vec<u64> {
                 assert_eq!(numbers, cluster.history, "server {number} follows with another history");
                 cluster.servers[number].given_up_after = None;
             }
-            old_disks[number] = MemoryDisk::blank();
         }
+        old_disks.fill(MemoryDisk::blank());
     }
     cluster.history
 }

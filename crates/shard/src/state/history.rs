@@ -81,3 +81,16 @@ impl History {
         self.gaps.iter().any(|(_, sessions)| sessions.contains(&session))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its batches use the numbers that followed.
+    #[test]
+    fn a_log_of_format_6_skips_what_it_skipped_then() {
+        let (mut history, day) = (History::default(), Duration::from_secs(24 * 3600));
+        assert_eq!(history.skip(1, day).of(1 << 32), 93_114_167_296);
+        assert_eq!(history.skip(84, Duration::ZERO).of(1), 64, "an override takes the day off again");
+    }
+}
