@@ -15,7 +15,9 @@ use deputy_packs::{Packs, Store};
 use tracing::{error, warn};
 
 use crate::control::{self, Profile};
-use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport, hold_mount_namespace};
+use crate::kernel::{
+    Choice, Connection, OwnCalls, Restrictions, Transport, choose_transport, hold_mount_namespace,
+};
 use crate::loss::ledger::Ledger;
 use crate::new_servers;
 use crate::options::Options;
@@ -75,10 +77,9 @@ impl Service {
         let setting: &'static Setting = Box::leak(Box::new(setting));
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
-        let hearing = choose_transport(setting.is_secluded);
-        let transport = *hearing.as_ref().unwrap_or(&Transport::Plain);
-        let (synchronous, allows_stores) = (options.sync || hearing.is_err(), hearing.is_ok());
-        let caveat = hearing.err().map(|why| {
+        let Choice { transport, deafness } = choose_transport(setting.is_secluded);
+        let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
+        let caveat = deafness.map(|why| {
             format!(
                 "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
                  before Linux 6.18 only the jobs of `deputy run` delegate ({why})"

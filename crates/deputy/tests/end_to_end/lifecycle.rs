@@ -158,6 +158,16 @@ fn up_tells_why_a_node_would_not_start() {
     assert!(complaint.contains("server-1 ended") && complaint.contains(&address), "{complaint}");
 }
 
+/// Only there do `umount` and a file's last `close` wait for the daemon.
+#[test]
+fn with_a_loop_device_a_mount_is_of_type_fuseblk_whether_or_not_it_hears_syncfs() {
+    let cluster = TestCluster::up("--shards 1");
+    assert_eq!(
+        succeed(Command::new("findmnt").args(["-no", "FSTYPE"]).arg(cluster.mount(0))),
+        "fuseblk.deputy\n"
+    );
+}
+
 #[test]
 fn without_a_loop_device_a_mount_either_hears_of_syncfs_or_says_that_it_runs_synchronously() {
     let cluster = TestCluster::empty();

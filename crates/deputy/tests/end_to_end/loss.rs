@@ -53,6 +53,15 @@ pub(crate) fn assert_lost<T>(result: io::Result<T>) {
     assert_eq!(result.err().as_ref().and_then(Errno::from_io_error), Some(Errno::IO));
 }
 
+/// Before Linux 6.18 the kernel answers `syncfs` itself outside a job. Mount 0 has then said so, and is synchronous.
+#[track_caller]
+pub(crate) fn assert_syncs_fail(cluster: &TestCluster, mount: &Path) {
+    assert_lost(fsync(mount));
+    if !cluster.log(Node::Mount(0)).contains("so it runs synchronously") {
+        assert_lost(syncfs(mount));
+    }
+}
+
 #[test]
 fn one_job_does_not_use_up_the_error_of_another() {
     let cluster = cluster_with("mkdir a b c; echo saved >c/f");
@@ -145,7 +154,7 @@ fn a_lost_lock_is_a_loss_and_an_eviction_that_lost_nothing_is_none() {
     set_lock(libc::F_WRLCK);
     evict(&cluster);
     assert_refused(&mount, "touch p/DONE");
-    assert_lost(syncfs(&mount));
+    assert_syncs_fail(&cluster, &mount);
     assert!(accept_loss(&mount).contains(&mount.join("p/LOCK").display().to_string()));
     bash(&mount, "touch p/DONE; sync -f .");
 }

@@ -11,7 +11,7 @@ use deputy_local::{Condition, Node, Signal, mountpoint};
 use rustix::mm::ProtFlags;
 
 use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, loss, succeed, syncfs, under_load};
-use crate::loss::{assert_lost, assert_refused, cluster_with, without_store};
+use crate::loss::{assert_lost, assert_refused, assert_syncs_fail, cluster_with, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 
 const MOUNT: Node = Node::Mount(0);
@@ -35,9 +35,9 @@ fn mount_by_hand(cluster: &TestCluster, path: &Path) {
 }
 
 #[track_caller]
-fn assert_follows_crash(mount: &Path) {
+fn assert_follows_crash(cluster: &TestCluster, mount: &Path) {
     assert_refused(mount, "mkdir p/DONE");
-    assert_lost(syncfs(mount));
+    assert_syncs_fail(cluster, mount);
     assert!(accept_loss(mount).contains("ended without saving"));
     bash(mount, "touch p; sync -f .");
 }
@@ -81,7 +81,7 @@ fn a_crash_with_unsaved_work_is_a_loss_however_the_mount_is_started_again() {
     for restart in ways {
         crash_with_unsaved_work(&cluster, &mount);
         restart();
-        assert_follows_crash(&mount);
+        assert_follows_crash(&cluster, &mount);
     }
     succeed(Command::new("umount").arg(&mount));
     assert!(!mountpoint::is_mounted(&mount).unwrap(), "no dead mount is left below");
@@ -99,7 +99,7 @@ fn a_loss_follows_a_mount_point_whose_parent_is_renamed() {
 
     fs::rename(&old, &new).unwrap();
     mount_by_hand(&cluster, &new.join("mnt"));
-    assert_follows_crash(&new.join("mnt"));
+    assert_follows_crash(&cluster, &new.join("mnt"));
     succeed(Command::new("umount").arg(new.join("mnt")));
 }
 
@@ -110,7 +110,7 @@ fn a_dead_mount_whose_record_cannot_be_found_is_a_loss() {
     crash_with_unsaved_work(&cluster, &mount);
     fs::remove_file(record).unwrap();
     cluster.revive();
-    assert_follows_crash(&mount);
+    assert_follows_crash(&cluster, &mount);
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn an_earlier_mounts_clean_record_does_not_pass_for_a_dead_mounts() {
     fs::remove_file(record).unwrap();
     fs::write(earlier, clean).unwrap();
     cluster.revive();
-    assert_follows_crash(&mount);
+    assert_follows_crash(&cluster, &mount);
 }
 
 /// Runs `script` in a mount namespace of its own. `start` mounts on `$dir`, and prints whether a sync works, or that it was
@@ -209,25 +209,36 @@ fn a_crash_with_nothing_at_stake_is_no_loss() {
     restart();
 }
 
-#[test]
-fn a_mount_that_ends_under_a_writable_mapping_or_a_lock_leaves_a_loss() {
+/// What `hold` returns is kept while the mount ends.
+fn assert_ending_is_a_loss<T>(hold: impl Fn(&Path) -> T) {
     let cluster = cluster_with("mkdir p; head -c 8192 /dev/zero >p/f");
-    let (mount, file) = (cluster.mount(0), cluster.mount(0).join("p/f"));
+    let mount = cluster.mount(0);
     for signal in [Signal::KILL, Signal::TERM] {
-        let restart = || {
-            cluster.signal(&[MOUNT], signal, Condition::Dead);
-            cluster.revive();
-            assert_follows_crash(&mount);
-        };
-        let mapping = Mapping::new(&open_both_ways(&file), ProtFlags::WRITE).unwrap();
-        syncfs(&mount).unwrap();
-        mapping.store(0, 1);
-        restart();
-
-        let locked = File::open(&file).unwrap();
-        locked.lock().unwrap();
-        restart();
+        let _held = hold(&mount.join("p/f"));
+        cluster.signal(&[MOUNT], signal, Condition::Dead);
+        cluster.revive();
+        assert_follows_crash(&cluster, &mount);
     }
+}
+
+#[test]
+fn a_mount_that_ends_under_a_writable_mapping_leaves_a_loss() {
+    assert_ending_is_a_loss(|path| {
+        let file = open_both_ways(path);
+        let mapping = Mapping::new(&file, ProtFlags::WRITE).unwrap();
+        rustix::fs::syncfs(file).unwrap();
+        mapping.store(0, 1);
+        mapping
+    });
+}
+
+#[test]
+fn a_mount_that_ends_under_a_lock_leaves_a_loss() {
+    assert_ending_is_a_loss(|path| {
+        let file = File::open(path).unwrap();
+        file.lock().unwrap();
+        file
+    });
 }
 
 #[test]

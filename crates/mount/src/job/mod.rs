@@ -55,7 +55,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
     // Inside another job, that one's listener serves this mount too.
-    if choose_transport(true).is_err()
+    if choose_transport(true).deafness.is_some()
         && let Err(error) = listener::start()
     {
         say(format_args!("cannot install a seccomp filter for syncfs: {error}"));
@@ -76,7 +76,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
 
 /// Has `syncfs` reach the mounts that this process makes from now on, as in a job. Call on the main thread.
 pub fn prepare_for_mounts() -> io::Result<()> {
-    if choose_transport(has_own_mount_namespace()).is_ok() {
+    if choose_transport(has_own_mount_namespace()).deafness.is_none() {
         return Ok(());
     }
     enter_namespace().and_then(|()| listener::start())

@@ -22,5 +22,5 @@ pub(crate) use namespaces::{
     is_deputy_root,
 };
 pub(crate) use own_calls::{Errand, OwnCalls};
-pub(crate) use syncfs::{SYNCFS_XATTR, choose_transport, request_syncfs};
+pub(crate) use syncfs::{Choice, SYNCFS_XATTR, choose_transport, request_syncfs};
 pub(crate) use tag::Tag;

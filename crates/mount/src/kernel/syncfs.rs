@@ -29,14 +29,26 @@ pub(crate) fn request_syncfs(file: BorrowedFd<'_>) -> Result<(), rustix::io::Err
     getxattr(format!("/proc/self/fd/{}", file.as_raw_fd()), SYNCFS_XATTR, &mut [0u8; 0]).map(drop)
 }
 
-/// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
+pub(crate) struct Choice {
+    pub(crate) transport: Transport,
+    /// Why `syncfs` arrives on neither.
+    pub(crate) deafness: Option<String>,
+}
+
+/// `fuseblk` comes first, even if it is deaf, since only there `umount` and a file's last `close` wait for us.
 ///
 /// A listener counts only for a mount that `is_secluded`: all who can reach it are under its filter.
-pub(crate) fn choose_transport(is_secluded: bool) -> Result<Transport> {
-    let Err(block) = prove(Transport::Block, is_secluded) else { return Ok(Transport::Block) };
-    let Err(plain) = prove(Transport::Plain, is_secluded) else { return Ok(Transport::Plain) };
-    bail!("with fuseblk, {block:#}; with fuse, {plain:#}")
+pub(crate) fn choose_transport(is_secluded: bool) -> Choice {
+    let hearing = |transport| Choice { transport, deafness: None };
+    let Err(block) = prove(Transport::Block, is_secluded) else { return hearing(Transport::Block) };
+    let Err(plain) = prove(Transport::Plain, is_secluded) else { return hearing(Transport::Plain) };
+    let transport = if block.is::<Unheard>() { Transport::Block } else { Transport::Plain };
+    Choice { transport, deafness: Some(format!("with fuseblk, {block:#}; with fuse, {plain:#}")) }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the kernel answers syncfs by itself")]
+struct Unheard;
 
 fn prove(transport: Transport, is_secluded: bool) -> Result<()> {
     let (connection, session) =
@@ -46,7 +58,7 @@ fn prove(transport: Transport, is_secluded: bool) -> Result<()> {
     match syncfs(root) {
         Err(error) if error.raw_os_error() == TOKEN.code() => Ok(()),
         Err(error) => bail!("a failure does not reach the caller, who gets: {error}"),
-        Ok(()) => bail!("the kernel answers syncfs by itself"),
+        Ok(()) => bail!(Unheard),
     }
 }
 
