@@ -27,10 +27,12 @@ pub(crate) struct TestCluster {
 }
 
 impl TestCluster {
-    /// `deputy up` with `options`, in a new directory.
+    /// `deputy up` with `options`, in a new directory. `DEPUTY_TEST_SERVERS` is the default for `--servers`.
     pub(crate) fn up(options: &str) -> TestCluster {
         let cluster = TestCluster::empty();
-        succeed(cluster.up_command().args(with_slowed_timeouts(options)));
+        let servers = std::env::var("DEPUTY_TEST_SERVERS").ok().filter(|_| !options.contains("--servers"));
+        let servers = servers.map(|count| format!("--servers={count}"));
+        succeed(cluster.up_command().args(with_slowed_timeouts(options)).args(servers));
         cluster
     }
 
