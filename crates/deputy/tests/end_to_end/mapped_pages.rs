@@ -505,13 +505,10 @@ fn a_store_below_the_old_end_leaves_what_another_mount_has_appended() {
     }
 }
 
-/// To wait for its pages, the mount would open the file. Where `syncfs` comes as a flush it must, so there this is expected to fail.
+/// To wait for its pages, the mount would open the file.
 #[test]
 fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
-    fail_on_old_kernels(|| sync_beside_a_lease(""), "known issue: syncfs breaks a lease");
-    if !is_old_kernel() {
-        sync_beside_a_lease("");
-    }
+    sync_beside_a_lease("");
 }
 
 #[test]
