@@ -35,6 +35,18 @@ The try is in the checksum seed, so a repeat has other bytes, and Garage puts it
 - **A store that refuses deletions** would have got a new try in each round. No rewrite starts while the last one's garbage is there.
 - **Garage with three copies lists an object for a moment after its deletion.** The first run on three nodes rewrote a pack that had just been rewritten. A rewrite that finds nothing to save now writes nothing.
 
+## The evidence
+
+A proxy holds back each second write of a pack, and hangs up while a Garage of three nodes with three copies commits it. So these are not natural rates. Single runs, on a busy machine:
+
+| Synced files that then could not be read | 46539c7 | After |
+|---|---|---|
+| 60 uploads, each repeated | 7 of 60 | 0 of 60 |
+| A server killed five times, during 21 compactions | 3 of 80 | 0 of 80 |
+
+The farm with 30 sessions for 40 s, on a stand-in for S3 that answers in 20 ms, wrote over an object 191 times before (55 packs, 61 censuses, 75 marks), and never after.
+It saved 4,314 and 4,307 changes a second, of the 4,500 that were offered. Listings rose from 135 to 430, of which 231 are for censuses, and all requests from 5,498 to 5,674.
+
 ## What it costs
 
 | | Before | After |

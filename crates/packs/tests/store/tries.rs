@@ -238,7 +238,7 @@ fn a_store_that_deletes_nothing_is_not_filled_with_rewrites() {
     assert_eq!(site.tries(pack(1)).len(), 1);
 }
 
-/// Whatever the reader is about to ask for has just been replaced, five times in a row.
+/// Whatever the reader is about to ask for has just been replaced, sixteen times in a row.
 #[test]
 fn a_reader_follows_a_pack_that_is_rewritten_between_each_listing_and_its_fetch() {
     let site = Arc::new(Site::garage());
@@ -247,7 +247,7 @@ fn a_reader_follows_a_pack_that_is_rewritten_between_each_listing_and_its_fetch(
     let count = rewrites.clone();
     let store = behind(&site, move |request, service| {
         let mut count = count.lock().unwrap();
-        if request.starts_with("GET") && !request.contains("list-type") && *count < 5 {
+        if request.starts_with("GET") && !request.contains("list-type") && *count < 16 {
             let site = shared.upgrade().unwrap();
             site.write_again(pack(1), LEN);
             assert!(collect(site.store(), &using(LEN)));
@@ -256,7 +256,7 @@ fn a_reader_follows_a_pack_that_is_rewritten_between_each_listing_and_its_fetch(
         service()
     });
     assert_eq!(wait(start_read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, LEN)), Ok(()));
-    assert_eq!(*rewrites.lock().unwrap(), 5);
+    assert_eq!(*rewrites.lock().unwrap(), 16);
 }
 
 #[test]
