@@ -51,6 +51,17 @@ With 4 shards, 3 s of moves, and a third mount that syncs on each shard, the lon
 
 No cure was tried. `patience::misses::a_reader_behind_moves_across_shards_on_slow_disks_…` is expected to fail. The simulated reader is late only from about 0.3 s, so that test takes 0.4 s: it shows the wait, and not how much of it is new.
 
+## The doubt barred an upgrade
+
+**How it showed.** Clusters of format 6 were killed under moves across shards, and opened with the next build. In 4 of 14 a shard never served: every replica was in doubt.
+
+**Cause.** A batch that is not saved counts as refused, and under such a load one is often among the last entries. The remedy is to run the old build once more, but the new one has marked the disks by then. Only an override was left.
+
+**Fix.** An entry of an older format raises no doubt. That is safe since 46539c7 confirms a batch only once its verdict is logged, and a replica that differs from a logged verdict stops.
+By the same argument the doubt is needless between any two builds that do so. It stays within a format, where its remedy works.
+
+**Test.** `formats::a_format_6_cluster_whose_log_ends_in_an_unsaved_batch_…`. The first recorded cluster had been idle for 10 s when it was killed.
+
 ## The collector did not wait
 
 Found by the author of that fix. The collector went by what the leader had applied. If it deleted a removed file's bytes within that one commit, and the leader died, replicas that refused the removal had the file without them.

@@ -7,8 +7,11 @@
 //!
 //! One of the leader's own build differs only by a fault, and a client can cause a refusal at will. So it may lead
 //! as soon as another replica, of any build, has refused the same.
+//!
+//! So may one whose leader wrote an older format. That build can't open the disk again to end the doubt, and it has told
+//! nobody of a batch that no later entry checks (`outbox.rs`).
 
-use deputy_proto::{Seq, SessionId};
+use deputy_proto::{Format, Seq, SessionId};
 
 use crate::entry::{Basis, Build, Command, Entry};
 use crate::state::State;
@@ -63,7 +66,7 @@ impl Doubt {
         if unsaved.clone().any(|&(id, seq)| !state.is_prepared(id, seq)) {
             self.refusal = Some(state.basis());
         }
-        if !is_own_build && unsaved.next().is_some() {
+        if !is_own_build && state.format() == Format::NEWEST && unsaved.next().is_some() {
             self.until = Some(state.basis().entries);
         }
     }

@@ -14,11 +14,15 @@ use crate::harness::{TestCluster, bash, eventually, succeed};
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
 
-/// The cluster as its crash left it, with ports that are free here.
 fn format_6() -> TestCluster {
+    recorded("6.tar.xz")
+}
+
+/// The cluster as its crash left it, with ports that are free here.
+fn recorded(archive: &str) -> TestCluster {
     let cluster = TestCluster::empty();
     let root = cluster.layout.root();
-    succeed(Command::new("tar").arg("-xf").arg(format!("{FORMATS}/6.tar.xz")).arg("-C").arg(root));
+    succeed(Command::new("tar").arg("-xf").arg(format!("{FORMATS}/{archive}")).arg("-C").arg(root));
     for file in [cluster.layout.cluster_file(), cluster.layout.mounts_file()] {
         let text = fs::read_to_string(&file).unwrap();
         let words = text.split('"').map(|word| match word.starts_with("127.0.0.1:") {
@@ -75,6 +79,15 @@ fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
     succeed(&mut cluster.command("fsck"));
     restart(&cluster);
     assert_is_whole(&cluster, &cluster.mount(1), &[]);
+}
+
+#[test]
+fn a_format_6_cluster_whose_log_ends_in_an_unsaved_batch_opens_with_each_file_in_one_place() {
+    let cluster = recorded("6-busy.tar.xz");
+    start(&cluster);
+    let expected = String::from_iter((0..8).map(|n| format!("file {n}\n")));
+    assert_eq!(bash(&cluster.mount(0), "cat */file* | sort"), expected);
+    succeed(&mut cluster.command("fsck"));
 }
 
 #[test]
