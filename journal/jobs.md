@@ -48,6 +48,10 @@ So the job's is mounted twice. The kernel pulls the lower one out, and what the 
 
 - A message to the job's standard error panicked when that was a lost file, and the status was a signal instead of 125.
 - Every child of `deputy run` was taken for the job's. A shell that is given `> >(tee log)` starts `tee` from the very process that then becomes `deputy run`.
+- The job shared its daemon's mount namespace. An overlay that it mounted over a store in a directory still showed the store's marker, so the packs went into the overlay, were confirmed, and were gone with it. The status was 0.
+  A `/proc` of its own misled the listener. Now the job has a copy of the namespace, and the daemon finds its processes by the mount that they have.
+- With `--user`, root followed that user's symbolic links, and so made them a directory anywhere on the mount, or started them inside a closed one. Entering DIR as the user would cure only the second, and fail below any closed ancestor.
+- A supervisor that was started with `SIGCHLD` blocked never heard of the command's end.
 
 ## What it costs
 

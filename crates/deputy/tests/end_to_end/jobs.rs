@@ -231,6 +231,16 @@ fn the_death_of_a_jobs_supervisor_ends_the_job_and_its_mount_which_saves_first()
 }
 
 #[test]
+fn the_death_of_a_jobs_supervisor_ends_an_orphan_in_a_mount_namespace_of_its_own() {
+    let cluster = cluster_with("mkdir job");
+    let script = "exec unshare --mount sh -c 'sleep 1000 & echo $!; wait'";
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+    let orphan = job.processes()[0];
+    kill_process(job.supervisor(), Signal::KILL).unwrap();
+    eventually("it is ended", || !is_running(orphan));
+}
+
+#[test]
 fn processes_that_outlive_the_command_are_ended_and_what_they_wrote_is_saved() {
     let cluster = cluster_with("mkdir job");
     let script = format!(
@@ -275,6 +285,15 @@ fn a_command_inherits_descriptors_limits_and_ignored_signals_as_if_it_were_start
         # The C library takes signals above 32 for itself.
         sed -Ei 's/(SigIgn:.).{8}/\1/' direct in-job; diff direct in-job"#;
     on_another_machine(&cluster, script);
+}
+
+/// As under a scheduler that takes its signals from a descriptor.
+#[test]
+fn a_job_that_is_started_with_all_signals_blocked_ends_with_its_command() {
+    let script = r#"
+        timeout --signal KILL 150 env --block-signal "$0" run mnt0 -- grep SigBlk /proc/self/status >in-job
+        env --block-signal grep SigBlk /proc/self/status | diff - in-job"#;
+    on_another_machine(&cluster_with("true"), script);
 }
 
 /// Starts its arguments on a terminal, and presses Ctrl-C. Prints all that appears, and the status.
@@ -333,6 +352,34 @@ fn a_job_runs_as_the_given_user_who_owns_only_a_directory_that_is_new() {
 }
 
 #[test]
+fn a_users_symbolic_link_gains_that_user_no_directory() {
+    let cluster = cluster_with(
+        "mkdir -p home tools closed/open; chmod 700 closed; ln -s home roots
+         ln -s ../tools home/make; ln -s ../closed/open home/enter; chown -h 4321 home home/*; ln -s home/make relay",
+    );
+    let script = r#"
+        for dir in home/make/new home/enter relay/new roots/../roots/new; do
+            "$0" run mnt0/$dir --user 4321 -- echo $dir 2>&1 | grep -o -e 'only root.s' -e '^[a-z./]*$' || :
+        done
+        ls mnt0/tools; stat -c %u mnt0/home/new; "$0" run mnt0/relay/new -- ls .."#;
+    let expected = "only root's\n".repeat(3) + "roots/../roots/new\n4321\nnew\n";
+    assert_eq!(on_another_machine(&cluster, script), expected);
+}
+
+/// The machine's mount has lost work before, so a sync of it fails.
+#[test]
+fn work_through_an_inherited_path_descriptor_counts_as_the_jobs() {
+    const START: &str = "
+import os, sys
+os.set_inheritable(os.open(sys.argv[1], os.O_PATH), True)
+os.execv(sys.argv[2], [sys.argv[2], 'run', sys.argv[1], '--', 'true'])";
+    let cluster = cluster_with("mkdir p");
+    lose(&cluster, 0, "echo lost >p/f");
+    let output = Command::new("python3").args(["-c", START]).arg(cluster.mount(0)).arg(DEPUTY).output();
+    assert_eq!(output.unwrap().status.code(), LOST);
+}
+
+#[test]
 fn work_through_an_inherited_descriptor_counts_as_the_jobs() {
     let cluster = cluster_with("mkdir job");
     let log = File::create(cluster.mount(0).join("log")).unwrap();
@@ -361,6 +408,28 @@ fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
         cp inner/out out"#;
     assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("outer/out")).unwrap(), "1\n");
+}
+
+/// As a sandbox does that keeps the machine's files as they are.
+#[test]
+fn what_a_job_mounts_over_the_store_and_proc_does_not_reach_its_daemon() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"
+        mkdir changes; mount -t tmpfs none changes; mkdir changes/{upper,work}
+        "$0" run mnt0/job -- sh -ec "
+            mount -t overlay -o lowerdir=$PWD/store,upperdir=$PWD/changes/upper,workdir=$PWD/changes/work none $PWD/store
+            echo data >out; sync out; ls $PWD/changes/upper
+            mount -t tmpfs none /proc""#;
+    assert_eq!(on_another_machine(&cluster, script), "");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+#[test]
+fn an_unbindable_mount_below_the_machines_stays() {
+    let script = r#"
+        mount -t tmpfs --make-unbindable none mnt0/tmp; touch mnt0/tmp/local
+        "$0" run mnt0 -- ls tmp"#;
+    assert_eq!(on_another_machine(&cluster_with("mkdir tmp"), script), "local\n");
 }
 
 #[test]

@@ -20,7 +20,7 @@ use tracing::warn;
 use super::link::{self, News, Order};
 use super::{graft, processes};
 use crate::control::{self, Request};
-use crate::kernel::{MountEntry, Restrictions};
+use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
 use crate::options::Options;
 use crate::service::{Service, Setting, default_label};
 use crate::view::View;
@@ -79,7 +79,9 @@ pub fn run(args: Args) -> Result<()> {
             Event::Grafted(Err(error)) => break Err(error),
             Event::Loss => link::send(&link, &News::Loss),
             Event::Order(Some(Order::Leave)) => break Ok(()),
-            Event::Order(None) => break kill_job().context("cannot find the job's processes"),
+            Event::Order(None) => {
+                break kill_job(service.connection.device()).context("cannot find the job's processes");
+            }
             Event::Disconnected => break Err(anyhow!("the kernel has ended the job's mount")),
         }
     };
@@ -88,10 +90,10 @@ pub fn run(args: Args) -> Result<()> {
     served
 }
 
-fn kill_job() -> io::Result<()> {
+fn kill_job(device: DeviceNumber) -> io::Result<()> {
     let deadline = Instant::now() + TIME_TO_DIE;
     loop {
-        let left = processes::in_namespace()?;
+        let left = processes::with_mount(device)?;
         processes::signal(&left, Signal::KILL);
         if left.is_empty() || Instant::now() >= deadline {
             return Ok(());

@@ -3,12 +3,13 @@
 //! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
 use rustix::mount::{
-    MountFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_remount, move_mount, open_tree, unmount,
+    MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change,
+    mount_remount, move_mount, open_tree, unmount,
 };
 
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
@@ -39,7 +40,13 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
     attach(root, &home.mountpoint)?;
     let mut grafts = Vec::new();
     for (old, top) in affected {
-        let keep = |flags| anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd())?], flags });
+        let keep = |flags| {
+            // It may be unbindable.
+            if !old.is_slave {
+                mount_change(path_of(top.as_fd()), MountPropagationFlags::PRIVATE)?;
+            }
+            anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd())?], flags })
+        };
         let graft = match is_replaced(old).then(|| counterpart(old, top.as_fd(), root)) {
             None => keep(None),
             // When the machine unmounts its own, that propagates and takes the lower of the two.
@@ -75,7 +82,7 @@ impl Graft<'_> {
         let path = &self.old.mountpoint;
         for layer in &self.layers {
             attach(layer.as_fd(), path)?;
-            let top = format!("/proc/self/fd/{}", layer.as_raw_fd());
+            let top = path_of(layer.as_fd());
             self.flags.map(|flags| mount_remount(top, MountFlags::BIND | flags, "")).transpose()?;
         }
         Ok(())
@@ -97,6 +104,10 @@ fn counterpart(old: &MountEntry, top: BorrowedFd<'_>, root: BorrowedFd<'_>) -> R
     Ok(found)
 }
 
+pub(super) fn path_of(file: BorrowedFd<'_>) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
 fn clone(top: BorrowedFd<'_>) -> Result<OwnedFd> {
     let flags =
         OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
@@ -110,6 +121,7 @@ fn attach(mount: BorrowedFd<'_>, path: &Path) -> Result<()> {
     attached.with_context(|| format!("cannot mount on {}", path.display()))
 }
 
-fn find(start: BorrowedFd<'_>, path: &Path) -> rustix::io::Result<OwnedFd> {
+/// Follows no symbolic link.
+pub(super) fn find(start: BorrowedFd<'_>, path: &Path) -> rustix::io::Result<OwnedFd> {
     openat2(start, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::NO_SYMLINKS)
 }

@@ -3,6 +3,7 @@
 //! The command's process makes the namespace, starts the mount's [`daemon`], and then [supervises](supervisor) the job. The daemon
 //! [takes the place](graft) of the machine's mount, whose options it copies. Where the kernel keeps `syncfs` from FUSE, both it
 //! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
+//! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
 
 pub mod daemon;
 mod graft;
@@ -15,13 +16,14 @@ mod workplace;
 
 use std::ffi::OsString;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
 use rustix::mount::{MountPropagationFlags, mount_change};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{Signal, fchdir, getpid, getppid, set_parent_process_death_signal};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use self::supervisor::{FAILURE, Supervisor, say};
@@ -50,7 +52,8 @@ pub fn run(args: Args, daemon: Command) -> ExitCode {
 }
 
 fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
-    let destination = Destination::find(&args.dir).with_context(|| args.dir.display().to_string())?;
+    let destination = Destination::find(&args.dir, args.user.is_some());
+    let destination = destination.with_context(|| args.dir.display().to_string())?;
     let inherited = inherited_files()?;
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
@@ -69,8 +72,8 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
             return Err(error.context(args.dir.display().to_string()));
         }
     };
-    let mut command = command(args);
-    command.current_dir(&destination.dir).env("PWD", &destination.dir);
+    let mut command = command(args, workplace.dir().try_clone_to_owned()?);
+    command.env("PWD", &destination.dir);
     supervisor.run(command, workplace)
 }
 
@@ -91,11 +94,14 @@ fn enter_namespace() -> io::Result<()> {
 }
 
 #[allow(unsafe_code)]
-fn command(args: &Args) -> Command {
+fn command(args: &Args, dir: OwnedFd) -> Command {
     let mut command = Command::new(&args.command[0]);
     command.args(&args.command[1..]).envs(args.user.iter().flat_map(User::environment));
     let (user, supervisor) = (args.user.clone(), getpid());
     let prepare = move || {
+        fchdir(&dir)?;
+        // SAFETY: the table of descriptors is left alone.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
         user.iter().try_for_each(User::assume)?;
         // Only now, since a change of user cancels it.
         set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -6,6 +6,8 @@ use std::io;
 use nix::unistd::{self, getsid};
 use rustix::process::{Pid, Signal, getpid, kill_process};
 
+use crate::kernel::{DeviceNumber, MountTable};
+
 /// This process's, but for the children that are `strangers` and theirs. For a subreaper there is none only if none is left.
 pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Vec<Pid>> {
     let mut own = children(getpid())?;
@@ -13,13 +15,13 @@ pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Vec<Pid>
     Ok(with_descendants(own, daemon))
 }
 
-/// Those in the daemon's own mount namespace, with their descendants.
-pub(super) fn in_namespace() -> io::Result<Vec<Pid>> {
-    let own = fs::read_link("/proc/self/ns/mnt")?;
-    let is_inside =
-        |entry: &fs::DirEntry| fs::read_link(entry.path().join("ns/mnt")).is_ok_and(|it| it == own);
-    let inside = fs::read_dir("/proc")?.flatten().filter(is_inside);
-    Ok(with_descendants(inside.filter_map(|entry| parse(entry.file_name().to_str()?)).collect(), getpid()))
+/// Those that have the daemon's mount, which has `device`, with their descendants.
+pub(super) fn with_mount(device: DeviceNumber) -> io::Result<Vec<Pid>> {
+    let has_mount = |process: &Pid| {
+        MountTable::of(*process).is_ok_and(|table| table.iter().any(|mount| mount.device == device))
+    };
+    let all = fs::read_dir("/proc")?.flatten().filter_map(|entry| parse(entry.file_name().to_str()?));
+    Ok(with_descendants(all.filter(has_mount).collect(), getpid()))
 }
 
 pub(super) fn signal(processes: &[Pid], signal: Signal) {

@@ -14,11 +14,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::SigSet;
 use rustix::process::{Pid, Signal, WaitOptions, getpid, set_child_subreaper, setsid, wait};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
+use super::graft::path_of;
 use super::link::{self, News, Order};
 use super::processes;
 use super::workplace::Workplace;
@@ -126,7 +128,7 @@ impl Supervisor {
         let saved = self.save(Arc::clone(&workplace));
         if saved.is_err() && self.has_daemon && !self.is_interrupted() {
             // The verdict stands without it.
-            let _ = control::loss::describe(&workplace.path(), &mut io::stderr());
+            let _ = control::loss::describe(&path_of(workplace.dir()), &mut io::stderr());
         }
         self.dismiss_daemon();
         saved.map(|()| self.status.unwrap_or(FAILURE))
@@ -236,7 +238,11 @@ fn watch_signals(events: Sender<Event>) -> io::Result<Handle> {
             Event::Signal { number, is_from_terminal: signal.si_code == libc::SI_KERNEL && number != SIGHUP }
         }
     };
-    let watch = move || signals.forever().for_each(|signal| _ = events.send(event(signal)));
+    let watch = move || {
+        // The other threads keep the mask that this process was started with, for the command.
+        SigSet::empty().thread_set_mask().expect("the mask is valid");
+        signals.forever().for_each(|signal| _ = events.send(event(signal)))
+    };
     thread::Builder::new().name("signals".into()).spawn(watch)?;
     Ok(handle)
 }

@@ -6,6 +6,7 @@ use std::{fs, io};
 use deputy_local::mountpoint::unescape;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::MountFlags;
+use rustix::process::Pid;
 
 use super::device_number::DeviceNumber;
 
@@ -72,8 +73,8 @@ impl MountTable {
         fs::read("/proc/self/mountinfo").map(|text| MountTable::parse(&text))
     }
 
-    pub(crate) fn of_process_1() -> io::Result<MountTable> {
-        fs::read("/proc/1/mountinfo").map(|text| MountTable::parse(&text))
+    pub(crate) fn of(process: Pid) -> io::Result<MountTable> {
+        fs::read(format!("/proc/{process}/mountinfo")).map(|text| MountTable::parse(&text))
     }
 
     fn parse(text: &[u8]) -> MountTable {

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::process::Pid;
 
 use super::mount_table::{MountEntry, MountTable};
 
@@ -39,7 +40,7 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
 /// `CAP_SYS_PTRACE`; its root is not. Another will do on a private mount that has been made since `dir` was put in place:
 /// no mount with another has been there, or can come.
 pub(crate) fn ensure_state_is_shared(dir: &Path, mountpoint: &Path) -> Result<()> {
-    let (own, first) = (MountTable::own()?, MountTable::of_process_1().context("/proc/1/mountinfo")?);
+    let (own, first) = (MountTable::own()?, MountTable::of(Pid::INIT).context("/proc/1/mountinfo")?);
     let resolved = fs::canonicalize(dir).with_context(|| dir.display().to_string())?;
     let is_secluded = |it: &MountEntry| {
         let is_private = !it.is_shared && !it.is_slave && first.get(it.id).is_none();
@@ -57,7 +58,7 @@ pub(crate) fn ensure_state_is_shared(dir: &Path, mountpoint: &Path) -> Result<()
 
 /// Whether this process is known to have another mount namespace than process 1.
 pub(crate) fn has_own_mount_namespace() -> bool {
-    let tables = MountTable::own().ok().zip(MountTable::of_process_1().ok());
+    let tables = MountTable::own().ok().zip(MountTable::of(Pid::INIT).ok());
     tables.is_some_and(|(own, first)| own.iter().all(|mount| first.get(mount.id).is_none()))
 }
 
