@@ -34,7 +34,7 @@ We took the first, with a little of the second:
 
 A direct read pins its buffer's pages, and fills them later. Rule 1 makes every `read` direct, and every `mmap` a drop, which the kernel makes unasked and with no regard for pins.
 Holding write-backs and retrieving the page (`FUSE_NOTIFY_RETRIEVE`) would miss a read that has pinned but not yet asked, and a page that is clean when it is dropped. To refuse such reads would break linkers.
-So while a mount has any mapping that can store, it looks up each read's buffer in `/proc`, and writes the bytes to the mapped file itself. That costs those reads a few more system calls, and a read into a mapping a write and a drop.
+So while a mount has any mapping that can store, it looks up each read's buffer in `/proc`, and writes the bytes to the mapped file itself. That costs a read into a mapping a write and a drop, and every other read some 50 to 80 µs: 4 KiB took 104, 62 and 141 µs beside a mapping, against 20, 15 and 85 without, in turn on 32 cores at a load of 90.
 A read that the mount can't see is still lost at a drop: no request tells of a pin.
 
 ## Wrong guesses
@@ -45,6 +45,8 @@ A read that the mount can't see is still lost at a drop: no request tells of a p
   So cutters are now kept from growing old: a purge and an extending write wait for them, and a fill that has its bytes is not overtaken.
 - That a `stat` sets the size before it waits for a page. Linux 7.3 waits for the last page first if the file has grown, so the fill and the `stat` waited for each other until the fill failed.
   `FUSE_NOTIFY_STORE` raises the size at once and cuts nothing, but only if it is to store a byte, which could land on a later store. So that byte is given at an address that can't be read.
+- That any thread which sleeps while it files a size is about to cut. With cached reads each new size has its thread drop the pages afterwards, so a `read` at a growing end got `EIO` within seconds.
+  Where nothing can store, such a thread now holds up no fill, and the pages are dropped again behind it.
 
 ## What it costs
 
