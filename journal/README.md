@@ -27,6 +27,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [What is fought over](fights.md): one round of recalls for a system call, and no timers
 - [Rights move in bulk](bulk-rights.md), and [many readers of one tree](many-readers.md)
 - [The times of a shared directory](directory-times.md)
+- [Times that `tar` and `make` compare](times-that-tools-compare.md)
 - [After a loss, a mount is read-only](loss.md); crashes, mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
 - [A fixed patience, instead of one time limit for all failures](patience.md)

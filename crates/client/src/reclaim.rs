@@ -45,6 +45,7 @@ impl Reclaimer {
             for dir in wb.cache.split_dirs_due(now, now + NAMES_IDLE / 2) {
                 release_idle_names(wb, prefixes, dir);
             }
+            wb.cache.forget_finished(now);
             release_idle_orphans(wb);
             shrink_cache(wb);
         }

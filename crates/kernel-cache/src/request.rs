@@ -66,6 +66,7 @@ impl CallKind {
             Call::Lookup { .. }
             | Call::Departed { .. }
             | Call::GetAttr { .. }
+            | Call::LearnTimes { .. }
             | Call::GetXattrs { .. }
             | Call::ReadLink { .. } => CallKind::PathWalk,
             Call::Make { .. }

@@ -58,7 +58,8 @@ pub use resident::{
     RESIDENT_PACK_OPEN_FOR, Residence, Resident,
 };
 pub use right::{
-    Body, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS, Recall, RecallKind, Span,
+    Body, CHANGING_FOR, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS, Recall,
+    RecallKind, Span,
 };
 pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, Inspection, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock,

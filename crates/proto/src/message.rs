@@ -329,6 +329,8 @@ pub enum Answer {
     Glimpse(Glimpse),
     /// How other sessions have the file open, according to their pins.
     OpenElsewhere(OpenMode),
+    /// Nobody takes the directory to be changing any more, unless it is.
+    Finished,
     /// The directory has been relocated to that shard.
     Moved(ShardId),
     /// There is no such inode, and never will be again.

@@ -26,6 +26,8 @@ pub enum Bug {
     SkipRecall,
     /// Fresh: a client shows cached times for a directory that others are changing.
     StaleDirTimes,
+    /// Fresh: a client keeps its names at a sync, so that a finished directory shows the present.
+    SyncKeepsNames,
     /// Fresh: a client ignores how others have a file open.
     IgnoreOpenModes,
     /// Fresh: a client writes a mapped page back over what another has written since it was read.

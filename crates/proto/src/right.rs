@@ -12,6 +12,8 @@
 //!
 //! So while a client has any right at all on a directory, no other can remove it, move it or change its permissions or extended attributes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,8 @@ use crate::{
 pub const MAX_ENTRIES_TAKEN: usize = 16;
 /// The most rights on names that a session is granted. It may make as many more by itself, out of those that it has.
 pub const MAX_NAME_RIGHTS: usize = 1 << 16;
+/// How long a client takes a directory to be [changing](crate::Glimpse::is_changing) before it asks again.
+pub const CHANGING_FOR: Duration = Duration::from_secs(1);
 
 /// How much of an inode a right covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,8 +48,8 @@ impl Span {
 
 /// What a client is trying to do. The shard chooses the right that suits.
 ///
-/// `Stat`, `List` and `Lookup` may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
-/// its right. `Anchor`, `Whole` and `Change` end in a grant, unless they are refused.
+/// `Stat`, `ExactStat`, `List` and `Lookup` may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy
+/// writer its right. `Anchor`, `Whole` and `Change` end in a grant, unless they are refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
     /// Read the attributes.
@@ -66,6 +70,11 @@ pub enum Intent {
     /// Learn whether the clients whose pins conflict with this mode still have the file open.
     /// The answer is [`Answer::OpenElsewhere`](crate::Answer::OpenElsewhere).
     Open(OpenMode),
+    /// Read a directory's true times, if those who write names there have stopped. It costs each of them a flush.
+    ExactStat,
+    /// Have every client show a directory's true times from now on, unless somebody still writes names there.
+    /// The answer is [`Answer::Finished`](crate::Answer::Finished).
+    Finish,
 }
 
 /// A right, with the state that it covers.
@@ -141,6 +150,8 @@ pub struct Recall {
     pub also: Vec<Ino>,
     /// The waiting client is [taking](Intent::Lookup) what the name in `span` points to. The shard may not have heard of that yet.
     pub with_target: bool,
+    /// It is a flush for an [`Intent::ExactStat`]. A holder that has only just stopped changing names gives them up too.
+    pub is_for_times: bool,
 }
 
 /// Asks a session to show that it is alive, since somebody is waiting for its lock or its transaction. It is answered

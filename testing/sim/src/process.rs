@@ -151,6 +151,13 @@ impl Fs {
         self.call(op::SyncAll {}).await
     }
 
+    /// Saves everything as `syncfs` does, but keeps the names that it holds in shared directories below the top.
+    pub async fn save(&self) -> FsResult<()> {
+        let top = self.call(op::OpenDir { dir: Ino::ROOT }).await?;
+        let saved = self.fsync(top).await;
+        self.syscall(Syscall::Close(top)).await.and(saved)
+    }
+
     pub async fn losses(&self) -> FsResult<Losses> {
         self.call(op::ShowLoss {}).await
     }

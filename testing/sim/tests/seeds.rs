@@ -81,6 +81,11 @@ fn stale_times_of_a_shared_directory_are_caught() {
 }
 
 #[test]
+fn a_finished_directory_that_shows_the_present_is_caught() {
+    assert_caught(Bug::SyncKeepsNames, Promise::Fresh);
+}
+
+#[test]
 fn open_modes_that_conflict_are_caught() {
     assert_caught(Bug::IgnoreOpenModes, Promise::Fresh);
 }

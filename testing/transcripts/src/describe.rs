@@ -144,6 +144,8 @@ impl Paths {
             Intent::Change { name, range } => {
                 format!("change name {}{}", self.child(ino, name), wider(range))
             }
+            Intent::ExactStat => format!("true times of {}", self.path(ino)),
+            Intent::Finish => format!("finish {}", self.path(ino)),
             Intent::Open(_) => format!("who has {} open", self.path(ino)),
         }
     }
@@ -242,6 +244,7 @@ impl Paths {
             Answer::Early { grant: early, .. } => format!("early grant: {}", grant(early)),
             Answer::Glimpse(_) => "glimpse".to_owned(),
             Answer::Moved(home) => format!("moved to shard{home}"),
+            Answer::Finished => "finished".to_owned(),
             Answer::Gone => "gone".to_owned(),
             Answer::Numbers(range) => format!("{} inode numbers", range.end.0 - range.start.0),
             Answer::Conflict(None) => "no lock in the way".to_owned(),
@@ -256,7 +259,7 @@ impl Paths {
         }
     }
 
-    fn recall(&self, Recall { id, ino, span, kind, also, with_target }: &Recall) -> String {
+    fn recall(&self, Recall { id, ino, span, kind, also, with_target, .. }: &Recall) -> String {
         let kind = match kind {
             RecallKind::Flush => "flush",
             RecallKind::Downgrade => "downgrade",

@@ -69,6 +69,8 @@ operations! {
     /// The directory that this client has just renamed away from `place`, if it has held that name since, and left it free. Never waits.
     Departed { place: Place } -> Option<Ino>;
     GetAttr { ino: Ino } -> Stat;
+    /// Has `GetAttr` show a shared directory's true times, if its writers have stopped. It costs each of them a flush.
+    LearnTimes { dir: Ino } -> ();
     SetAttr { ino: Ino, handle: Option<Handle>, set: args::SetAttr } -> Stat;
     GetXattrs { ino: Ino } -> Xattrs;
     ChangeXattr { ino: Ino, change: XattrChange } -> ();

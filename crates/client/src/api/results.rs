@@ -1,7 +1,7 @@
 //! The results of calls.
 
 use bytes::Bytes;
-use deputy_proto::{AclDigest, Attr, Entries, Ino, Lock, OpenMode, PackId, Space, Xattrs};
+use deputy_proto::{AclDigest, Attr, Entries, Ino, Kind, Lock, OpenMode, PackId, Space, Xattrs};
 
 use super::args::Handle;
 use super::loss::Losses;
@@ -15,6 +15,13 @@ pub struct Stat {
     pub acl: AclDigest,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
     pub version: u64,
+}
+
+impl Stat {
+    /// Whether it is a directory in which names may be changing, so that it shows the present as its times. No other has one link.
+    pub fn may_be_changing(&self) -> bool {
+        (self.attr.kind, self.attr.nlink) == (Kind::Dir, 1)
+    }
 }
 
 /// The inode that a name points to.

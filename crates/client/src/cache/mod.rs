@@ -50,6 +50,8 @@ pub(crate) struct Cache {
     places: FxHashMap<Ino, Place>,
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
+    /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
+    unfinished: FxHashMap<Ino, Instant>,
 }
 
 /// For an inode that the caller knows to be cached.

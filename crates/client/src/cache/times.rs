@@ -6,28 +6,64 @@
 //!   writer. A client that does not hold all of it then shows the current time, and never the same one twice.
 //! - Each change is stamped later than the times that came with the right to make it.
 //! - If a silent client's right to read is taken, the shard postdates what that client has yet to save.
+//!
+//! The kernel asks in the same way for a `stat` and for a path that leads through, so no `stat` asks the writers. The true
+//! times come back when they give up their names: at a sync, for a program that has opened the directory (`ops/times.rs`),
+//! or after some idle seconds.
 
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Attr, Ino, Instant, Timestamp};
+use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Timestamp};
 
 use super::Cache;
 use super::node::Node;
 use crate::runtime::{Runtime, Wait};
 
-/// How long a directory counts as changing before the shard is asked again. Asking is what brings its true
-/// times back.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// By this long after its last writer has left, neither its shard nor any client takes a directory to be changing.
+const FINISHED_AFTER: Duration = Duration::from_secs(5);
 const MAX_EXTRA_NANOS: u128 = 1_000_000;
 
 impl Cache {
     /// Some client, perhaps this one, may be changing names in `ino`.
     pub(crate) fn note_changing(&mut self, rt: &mut Runtime, ino: Ino) {
         if let Some(dir) = self.dir_mut(ino) {
-            dir.changing_until = rt.now() + RECHECK_INTERVAL;
+            dir.changing_until = rt.now() + CHANGING_FOR;
             rt.waiters_mut().wake(Wait::Inode(ino));
         }
+    }
+
+    /// The next `stat` of `ino` is to ask its shard whether it is changing.
+    pub(crate) fn doubt_changing(&mut self, ino: Ino) {
+        self.dir_mut(ino).into_iter().for_each(|dir| dir.changing_until = Instant::default());
+    }
+
+    /// This client holds names in `dir` for writing, or has until `now`.
+    pub(super) fn note_writing_names(&mut self, dir: Ino, now: Instant) {
+        self.unfinished.insert(dir, now);
+    }
+
+    /// The directories that others may take to be changing because of this client.
+    pub(crate) fn unfinished_dirs(&self) -> impl Iterator<Item = Ino> {
+        self.unfinished.keys().copied()
+    }
+
+    pub(crate) fn is_unfinished(&self, ino: Ino) -> bool {
+        self.unfinished.contains_key(&ino)
+    }
+
+    /// Its shard has answered a query to finish it, for which this client had stopped writing by `asked`.
+    pub(crate) fn note_finished(&mut self, dir: Ino, asked: Instant) {
+        self.doubt_changing(dir);
+        if self.unfinished.get(&dir).is_some_and(|&at| at <= asked) {
+            self.unfinished.remove(&dir);
+        }
+    }
+
+    pub(crate) fn forget_finished(&mut self, now: Instant) {
+        self.unfinished.retain(|dir, at| {
+            now.since(*at) < FINISHED_AFTER || self.nodes.get(dir).is_some_and(|node| node.writes_names())
+        });
     }
 
     /// The cached attributes of a directory that counts as changing. Any right on it keeps them valid, except for

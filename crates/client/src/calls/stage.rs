@@ -1,7 +1,7 @@
 //! How far a call has got. Only the first stage is run again from the top.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Seq, ShardId};
+use deputy_proto::{Ino, Instant, Seq, ShardId};
 
 use crate::api::{Done, Handle};
 
@@ -13,6 +13,13 @@ pub(crate) enum Stage {
     Syncing(Box<Syncing>),
 }
 
+/// A sync that has saved its work, and waits until all clients show the true times of the directories that it has finished.
+pub(crate) struct Finishing {
+    /// Those whose shards have yet to say so.
+    pub(crate) dirs: Vec<Ino>,
+    pub(crate) began: Instant,
+}
+
 /// A call that waits for everything which was unsaved when it began.
 pub(crate) struct Syncing {
     pub(crate) purpose: SyncPurpose,
@@ -20,6 +27,7 @@ pub(crate) struct Syncing {
     pub(crate) awaited: Vec<(ShardId, Seq)>,
     /// Whether it has met a loss. Accepting that meanwhile does not take the error away.
     pub(crate) has_lost: bool,
+    pub(crate) finishing: Option<Finishing>,
 }
 
 pub(crate) enum SyncPurpose {

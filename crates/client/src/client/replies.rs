@@ -96,6 +96,7 @@ impl Client {
         let wb = &mut self.base.writeback();
         match answer {
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
+            Answer::Glimpse(_) => wb.cache.doubt_changing(ino),
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
             Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
             Answer::Resident(ref found) => wb.sessions.residences().on_answer(found),

@@ -190,6 +190,21 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Sends a query that grants nothing and serves only this call, behind the releases of `ino`. Returns what to wait for.
+    pub(super) fn query_aside(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
+        let (shard, ticket) = (self.wb.cache.home_of(ino), self.call.ticket());
+        if let Some(own) = self.wb.sessions.queries().find_own_right(ticket, ino, &intent) {
+            return Ok(Wait::Answer(own));
+        }
+        self.wb.sessions.ensure_attached(self.wb.rt, shard)?;
+        self.wb.ensure_released(shard, ino, &Span::Whole)?;
+        if !self.wb.sessions.queries().has_room() {
+            return Ok(Wait::QuerySlot);
+        }
+        let query = self.right_query(ino, intent, Duration::ZERO);
+        Ok(self.wb.sessions.query(self.wb.rt, shard, ticket, query))
+    }
+
     fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
         let (now, shard) = (self.now(), self.wb.cache.home_of(ino));
         if !self.wb.sessions.has_shard(shard) {
@@ -275,7 +290,12 @@ impl<'a> Attempt<'a> {
             _ if has_crossed_before => Span::Whole,
             Intent::Lookup { name, .. } | Intent::Change { name, .. } => Span::Names(NameRange::only(name)),
             Intent::Anchor => Span::Names(NameRange::only(&Name::default())),
-            Intent::Stat | Intent::List | Intent::Whole(_) | Intent::Open(_) => Span::Whole,
+            Intent::Stat
+            | Intent::ExactStat
+            | Intent::List
+            | Intent::Whole(_)
+            | Intent::Open(_)
+            | Intent::Finish => Span::Whole,
         })
     }
 }

@@ -17,6 +17,7 @@ mod relocate;
 mod resident;
 mod stat_fs;
 mod sync;
+mod times;
 mod xattrs;
 
 pub(crate) use self::attempt::Attempt;

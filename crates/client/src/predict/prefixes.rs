@@ -34,6 +34,8 @@ struct History {
     conflicts: Conflicts,
     /// Whether it has created a subdirectory while others held names here too.
     is_shared_parent: bool,
+    /// Whether it has synced, and changed no name since. A right to write one would hide the directory's true times.
+    is_finished: bool,
     used_at: Instant,
 }
 
@@ -59,13 +61,14 @@ impl History {
 impl Prefixes {
     /// The range to ask for in order to change `place`.
     pub(crate) fn range_for_change(&mut self, place: &Place, now: Instant) -> NameRange {
-        self.dirs.entry(place.dir).or_default().used_at = now;
+        let history = self.dirs.entry(place.dir).or_default();
+        (history.used_at, history.is_finished) = (now, false);
         self.range_for_lookup(place, now).expect("the directory has a history now")
     }
 
     /// The same, in case a lookup of `place` precedes a create. `None` if this client changes no names there.
     pub(crate) fn range_for_lookup(&self, place: &Place, now: Instant) -> Option<NameRange> {
-        let history = self.dirs.get(&place.dir)?;
+        let history = self.dirs.get(&place.dir).filter(|history| !history.is_finished)?;
         let is_free = |range: &NameRange| !history.conflicts.overlap(range, now);
         let fits = |range: &&NameRange| {
             range.contains(&place.name) && is_free(range) && !self.conflicts.overlap(range, now)
@@ -74,6 +77,11 @@ impl Prefixes {
             self.granted.iter().map(|(range, _)| range).filter(fits).min_by_key(|range| range.start.len());
         let learnt = || history.prefix_of(&place.name).filter(is_free);
         Some(widest.cloned().or_else(learnt).unwrap_or_else(|| NameRange::only(&place.name)))
+    }
+
+    /// A sync has given back the names in `dir`.
+    pub(crate) fn note_finished(&mut self, dir: Ino) {
+        self.dirs.entry(dir).and_modify(|history| history.is_finished = true);
     }
 
     /// Another client wants to change `name`.

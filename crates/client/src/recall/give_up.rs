@@ -70,7 +70,15 @@ mod tests {
         }
         GiveUp::of_target(
             &cache[DIR],
-            &Recall { id: RecallId(1), ino: DIR, span, kind, also: Vec::new(), with_target: false },
+            &Recall {
+                id: RecallId(1),
+                ino: DIR,
+                span,
+                kind,
+                also: Vec::new(),
+                with_target: false,
+                is_for_times: false,
+            },
         )
     }
 

@@ -20,6 +20,8 @@ use crate::writeback::Writeback;
 
 /// Rights that a recall only suggests are kept, if their upload takes longer than this.
 const SPARE_WAIT: Duration = Duration::from_millis(50);
+/// For a reader of a directory's true times, a writer that changes no name for this long has finished.
+const QUIET: Duration = Duration::from_millis(20);
 
 pub(crate) struct Responder<'a> {
     wb: Writeback<'a>,
@@ -40,6 +42,9 @@ impl<'a> Responder<'a> {
     }
 
     pub(crate) fn on_recall(&mut self, recalls: &mut Recalls, shard: ShardId, mut recall: Recall) {
+        if (recall.kind, &recall.span) == (RecallKind::Flush, &Span::Whole) {
+            self.wb.cache.doubt_changing(recall.ino);
+        }
         // A glimpse serves one request, and a system call makes several. Each would cost this client's round trip.
         if self.wb.sessions[shard].is_far() {
             recall.kind = recall.kind.max(RecallKind::Downgrade);
@@ -128,7 +133,8 @@ impl<'a> Responder<'a> {
         if open.since + hold <= now {
             self.flush_for(open);
         }
-        let ready_at = (open.since + hold).max(self.target_ready_by(open));
+        let ready_at =
+            (open.since + hold).max(self.target_ready_by(open)).max(self.quiet_by(open).unwrap_or_default());
         if ready_at > now {
             self.wb.rt.set_timer(ready_at);
             return Readiness::Blocked;
@@ -179,6 +185,12 @@ impl<'a> Responder<'a> {
         };
         let waits = open.recall.with_target && open.recall.also.iter().any(is_unready);
         if waits { open.since + SPARE_WAIT } else { Instant::default() }
+    }
+
+    /// When this client will count as having finished in a directory whose times are wanted. `None` if it has gone on there.
+    fn quiet_by(&self, open: &OpenRecall) -> Option<Instant> {
+        let dir = self.wb.cache.get_from(open.shard, open.recall.ino).filter(|_| open.recall.is_for_times)?;
+        (dir.writes_names() && dir.changed_at() <= open.since).then(|| dir.changed_at() + QUIET)
     }
 
     /// The last batch that must reach the shard before the acknowledgement. For a flush recall that covers what was done under
@@ -273,7 +285,9 @@ impl Responder<'_> {
         let keeps = match recall.kind {
             // A flush recall must cost the holder nothing, so it keeps a right that it is using.
             RecallKind::Flush => {
-                !self.idleness(open.shard).is_done_writing(node, !recall.also.is_empty()) || is_in_use()
+                let is_done = is_target && self.quiet_by(open).is_some()
+                    || self.idleness(open.shard).is_done_writing(node, !recall.also.is_empty());
+                !is_done || is_in_use()
             }
             RecallKind::Downgrade | RecallKind::Revoke => !is_target && is_in_use(),
         };

@@ -21,6 +21,7 @@ fn recall(rig: &mut Rig, kind: RecallKind) -> Recalls {
             kind,
             also: Vec::new(),
             with_target: false,
+            is_for_times: false,
         };
         responder.on_recall(&mut recalls, SHARD, recall);
     }
@@ -144,7 +145,15 @@ fn a_client_with_very_many_rights_on_names_makes_no_more_by_itself() {
 
         let (mut recalls, calls, prefixes) = (Recalls::default(), Calls::default(), &mut Prefixes::default());
         let (span, kind) = (Span::Names(only("other")), RecallKind::Revoke);
-        let recall = Recall { id: RecallId(1), ino: DIR, span, kind, also: Vec::new(), with_target: false };
+        let recall = Recall {
+            id: RecallId(1),
+            ino: DIR,
+            span,
+            kind,
+            also: Vec::new(),
+            with_target: false,
+            is_for_times: false,
+        };
         let mut responder = Responder::new(wb, &calls, prefixes);
         responder.on_recall(&mut recalls, SHARD, recall);
         responder.acknowledge_ready(&mut recalls);

@@ -117,7 +117,15 @@ fn a_client_is_stranded_by_a_leader_that_goes_on_asking_and_never_answers() {
         rt.set_now(at(now));
         if now % 900 == 0 {
             let (id, span, kind) = (RecallId(now), Span::Whole, RecallKind::Flush);
-            let recall = Recall { id, ino: FILE, span, kind, also: Vec::new(), with_target: false };
+            let recall = Recall {
+                id,
+                ino: FILE,
+                span,
+                kind,
+                also: Vec::new(),
+                with_target: false,
+                is_for_times: false,
+            };
             sessions.on_reply(rt, ServerId(0), SHARD, Reply::Recall(recall));
         }
         sessions.poll(rt, SHARD, Progress::Done);

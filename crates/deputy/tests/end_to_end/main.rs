@@ -51,6 +51,7 @@ mod store_files;
 mod stress;
 mod subdir;
 mod syncfs;
+mod times;
 mod tools;
 mod tree;
 mod unasked;

@@ -25,6 +25,7 @@ use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
 
+use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
 use super::peeks::Peeks;
@@ -65,6 +66,7 @@ pub(crate) struct Linux {
     pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
+    file_clock: FileClock,
     peeks: Peeks,
     overdue: Overdue,
     channel: OnceLock<Arc<Channel>>,
@@ -100,6 +102,7 @@ impl Linux {
             reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,
+            file_clock: FileClock::new()?,
             peeks: Peeks::default(),
             overdue: Overdue::default(),
             channel: OnceLock::new(),
@@ -222,10 +225,13 @@ impl ClientCore for Linux {
             answer = Some(receiver);
             |outcome| drop(sender.send(outcome))
         };
-        if let Some(outcome) = self.driver.try_call(id, caller, call, later) {
-            return outcome;
-        }
-        answer.expect("the call waits").await.expect("every call is answered")
+        let bearing = Bearing::of(&call);
+        let done = match self.driver.try_call(id, caller, call, later) {
+            Some(outcome) => outcome?,
+            None => answer.expect("the call waits").await.expect("every call is answered")?,
+        };
+        self.file_clock.follow(bearing, &done).await;
+        Ok(done)
     }
 
     fn interrupt(&self, id: CallId) {
@@ -237,6 +243,7 @@ impl ClientCore for Linux {
     }
 
     fn close(&self, handle: Handle) {
+        self.file_clock.close(handle);
         self.driver.close(handle);
     }
 

@@ -1,6 +1,7 @@
 //! The shell around `deputy-serve`, which decides what each request is answered.
 
 mod dispatch;
+mod file_clock;
 mod host;
 mod leaving;
 mod mappable;

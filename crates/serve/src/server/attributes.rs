@@ -59,7 +59,7 @@ impl<H: Host> Server<H> {
             }
             (stat, _) => stat?,
         };
-        if self.look_ahead(origin, node, &stat).await? {
+        if self.learn_times(origin, node, &stat).await? || self.look_ahead(origin, node, &stat).await? {
             origin.request.began = self.host.now();
             stat = Box::pin(self.stat(origin, node)).await?;
         }

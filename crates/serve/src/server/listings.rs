@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use deputy_client::{Handle, op};
-use deputy_kernel_cache::NodeId;
+use deputy_client::{Handle, Stat, op};
+use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Entries, Ino, Kind, Name, Target};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,6 +27,8 @@ struct Open {
     by_handle: FxHashMap<Handle, (u64, Listing)>,
     by_dir: BTreeMap<(Ino, u64), Handle>,
     taken: u64,
+    /// The directory that each thread has just opened, until that asks for any attributes.
+    unseen: FxHashMap<Tid, (NodeId, Handle)>,
 }
 
 impl Open {
@@ -96,7 +98,23 @@ impl Listing {
 
 impl<H: Host> Server<H> {
     pub async fn opendir(&self, origin: Origin, dir: NodeId) -> Result<Handle> {
-        self.call(origin.about(dir), op::OpenDir { dir: self.ino(dir) }).await
+        let handle = self.call(origin.about(dir), op::OpenDir { dir: self.ino(dir) }).await?;
+        self.listings.0.lock().unseen.insert(origin.request.thread, (dir, handle));
+        Ok(handle)
+    }
+
+    /// For a getattr of `node` that has found `stat`. One that follows an `opendir` is nearly always an `fstat`, which `tar` and
+    /// its like compare with later ones. So that is worth a question to each writer. Returns whether it has asked them.
+    pub(super) async fn learn_times(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
+        if stat.attr.kind != Kind::Dir {
+            return Ok(false);
+        }
+        let opened = self.listings.0.lock().unseen.remove(&origin.request.thread);
+        let is_due = stat.may_be_changing() && opened.is_some_and(|(dir, _)| dir == node);
+        if is_due {
+            Box::pin(self.call(origin.about(node), op::LearnTimes { dir: stat.ino })).await?;
+        }
+        Ok(is_due)
     }
 
     /// `add` puts an entry into the reply, and says whether it fitted.
@@ -121,7 +139,10 @@ impl<H: Host> Server<H> {
     }
 
     pub fn releasedir(&self, handle: Handle) {
-        self.listings.0.lock().remove(handle);
+        let mut open = self.listings.0.lock();
+        open.remove(handle);
+        open.unseen.retain(|_, (_, unseen)| *unseen != handle);
+        drop(open);
         self.host.close(handle);
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use deputy_client::{Stat, op};
 use deputy_kernel_cache::{Dentry, NodeId};
-use deputy_proto::{AclDigest, Attr, Instant, Kind, Name};
+use deputy_proto::{AclDigest, Attr, Instant, Name};
 use parking_lot::Mutex;
 
 use super::{Origin, Server};
@@ -30,8 +30,7 @@ pub(super) struct LookedAhead(Mutex<VecDeque<(Dentry, Instant)>>);
 impl<H: Host> Server<H> {
     /// For a getattr of `node` that has found `stat`. Returns whether it has looked anything up, which may have taken long.
     pub(super) async fn look_ahead(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
-        // Only a directory in which others may be changing names shows one link.
-        if (stat.attr.kind, stat.attr.nlink) != (Kind::Dir, 1) {
+        if !stat.may_be_changing() {
             return Ok(false);
         }
         let paths = Box::pin(self.host.paths_to_change(origin.request.thread)).await;

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use deputy_namespace::Inode;
-use deputy_proto::{Ino, Instant, Intent, Kind, Mode, Name, NameRange, PART_BYTES, SessionId, Span, Target};
+use deputy_proto::{
+    CHANGING_FOR, Ino, Instant, Intent, Kind, Mode, Name, NameRange, PART_BYTES, SessionId, Span, Target,
+};
 use rustc_hash::FxHashMap;
 
 use super::queues::Waiter;
@@ -30,6 +32,8 @@ pub(super) struct Chooser {
     handed_over: Marks,
     /// Those in which clients have lately wanted the same name, or names at the same time.
     fought_over: Marks,
+    /// The same, so lately that a writer will be back in a moment.
+    changing: Marks,
     /// Those whose writers a listing has lately stopped.
     stopped: Marks,
     /// Those whose writers have lately been asked to give up the names that they are done with.
@@ -48,8 +52,8 @@ impl Marks {
 
 impl Chooser {
     pub(super) fn new(policy: Policy, shards: u16) -> Chooser {
-        let (handed_over, fought_over, stopped, prompted) = Default::default();
-        Chooser { policy, shards, handed_over, fought_over, stopped, prompted }
+        let (handed_over, fought_over, changing, stopped, prompted) = Default::default();
+        Chooser { policy, shards, handed_over, fought_over, changing, stopped, prompted }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -64,11 +68,13 @@ impl Chooser {
     /// For a while, whoever asks for a name in `dir` gets that name and not the whole directory.
     pub(super) fn note_fight(&mut self, dir: Ino, now: Instant) {
         self.fought_over.0.insert(dir, now + self.policy.contention_period);
+        self.changing.0.insert(dir, now + CHANGING_FOR);
     }
 
-    /// A client that takes all of `dir` may set its times, and others must then see those.
+    /// A client that takes all of `dir` may set its times, and others must then see those. So they must when its writers have finished.
     pub(super) fn end_fight(&mut self, dir: Ino) {
         self.fought_over.0.remove(&dir);
+        self.changing.0.remove(&dir);
     }
 
     /// A listing has stopped the writers of `dir` from `since` until `now`.
@@ -92,7 +98,7 @@ impl Chooser {
     pub(super) fn is_changing(&self, state: &State, dir: Ino) -> bool {
         let holders = state.holders();
         holders.of_names(dir, Mode::Write).next().is_some()
-            || self.fought_over.has(dir) && holders.writer(dir).is_none()
+            || self.changing.has(dir) && holders.writer(dir).is_none()
     }
 
     /// An anchor to go with a right on names that may soon be recalled. The directory then stays cached, and with it the
@@ -114,7 +120,13 @@ impl Chooser {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
-        for marks in [&mut self.handed_over, &mut self.fought_over, &mut self.stopped, &mut self.prompted] {
+        for marks in [
+            &mut self.handed_over,
+            &mut self.fought_over,
+            &mut self.changing,
+            &mut self.stopped,
+            &mut self.prompted,
+        ] {
             marks.0.retain(|_, until| now < *until);
         }
     }
@@ -140,7 +152,9 @@ impl Chooser {
             if is_shared { Right::on_name(ino, mode, name) } else { Right::whole(ino, mode) }
         };
         match intent {
-            Intent::Stat | Intent::List | Intent::Open(_) => Right::whole(ino, Mode::Read),
+            Intent::Stat | Intent::ExactStat | Intent::List | Intent::Open(_) | Intent::Finish => {
+                Right::whole(ino, Mode::Read)
+            }
             Intent::Whole(mode) => Right::whole(ino, *mode),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),

@@ -123,9 +123,12 @@ impl Waiter {
 impl Stage {
     pub(super) fn first_for(intent: &Intent) -> Stage {
         match intent {
-            Intent::Stat | Intent::List | Intent::Lookup { opening: false, .. } | Intent::Open(_) => {
-                Stage::Glimpsing
-            }
+            Intent::Stat
+            | Intent::ExactStat
+            | Intent::List
+            | Intent::Lookup { opening: false, .. }
+            | Intent::Open(_)
+            | Intent::Finish => Stage::Glimpsing,
             Intent::Anchor
             | Intent::Lookup { opening: true, .. }
             | Intent::Whole(_)

@@ -31,6 +31,7 @@ pub(super) struct Recalls {
 pub(super) struct Extras {
     pub(super) also: Vec<Ino>,
     pub(super) with_target: bool,
+    pub(super) is_for_times: bool,
 }
 
 struct OpenRecall {
@@ -199,10 +200,10 @@ fn new_timer(state: &State, now: Instant) -> RecallTimer {
     RecallTimer { since: now, deadline: state.leases_end(now) }
 }
 
-fn message(id: RecallId, subject: &Subject, Extras { also, with_target }: Extras) -> Reply {
+fn message(id: RecallId, subject: &Subject, Extras { also, with_target, is_for_times }: Extras) -> Reply {
     match *subject {
         Subject::Right { ino, ref span, kind } => {
-            Reply::Recall(Recall { id, ino, span: span.clone(), kind, also, with_target })
+            Reply::Recall(Recall { id, ino, span: span.clone(), kind, also, with_target, is_for_times })
         }
         Subject::Txn { batch, .. } => Reply::Inquiry(Inquiry { id, txn: Some(batch), custody: None }),
         Subject::Liveness => Reply::Inquiry(Inquiry { id, txn: None, custody: None }),

@@ -89,6 +89,12 @@ impl Excuses {
         self.distant.iter().copied()
     }
 
+    /// Whether no server, store or mount was in trouble.
+    pub(super) fn is_calm(&self, from: Time, to: Time) -> bool {
+        let mounts = self.away.iter().map(|(_, span)| span);
+        !self.servers.iter().chain(&self.store).chain(mounts).any(|span| span.meets(from, to))
+    }
+
     pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.killed.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
     }

@@ -68,6 +68,7 @@ fn judge_round(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec
     }
     violations.extend(moment::check_listings(&round).take(MOST_STORIES));
     violations.extend(mtime::check(&round));
+    violations.extend(excuses.map(|excuses| mtime::check_finished(&round, excuses)).unwrap_or_default());
     for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
         violations.extend(unique::check_listing(op));
         violations.extend(round.check_bytes(op));

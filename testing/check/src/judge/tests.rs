@@ -315,6 +315,18 @@ fn a_directory_that_has_changed_has_another_mtime() {
 }
 
 #[test]
+fn a_directory_whose_writers_have_synced_keeps_its_mtime() {
+    let stat = |mtime| Call::StatDirectory { dir: DIR, mtime };
+    let calm = || Script { faults: Some(Vec::new()), ..Script::new() };
+    let written = |script: Script| script.ok(A, create(0, 10)).ok(B, create(1, 11)).syncs(A);
+    assert_eq!(written(calm()).syncs(B).ok(C, stat(1)).ok(A, stat(1)).broken(), HELD);
+    assert_eq!(written(calm()).syncs(B).ok(C, stat(1)).ok(A, stat(2)).broken(), [FreshTimes]);
+    assert_eq!(written(calm()).ok(C, stat(1)).syncs(B).ok(A, stat(2)).broken(), HELD);
+    let troubled = written(calm().fault(Harm::Servers, None, 1.0));
+    assert_eq!(troubled.syncs(B).ok(C, stat(1)).ok(A, stat(2)).broken(), HELD);
+}
+
+#[test]
 fn a_file_renamed_into_place_has_its_contents() {
     let replaced = || created().ok(A, write(1, None)).ok(A, rename(at(0), at(1), 10)).evicted(A);
     assert_eq!(replaced().sees(B, 0, 10).ok(B, read(Cell::Empty)).broken(), HELD);

@@ -40,7 +40,12 @@ impl Acting {
             }
             self.pace();
         }
-        if self.rng.bool() { self.syncfs() } else { Ok(()) }
+        if self.rng.bool() {
+            self.syncfs()?;
+            // As `tar` would. Visitors may have had the job share its directory.
+            (0..2).try_for_each(|_| self.calls.stat_directory(&job.dirs[0].open).map(drop))?;
+        }
+        Ok(())
     }
 
     pub(super) fn new_directory(&mut self, within: &Open, parent: usize) -> Result<Option<JobDir>, Trouble> {

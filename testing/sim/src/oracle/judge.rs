@@ -7,6 +7,7 @@ use deputy_proto::{Ino, Kind, Lock, LockFamily, OpenMode, PackId, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in};
 use super::dir_times::shows_the_present;
+use super::finished::dirs_changed_by;
 use super::history::Change;
 use super::losses::is_write_back;
 use super::open_modes::mode_of;
@@ -67,6 +68,7 @@ impl Oracle {
     pub(crate) fn end(&mut self, now: Time, clock: &Clock, id: CallId, result: &FsResult<Done>) {
         let Some(pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
         let stamp = self.next_stamp();
+        self.finished.note_end(&pending, stamp);
         let is_slow =
             now > pending.began + secs(1) && !matches!(pending.op.call, Call::Lock { wait: true, .. });
         if is_slow && self.health.is_calm(pending.began) {
@@ -126,7 +128,10 @@ impl Oracle {
             broken!(Loud, "{client:?} {op:?} succeeded on a file that had lost changes or locks");
         }
         let fits = match (&op.call, done) {
-            (Call::SyncAll | Call::Fsync { .. }, Done::Unit) => return self.judge_sync(pending),
+            (Call::SyncAll | Call::Fsync { .. }, Done::Unit) => {
+                self.finished.note_sync(pending, self.stamp);
+                return self.judge_sync(pending);
+            }
             (Call::ShowLoss, Done::Losses(shown)) => {
                 return self.account(*client).losses.show(shown);
             }
@@ -140,7 +145,7 @@ impl Oracle {
                 true
             }
             (Call::TestLock { .. }, Done::Conflict(None))
-            | (Call::Flush { .. }, Done::Unit)
+            | (Call::Flush { .. } | Call::LearnTimes { .. }, Done::Unit)
             | (Call::OpenDir { .. }, Done::OpenedDir(_))
             | (Call::StatFs, Done::Space(_)) => true,
             (&Call::Write { position: Position::Mapped(offset), ref data, .. }, Done::Unit)
@@ -170,6 +175,7 @@ impl Oracle {
         let may_be_split = self.accounts.len() > 1 || self.dir_times.has_been_large(stat.ino);
         let fits = match stat.attr.kind {
             Kind::Dir if may_be_split && shows_the_present(stat, clock.wall(now)) => {
+                self.judge_present(pending, stat.ino);
                 self.dir_times.fits_present(pending.client, stat, &nodes)
             }
             Kind::Dir => self.dir_times.fits(stat.ino, &stat.attr, &nodes),
@@ -185,6 +191,24 @@ impl Oracle {
                 stat.ino,
                 stat.version,
                 &contents,
+            );
+        }
+    }
+
+    /// A directory shows its true times once all its writers have synced, unless a fault has got in the way of that.
+    fn judge_present(&self, pending: &Pending, dir: Ino) {
+        let is_being_changed =
+            self.calls.values().chain([pending]).any(|it| dirs_changed_by(&it.op).contains(&dir));
+        if !is_being_changed
+            && self
+                .finished
+                .since(dir, pending.stamp)
+                .is_some_and(|first_sync| self.health.is_calm(first_sync))
+        {
+            let Pending { client, op, .. } = pending;
+            broken!(
+                Fresh,
+                "{client:?} {op:?} showed the present as the times of {dir}, whose writers had all synced"
             );
         }
     }

@@ -7,6 +7,7 @@
 mod answers;
 mod dir_times;
 mod file_times;
+mod finished;
 mod health;
 mod history;
 mod judge;
@@ -39,6 +40,7 @@ use crate::process::Signal;
 use crate::time::{Time, secs};
 use dir_times::DirTimes;
 use file_times::FileTimes;
+use finished::Finished;
 use health::Health;
 use history::{Change, History, Moment, Stamp, stream_of};
 use locks::Locks;
@@ -131,6 +133,7 @@ pub(crate) struct Oracle {
     accounts: BTreeMap<ClientId, Account>,
     pub dir_times: DirTimes,
     file_times: FileTimes,
+    finished: Finished,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
@@ -156,6 +159,7 @@ impl Oracle {
             accounts,
             dir_times,
             file_times: FileTimes::default(),
+            finished: Finished::default(),
             removers,
             locks,
             open_modes: OpenModes::default(),

@@ -46,6 +46,7 @@ impl Op {
             | Call::Link { ino, .. }
             | Call::Open { ino, .. }
             | Call::List { dir: ino }
+            | Call::LearnTimes { dir: ino }
             | Call::OpenDir { dir: ino } => Some(ino),
             _ => self.open,
         };

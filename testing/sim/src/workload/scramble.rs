@@ -102,6 +102,7 @@ impl Worker {
         let perm = self.rng.u16(..0o1000) | if self.one_in(4) { 0 } else { 0o666 };
         Some(match self.rng.u8(..47) {
             0..6 => Call::Lookup { place },
+            6 if self.one_in(3) => Call::LearnTimes { dir: place.dir },
             6..8 => Call::GetAttr { ino },
             8..10 => Call::SetAttr { ino, handle: None, set: self.any_settings() },
             10 => Call::ReadLink { ino: self.pick(&memory.others)? },

@@ -56,6 +56,56 @@ fn true_times_come_back_to_a_client_that_never_stops_using_the_directory() {
     world.audit();
 }
 
+#[test]
+fn every_client_shows_the_true_times_as_soon_as_the_writers_have_synced() {
+    for syncs_only_the_directory in [false, true] {
+        let (mut world, a, b) = cluster();
+        let walker = world.add_client();
+        share(&mut world, [a, b]);
+        for writer in [a, b] {
+            assert_eq!([walker, a, b].map(|client| attr(&mut world, client).nlink), [1; 3]);
+            must(&mut world, writer, async move |fs| match syncs_only_the_directory {
+                true => fs.fsync(fs.call(op::OpenDir { dir: fs.stat("d").await?.ino }).await?).await,
+                false => fs.syncfs().await,
+            });
+        }
+        let seen = attr(&mut world, walker);
+        assert_eq!(seen.nlink, 8);
+        assert_eq!([a, b, walker].map(|client| attr(&mut world, client)), [seen; 3]);
+        world.audit();
+    }
+}
+
+#[test]
+fn a_silent_watcher_delays_the_last_writers_sync_by_a_second_and_is_not_evicted() {
+    let (mut world, a, b) = cluster();
+    let walker = world.add_client();
+    share(&mut world, [a, b]);
+    must(&mut world, a, async |fs| fs.syncfs().await);
+    assert_eq!(attr(&mut world, walker).nlink, 1);
+    world.isolate(walker);
+    let began = world.now();
+    must(&mut world, b, async |fs| fs.syncfs().await);
+    let took = world.now() - began;
+    assert!((secs(1)..deputy_sim::millis(1500)).contains(&took), "{took:?}");
+    world.run_for(secs(5));
+    readmit(&mut world, walker);
+    assert_eq!((attr(&mut world, walker).nlink, evictions(&mut world)), (8, 0));
+    world.audit();
+}
+
+#[test]
+fn a_client_can_learn_the_true_times_from_writers_that_have_stopped_and_not_synced() {
+    let (mut world, a, b) = cluster();
+    let reader = world.add_client();
+    share(&mut world, [a, b]);
+    assert_eq!(attr(&mut world, reader).nlink, 1);
+    must(&mut world, reader, async |fs| fs.call(op::LearnTimes { dir: fs.stat("d").await?.ino }).await);
+    let seen = attr(&mut world, reader);
+    assert_eq!((seen.nlink, attr(&mut world, reader), attr(&mut world, a)), (8, seen, seen));
+    world.audit();
+}
+
 /// The holder has shown the time of its unsaved change. The other's change is saved first, with an earlier time.
 #[test]
 fn the_mtime_moves_when_another_changes_a_directory_behind_a_silent_writer_of_one_name() {
@@ -65,7 +115,7 @@ fn the_mtime_moves_when_another_changes_a_directory_behind_a_silent_writer_of_on
         let dir = must(&mut world, other, async |fs| fs.mkdir("e").await);
         let make = move |name| async move |fs: Fs| fs.make(place(dir, name), NewInode::File).await;
         for (client, name) in [(other, "w"), (holder, "x"), (other, "y"), (holder, "mine")] {
-            must(&mut world, client, async |fs| fs.syncfs().await);
+            must(&mut world, client, async |fs| fs.save().await);
             must(&mut world, client, make(name));
         }
         must(&mut world, holder, async move |fs| fs.list(dir).await);
@@ -94,13 +144,13 @@ fn the_mtime_moves_even_if_that_writer_is_back_before_its_change_is_ready() {
         let dir = must(&mut world, other, async |fs| fs.mkdir("e").await);
         let make = move |name| async move |fs: Fs| fs.make(place(dir, name), NewInode::File).await;
         for (client, name) in [(other, "w"), (holder, "x"), (other, "y"), (holder, "mine")] {
-            must(&mut world, client, async |fs| fs.syncfs().await);
+            must(&mut world, client, async |fs| fs.save().await);
             must(&mut world, client, make(name));
         }
         must(&mut world, holder, async move |fs| fs.list(dir).await);
         let log = must(&mut world, holder, async move |fs| {
             let log = fs.open_in(deputy_proto::OpenMode::WRITE, fs.stat("d/old").await?.ino).await?.0;
-            fs.syncfs().await.map(|()| log)
+            fs.save().await.map(|()| log)
         });
         world.isolate(holder);
         world.set_store_stalled(true);

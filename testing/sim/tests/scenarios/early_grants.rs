@@ -13,7 +13,7 @@ const SHARD: ShardId = ShardId(0);
 fn sharing() -> (World, ClientId, ClientId) {
     let (mut world, a, b) = cluster();
     for (client, path) in [(b, "d/k3"), (a, "d/9z"), (b, "d/w7"), (a, "d/e1")] {
-        must(&mut world, client, async move |fs| fs.touch(path).await.and(fs.syncfs().await));
+        must(&mut world, client, async move |fs| fs.touch(path).await.and(fs.save().await));
     }
     (world, a, b)
 }

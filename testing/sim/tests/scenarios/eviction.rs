@@ -124,12 +124,12 @@ fn a_silent_writer_is_not_evicted_for_lookups_of_names_that_it_does_not_hold() {
     let reader = world.add_client();
     must(&mut world, a, async |fs| fs.mkdir("own").await);
     for round in 0..3 {
-        must(&mut world, a, async move |fs| fs.touch(&format!("d/a{round}")).await.and(fs.syncfs().await));
-        must(&mut world, b, async move |fs| fs.touch(&format!("d/b{round}")).await.and(fs.syncfs().await));
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/a{round}")).await.and(fs.save().await));
+        must(&mut world, b, async move |fs| fs.touch(&format!("d/b{round}")).await.and(fs.save().await));
     }
     must(&mut world, reader, async |fs| fs.stat("d").await);
-    must(&mut world, a, async |fs| fs.touch("d/a3").await.and(fs.syncfs().await));
-    must(&mut world, b, async |fs| fs.touch("d/b3").await.and(fs.syncfs().await));
+    must(&mut world, a, async |fs| fs.touch("d/a3").await.and(fs.save().await));
+    must(&mut world, b, async |fs| fs.touch("d/b3").await.and(fs.save().await));
     world.isolate(a);
     must(&mut world, a, async |fs| fs.touch("own/result").await);
     must(&mut world, reader, async |fs| {

@@ -150,7 +150,7 @@ fn a_listing_lacks_none_of_the_listers_changes_while_showing_a_later_one() {
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.linger = secs(3));
     let rival = world.add_client();
     for round in 0..8 {
-        must(&mut world, a, async move |fs| fs.touch(&format!("d/a-{round}")).await.and(fs.syncfs().await));
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/a-{round}")).await.and(fs.save().await));
         must(&mut world, b, async move |fs| fs.touch(&format!("d/b-{round}")).await);
     }
     let dir = must(&mut world, a, async |fs| fs.stat("d").await).ino;

@@ -646,7 +646,7 @@ fn an_operators_eviction_in_a_rename_shortens_no_patience_on_the_other_shard() {
 fn a_listing_behind_its_own_mounts_upload_in_the_stores_long_tail_fits_in_the_recall_timeout() {
     let (mut world, a, b) = cluster();
     for (writer, path) in [(a, "d/a1"), (b, "d/b1"), (a, "d/a2"), (b, "d/b2")] {
-        must(&mut world, writer, async move |fs| fs.touch(path).await.and(fs.syncfs().await));
+        must(&mut world, writer, async move |fs| fs.touch(path).await.and(fs.save().await));
     }
     world.script_store([secs(6)]);
     must(&mut world, a, async |fs| fs.put("d/a3", "bytes").await);

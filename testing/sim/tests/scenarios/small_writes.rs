@@ -205,13 +205,13 @@ fn recall_before_a_bounce_at(distance: Duration, call: fn(Place) -> Call) {
     must(&mut world, a, async |fs| fs.put("d/first", line(0)).await);
     let dir = must(&mut world, b, async |fs| fs.stat("d/old").await.and(fs.stat("d").await)).ino;
     world.set_store_stalled(false);
-    assert_eq!(syncfs(&mut world, a), Ok(()));
+    must(&mut world, a, async |fs| fs.save().await);
 
     world.isolate(a);
     world.set_store_stalled(true);
     for (name, bytes) in [("small", "small".into()), ("sole", line(1))] {
         must(&mut world, a, async move |fs| fs.append(fs.create(place(dir, name), true).await?, bytes).await);
-        world.spawn(a, async |fs| fs.syncfs().await);
+        world.spawn(a, async |fs| fs.save().await);
         world.run_for(millis(200));
     }
     world.run_for(secs(16));

@@ -1,0 +1,82 @@
+//! The times that `tar` and `make` compare.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::thread;
+use std::time::SystemTime;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::harness::{TestCluster, bash};
+
+fn mtime(path: impl AsRef<Path>) -> SystemTime {
+    fs::metadata(path).unwrap().modified().unwrap()
+}
+
+/// The first two mounts fill `dir` at the same time.
+fn fill(cluster: &TestCluster, dir: &str) {
+    fs::create_dir(cluster.mount(0).join(dir)).unwrap();
+    thread::scope(|scope| {
+        for k in 0..2 {
+            let dir = cluster.mount(k).join(dir);
+            scope.spawn(move || {
+                (0..50).for_each(|n| fs::write(dir.join(format!("{k}.{n}")), "result").unwrap())
+            });
+        }
+    });
+}
+
+#[test]
+fn a_shared_directory_has_one_mtime_on_every_mount_as_soon_as_its_writers_have_synced() {
+    let cluster = TestCluster::up("--mounts 3");
+    for dir in ["by-syncfs", "by-fsync"] {
+        fill(&cluster, dir);
+        let stats = || [2, 0, 1].map(|k| fs::metadata(cluster.mount(k).join(dir)).unwrap());
+        for k in 0..2 {
+            // Each mount takes the directory to be changing, up to the last sync.
+            stats();
+            let open = File::open(cluster.mount(k).join(dir)).unwrap();
+            if dir == "by-syncfs" { rustix::fs::syncfs(open).unwrap() } else { open.sync_all().unwrap() }
+        }
+        let seen = [stats(), stats()].concat();
+        let seen = Vec::from_iter(seen.iter().map(|stat| (stat.modified().unwrap(), stat.nlink())));
+        assert_eq!(seen, [(seen[0].0, 2); 6], "{dir}");
+    }
+}
+
+#[test]
+fn tar_finds_no_change_in_a_shared_directory_whose_writers_have_ended_without_a_sync() {
+    let cluster = TestCluster::up("--mounts 3");
+    for k in [0, 2] {
+        fill(&cluster, &format!("out{k}"));
+        bash(&cluster.mount(k), &format!("set -o pipefail; tar -c out{k} | wc -c"));
+    }
+    fs::create_dir(cluster.mount(1).join("job")).unwrap();
+    bash(&cluster.mount(0), "set -o pipefail; touch job/f{1..50}; tar -c job | wc -c");
+}
+
+#[test]
+fn files_on_a_mount_and_on_a_local_disk_have_their_mtimes_in_the_order_of_writing() {
+    let (cluster, local) = (TestCluster::up("--mounts 1"), tempfile::tempdir().unwrap());
+    let places = [cluster.mount(0), local.path().to_owned()];
+    for round in 0..200 {
+        // New files, and then the same again. No `stat` comes between, which could itself move the kernel's clock.
+        let mut paths = places.each_ref().map(|place| place.join(format!("{}", round / 4)));
+        paths.rotate_left(round % 2);
+        paths.iter().for_each(|path| fs::write(path, "contents").unwrap());
+        assert!(mtime(&paths[0]) <= mtime(&paths[1]), "round {round}: {paths:?}");
+    }
+}
+
+/// This leaves other programs less time to move the kernel's clock on.
+#[test]
+fn a_file_in_memory_is_no_older_than_one_that_has_just_been_closed_on_a_mount() {
+    let cluster = TestCluster::up("--mounts 1");
+    let path = cluster.mount(0).join("file");
+    for round in 0..200 {
+        fs::write(&path, "contents").unwrap();
+        let later = File::from(memfd_create("later", MemfdFlags::CLOEXEC).unwrap());
+        assert!(mtime(&path) <= later.metadata().unwrap().modified().unwrap(), "round {round}");
+    }
+}

@@ -1,0 +1,52 @@
+# Times that `tar` and `make` compare
+
+## A finished directory showed the present
+
+**Problem.** `tar` failed with "file changed as we read it" on a directory that two mounts had filled and synced. A shared directory [shows the present](directory-times.md)
+while anybody holds names there. Writers kept those for 2 to 20 idle seconds, and each mount believed it for a second more.
+
+The kernel sends the same getattr for a `stat` and for a path that leads through. So whatever a `stat` costs, every walk costs too.
+
+| Option | |
+|---|---|
+| Flush the writers at each getattr | A recall for each walk, and a wait for the store in an outage. Nor would it do: a writer with a slower clock keeps its names, and its next change leaves the maximum as it was. Not built |
+| Tell a `stat` by the caller's system call | Needs `CAP_SYS_PTRACE` and the path. `realpath` stats every step. Not built |
+| A sync only marks its writer as finished, and the next `stat` recalls | Costs nothing unless somebody looks. But a walk would then wait for a dead writer, and have it evicted. Not built |
+| The shard tells watchers, and nobody waits for that | A program that hears of the sync by another route could still be ahead of the message. Not built |
+| **A sync gives the names back, and waits until the watchers have heard** | Chosen |
+| **An `fstat` after an `opendir` asks the writers** | Chosen too, for writers that never sync. A listing mostly follows, which asks them anyway |
+
+The sync waits for a second at most, since a silent watcher's belief ends by then. A writer that is asked for the times keeps its names if it changes one within 20 ms, so `ls` does not stop a busy job.
+
+**What the oracle found.** It now refuses the present for a directory whose writers have all synced.
+
+- The first version ended a sync without looking for losses again, though it had waited.
+- A directory counted as changing for as long as it counted as fought over, which the simulator sets to as much as 20 s. Those are now two marks.
+
+**Cost.** Three runs of each build in turn, on a machine with a load of 80 on 32 cores, 0.5 ms from the servers. The old build is a release build, and the new one a test build.
+
+| | 46539c7 | After |
+|---|---|---|
+| `deputy bench shared`, 64 sessions for 3 s: saved changes a second | 577,000; 828,000; 775,000 | 748,000; 697,000; 677,000 |
+| Round trips for each 1,000 changes | 1.14; 1.15; 1.18 | 1.04; 1.13; 1.08 |
+| Its median sync, in ms | 150; 103; 89 | 188; 199; 190 |
+| A create and an `fsync` of a shared directory, in ms | 4.0; 2.8; 5.3 | 9.9; 9.5; 14.9 |
+
+So a sync that follows work in a shared directory takes two round trips more, or three if it is the last, and the next create there has to ask for its name. An `fsync` of a file costs what it did.
+Fifteen patterns of sharing between three mounts, 10 ms from the servers, took the same round trips as before: `publish` 14.1 and 15.0 ms, `job_directory` 101.9 and 101.5, `ping_pong` 82.2 and 85.0.
+
+Several scenarios used `syncfs` to leave a client with names that are saved. They now `fsync` the top directory, which saves as much.
+
+## A local file looked older
+
+**Problem.** A mount stamps a change with the precise time. The kernel stamps a local file with its last tick, or from 6.13 with the latest precise stamp that any file has got.
+A new file in memory, made just after a `write` to a mount, looked older in 2,976 to 2,995 tries of 3,000.
+
+| Option | |
+|---|---|
+| Stamp with the coarse clock | From 6.13 a local file can have a later stamp than that, so the other order goes wrong, and `make` misses a change. Before, two changes in one tick would get one mtime, which a directory must not |
+| Coarse for files, precise for directories | A file would look older than the directory that it followed, on one mount |
+| **Have the kernel's clock pass the stamp** | Chosen. Then it was 0 of 3,000, three times |
+
+From 6.13 the mount pushes that clock, by touching a file in memory and reading its times: four system calls for each change. Before, it can only wait. A `close` does, unless the mtime has been set, as `tar` and `cp -p` do.
+That holds one thread to one written file for each tick, which is 250 a second on Debian. Other changes do not wait, so a directory can still be a tick ahead there.
