@@ -201,7 +201,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
-- [A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)](bug-raced-lookup-unmounts.md)
+- [A lookup beside a rename or a `chmod` unmounted what was below](bug-raced-lookup-unmounts.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)

@@ -10,5 +10,18 @@
 
 **Cost.** None.
 
-**Still open,** if the race is lost twice and the name is a symbolic link, a FIFO, a stranger's file in a sticky directory, or one that the mode alone does not open. The kernel must decide those. A lookup that took the name's right on the second pass might cure it, and was not tried.
-`nor_does_one_that_the_mode_forbids_give_estale` is expected to fail.
+## The other cases
+
+If the name is a symbolic link, a FIFO, a stranger's file in a sticky directory, or one that the mode alone does not open, the kernel must decide. So a second lost race still gave `ESTALE`.
+
+| Option | |
+|---|---|
+| Decide in the client core at the second loss | Can't follow a link or open a FIFO. Not built |
+| Answer the second pass's lookup with what the first has met, though that has gone | Needs no time limit. But if that pass ends early, the thread's next call would open a removed file. Not built |
+| Create the file at the second pass's lookup | The same mistake would create a file. Not built |
+| **Keep the name from other mounts until the second pass is over** | Chosen. At worst it is the old error |
+
+The mount has the right on the name when its create fails, and puts off recalls of that for half a second at most. So only a caller that is starved for longer can lose twice.
+Such an `open` also gets no try at moving a directory, which could use up its second pass.
+
+**Tests.** `permissions::an_open_that_the_mode_forbids…` and `an_open_that_keeps_losing_the_race_to_a_symbolic_link…`

@@ -1,4 +1,4 @@
-# A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)
+# A lookup beside a rename or a `chmod` unmounted what was below
 
 Found by a tester of the clients.
 
@@ -25,7 +25,7 @@ A request can also come with the old parent and the new name. To spare that [bro
 
 **Why no judge saw it.** The model kernel has no mounts, and a dropped dentry gives no wrong entry. No test on a real kernel had a mount below.
 
-**What is left.** The dentry is still dropped in these cases. Only the first has a test, `a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent`; the others are by reading.
+**What that left.** The dentry was still dropped in these cases. Only the first has a test, `a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent`; the others are by reading.
 
 - The mount loses its right on the old name before the rename is filed. To answer "found" without that right would be stale if another mount had made and removed the name meanwhile, and no shard keeps that history.
   To hold the recall until the filing would get a mount evicted for one starved caller.
@@ -35,3 +35,21 @@ A request can also come with the old parent and the new name. To spare that [bro
 **Cost.** Before 7.3, a lookup of a directory's last old name reads `/proc`, for as long as the mount holds that name. It may find the old name while the rename has yet to return, though another mount has seen the new one.
 A directory's rename to a longer name takes 1 to 50 ms more if others have just searched its parent, and paths through that wait until its caller has run.
 That wait has no limit, and no test. Beside a caller with 2 % of a CPU, another user's `stat` took up to 985 ms, where it had taken 83.
+
+## One rule
+
+All of those came from lookups that were on their way while the kernel moved the dentry, and had to be told from later ones afterwards. Now there are none (`departures.rs`).
+Each rename of a directory holds its old parent's getattrs from when it is made until it is filed. It is answered once each thread that has passed there has run, and the mount has read what they sent.
+So a lookup of the old name is a revalidation exactly if it was read before that answer. It needs no stack, no `CAP_SYS_PTRACE`, no limit of 50 ms, and no guess at a garbled name.
+A thread is let in only while other mounts can't have used the old name, so "found" is never stale, whatever they do afterwards.
+
+| Other options | |
+|---|---|
+| Let the recall wait for the filing, and require `CAP_SYS_PTRACE` | Leaves the starved caller, and ends mounts by ordinary users and in containers. Not built |
+| Answer the unterminated request, and hold nobody | `fuser` answers it with `ENOSYS` before any of our code sees it, so that takes a fork. Nor would it do for a long name, which the move frees before it is copied. Not built |
+| Give the dentry a timeout for the length of the rename | Then nobody revalidates it, and nobody is held. But it keeps that timeout under its new name, and 6.1 can't expire a dentry without dropping it. Not built |
+
+**Tests.** `a_moving_dentry_is_kept_though…` and its two neighbours in the simulator starve the renamer and the searcher in turn, and ask whether the dentry was ever dropped. They used to ask whether a lookup that began after the rename
+still found the old name. That lookup now waits, and finds nothing. On real kernels, `kernel::a_rename_beside_lookups…` has a mount without `CAP_SYS_PTRACE`, and a long name.
+
+**Cost.** The wait behind a starved thread now applies to every rename of a directory before 7.3, and not only to a longer name. The kernel makes every change and every new name in that parent wait for the renamer in any case.

@@ -65,16 +65,20 @@ or of a rename onto it, the kernel marks it as removed all the same. Whoever is 
 That needs the second pass, so a rename gets no try at a move. Nor do `mkdir` and the like, which never start over for their last name: on real mounts, 12 in 40,122 calls showed `ESTALE`.
 Nothing in a lookup says what it is for, so the mount reads `/proc/TID/syscall`, only when it has found a directory in a new place.
 
+A call that can't be read, as from io_uring or without `CAP_SYS_PTRACE`, gets no try either. It used to, and `mkdir` then showed `ESTALE`. The price is that such a mount never has `..` follow a move to another parent.
+
+## Cycles that are no longer there
+
+The kernel checks a rename for cycles before it asks us, by the parents that it last knew. But it looks both names up first, and the order of its requests shows that they are a rename's.
+If it has the other parent below what it finds, the mount looks up each name in between. If one has changed, that directory gets a new node, with nothing below it (`cycles.rs`).
+A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
+
 ## What is left
 
-- The kernel checks a rename for cycles before it asks us, so stale ancestry still gives `EINVAL` or `ENOTEMPTY`.
 - A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that
   has changed makes the kernel ask twice as well.
 
 These follow from the kernel's source, and have not been seen:
 
-- A caller whose system call can't be read, as with `io_uring`, is not spared as above.
-- A system call starts over only once. If a failed move has used that up, a create that then loses a race gives `ESTALE`. A removed directory
-  [no longer uses it up](bug-rename-spends-its-second-pass.md) for a rename.
 - A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s.
 - A second node that is made just as this mount ends a change to the directory could keep the attributes from before it, for a second.

@@ -1,90 +1,144 @@
-//! The old names of the directories that this mount renames.
+//! The old names of the directories that this mount renames, on kernels before 7.3.
 //!
-//! The kernel revalidates a dentry without its directory's lock. Before Linux 7.3, any answer but the same node has it drop
-//! that dentry, though a rename is moving it or has just done so. That detaches all that is mounted below, and breaks `getcwd`.
-//! So a revalidation of the old name is given the same node. Its caller found the dentry there before the rename returned.
+//! Those revalidate a dentry without its directory's lock, and drop it at any answer but the same node, though a rename is moving
+//! it or has just done so. That detaches all that is mounted below, and breaks `getcwd`. Nor does a lookup say that it is a
+//! revalidation. And before 6.14 its name is copied from the dentry only when the mount reads it, so a move garbles that.
 //!
-//! Before 6.14 a request's name is copied from the dentry only when the mount reads it, at the length that it had. A longer new
-//! name then lacks its end, and the request is refused unread. So such a rename *shuts* its old parent: getattrs are held until it is filed.
+//! So no lookup is on its way when the kernel moves the dentry. Once the client core has made the rename, it *shuts* its old parent:
+//!
+//! 1. That directory's getattrs are held, so nobody begins to search it.
+//! 2. The rename is answered when those who have begun have sent their lookups, and the mount has read them.
+//! 3. The directory opens when that answer is filed.
+//!
+//! The rename has the directory's lock until then. So each lookup of the old name that was read before its answer is a
+//! revalidation, and is given the same node. That is no stale answer, since its caller came in before another mount could use the name.
 
-use deputy_proto::{Ino, Name};
+use std::collections::BTreeMap;
+
+use deputy_client::CallId;
+use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::nodes::{Nodes, Occupants};
-use crate::request::{Dentry, NodeId};
+use crate::recipients::{Recipient, Recipients};
+use crate::request::{Dentry, NodeId, SILENCE};
 
-/// The latest for each old parent.
 #[derive(Default)]
-pub(crate) struct Departures(FxHashMap<NodeId, Departure>);
+pub(crate) struct Departures {
+    /// Whether the kernel needs any of this.
+    pub(crate) are_needed: bool,
+    /// By old parent, the latest.
+    latest: FxHashMap<NodeId, Departure>,
+    /// By old name and the time of the answer, for lookups that are slow to end.
+    answered: BTreeMap<(Dentry, Instant), (NodeId, Ino)>,
+}
 
 #[derive(Clone)]
-pub struct Departure {
-    pub from: Dentry,
-    to: Name,
-    /// Whether the kernel has since been given anything under the new name in the old parent, as by a rename within that.
-    is_new_name_given: bool,
-    pub node: NodeId,
-    pub ino: Ino,
-    /// Until it is, the rename has the directory's lock, so every lookup there is a revalidation.
-    pub is_answered: bool,
-    is_shut: bool,
+struct Departure {
+    from: Dentry,
+    dir: (NodeId, Ino),
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Asked(CallId),
+    Shut,
+    Answered,
+}
+
+/// What a getattr of a directory must wait for.
+pub enum Admission {
+    Open,
+    /// Only the client core knows whether this call has made its rename.
+    Unknown {
+        rename: CallId,
+        from: Dentry,
+    },
+    /// These must file a rename. That is nobody until it has been answered.
+    Shut(Vec<Recipient>),
+}
+
+/// What a lookup has to do with this mount's renames.
+pub enum OldName {
+    No,
+    /// It is the source of this call, which only the client core knows the state of.
+    Unknown {
+        rename: CallId,
+        node: NodeId,
+        ino: Ino,
+    },
+    /// It revalidates the dentry of this directory.
+    Of(NodeId, Ino),
 }
 
 impl Departures {
-    pub(crate) fn begin(&mut self, nodes: &Nodes, source: &Occupants, from: &Dentry, to: &Dentry) {
-        let Some(ino) = source.latest else { return };
+    pub(crate) fn begin(&mut self, nodes: &Nodes, rename: CallId, source: &Occupants, from: &Dentry) {
+        let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
-            let departure = Departure {
-                from: from.clone(),
-                to: to.name.clone(),
-                is_new_name_given: false,
-                node,
-                ino,
-                is_answered: false,
-                is_shut: false,
-            };
-            self.0.insert(from.parent, departure);
+            let departure = Departure { from: from.clone(), dir: (node, ino), stage: Stage::Asked(rename) };
+            self.latest.insert(from.parent, departure);
         }
     }
 
-    /// Returns whether the rename needs that.
-    pub(crate) fn shut(&mut self, from: &Dentry) -> bool {
-        self.0.get_mut(&from.parent).filter(|departure| !departure.is_answered).is_some_and(|departure| {
-            departure.is_shut = departure.to.len() > from.name.len();
-            departure.is_shut
-        })
-    }
-
-    pub(crate) fn shutting(&self, parent: NodeId) -> Option<&Departure> {
-        self.0.get(&parent).filter(|departure| departure.is_shut)
+    pub(crate) fn fail(&mut self, from: &Dentry) {
+        self.latest.remove(&from.parent);
     }
 
     /// The rename is about to be answered.
-    pub(crate) fn end(&mut self, from: &Dentry, has_succeeded: bool) {
-        match self.0.get_mut(&from.parent).filter(|departure| !departure.is_answered) {
-            Some(departure) if has_succeeded => departure.is_answered = true,
-            Some(_) => self.forget(from.parent),
-            None => {}
+    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry) {
+        if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
+            departure.stage = Stage::Answered;
+            self.answered.insert((from.clone(), now), departure.dir);
         }
     }
 
-    /// The kernel is being given something at `dentry`.
-    pub(crate) fn give(&mut self, dentry: &Dentry) {
-        if let Some(departure) = self.0.get_mut(&dentry.parent) {
-            departure.is_new_name_given |= departure.to == dentry.name;
+    /// The kernel has moved the dentry at `from`.
+    pub(crate) fn filed(&mut self, from: &Dentry) {
+        let is_over = |it: &Departure| it.from == *from && matches!(it.stage, Stage::Answered);
+        if self.latest.get(&from.parent).is_some_and(is_over) {
+            self.latest.remove(&from.parent);
         }
     }
 
-    /// The old parent may come with the new name. That stands for the old one only if it can't be meant as it is.
-    pub(crate) fn at(&self, nodes: &Nodes, dentry: &Dentry) -> Option<&Departure> {
-        let departure = self.0.get(&dentry.parent)?;
-        let is_back = nodes.location(departure.node)?.dentries().any(|at| *at == departure.from);
-        let is_garbled = departure.is_answered && !departure.is_new_name_given && dentry.name == departure.to;
-        let is_named = dentry.name == departure.from.name || is_garbled;
-        (is_named && !(departure.is_answered && is_back)).then_some(departure)
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        self.answered.retain(|&(_, answered), _| now.since(answered) < SILENCE);
     }
 
-    pub(crate) fn forget(&mut self, parent: NodeId) {
-        self.0.remove(&parent);
+    pub(crate) fn shut(&mut self, recipients: &Recipients, from: &Dentry) -> Option<Vec<Recipient>> {
+        let departure = self.latest.get_mut(&from.parent)?;
+        matches!(departure.stage, Stage::Asked(_)).then(|| {
+            departure.stage = Stage::Shut;
+            recipients.searching(from.parent)
+        })
+    }
+
+    pub(crate) fn admission(&self, recipients: &Recipients, dir: NodeId) -> Admission {
+        let Some(Departure { from, stage, .. }) = self.latest.get(&dir) else {
+            return Admission::Open;
+        };
+        match *stage {
+            Stage::Asked(rename) => Admission::Unknown { rename, from: from.clone() },
+            Stage::Shut => Admission::Shut(Vec::new()),
+            Stage::Answered => {
+                let renamers = recipients.renaming(from);
+                if renamers.is_empty() { Admission::Open } else { Admission::Shut(renamers) }
+            }
+        }
+    }
+
+    pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {
+        let Departures { latest, answered, .. } = self;
+        let mut later = answered.range((dentry.clone(), read)..).take_while(|((from, _), _)| from == dentry);
+        if let Some((_, &(node, ino))) = later.find(|&(&(_, answered), _)| read < answered) {
+            return OldName::Of(node, ino);
+        }
+        match latest.get(&dentry.parent).filter(|departure| departure.from == *dentry) {
+            Some(&Departure { stage: Stage::Asked(rename), dir: (node, ino), .. }) => {
+                OldName::Unknown { rename, node, ino }
+            }
+            Some(&Departure { stage: Stage::Shut, dir: (node, ino), .. }) => OldName::Of(node, ino),
+            _ => OldName::No,
+        }
     }
 }

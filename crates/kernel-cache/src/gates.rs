@@ -4,8 +4,6 @@
 //! If they still stand when the call is carried out, so does the kernel's verdict. That may rest on credentials that `/proc`
 //! does not show: below an overlay, a thread has those of whoever mounted it.
 
-use std::time::Duration;
-
 use deputy_client::{Call, Gate, Stat};
 use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
@@ -14,8 +12,6 @@ use crate::request::{Request, SILENCE, Tid};
 
 /// A rename is checked at both parents, and then at a directory that it moves.
 const MAX_GATES: usize = 3;
-/// For this long after a check, a thread may have yet to send the request that follows it.
-const RECENT: Duration = Duration::from_secs(1);
 
 /// For each thread, the latest first.
 #[derive(Default)]
@@ -37,10 +33,9 @@ impl Gates {
         self.of(thread).first().filter(|&&(told, _)| told == ino).map(|&(_, gate)| gate)
     }
 
-    /// The threads that have been checked at `ino` of late, and at nothing after it.
-    pub(crate) fn last_at(&self, ino: Ino, now: Instant) -> impl Iterator<Item = Tid> {
-        let recent = self.0.iter().filter(move |(_, (_, asked))| now.since(*asked) < RECENT);
-        recent.map(|(&thread, _)| thread).filter(move |&thread| self.passed(thread, ino).is_some())
+    /// The inode at which the thread has been checked last.
+    pub(crate) fn latest(&self, thread: Tid) -> Option<Ino> {
+        self.of(thread).first().map(|&(ino, _)| ino)
     }
 
     /// A call does not name the directory that it moves, but that is the last to be checked.

@@ -15,10 +15,11 @@
 //!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
 //! 2. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
 //!
-//! The kernel also counts links by itself, and can count a removal twice (`links.rs`). And it decides some renames by itself (`pairs.rs`).
+//! The kernel also counts links by itself, and can count a removal twice (`links.rs`). And it decides some renames by itself (`pairs.rs`, `cycles.rs`).
 //! Old ones must not be told too soon that a directory has left its name (`departures.rs`).
 
 mod cache;
+mod cycles;
 mod departures;
 mod ends;
 mod gates;
@@ -33,7 +34,7 @@ mod request;
 mod settle;
 
 pub use cache::{KernelCache, Rename, Rmdir};
-pub use departures::Departure;
+pub use departures::{Admission, OldName};
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;
 pub use recipients::{CHECK_INTERVAL, Recipient};

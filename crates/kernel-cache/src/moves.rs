@@ -12,7 +12,8 @@
 //! finds anything in it. So the call must not succeed if another mount has since moved that directory away. A rename
 //! is then made to start over, and is given a *decoy* for its target: a new node, which nobody else is told of.
 //! A `rename` must keep its second pass for that, so it gets no try at a move. Under its own locks, most would fail anyway.
-//! Nor does any other call that makes a name, `open` aside: if the lookup of that name fails, those do not start over at all.
+//! Nor does any other call that makes a name: an `open` needs its second pass if it loses the race for that name, and the others
+//! do not start over at all if its lookup fails. Nor does a call that can't be read, since it may be one of those.
 
 use std::time::Duration;
 

@@ -64,6 +64,9 @@ pub trait Kernel {
     /// Whether a revalidation that fails has it drop the dentry at once, and detach what is mounted there or below.
     fn drops_names_at_once(&self) -> bool;
 
+    /// Returns once each request that it has queued so far has its [`Origin`](crate::Origin).
+    async fn await_unread_requests(&self);
+
     /// The last name of the mount point.
     fn top_name(&self) -> Option<Name>;
 
@@ -138,6 +141,9 @@ pub trait Callers {
 
     /// Whether the system call that it waits in makes a name, other than by `open`: `rename`, `mkdir`, `link` and the like.
     fn is_making_name(&self, thread: Tid) -> bool;
+
+    /// Whether that system call is seen to be one that starts over at `ESTALE`, and needs its second pass for nothing else.
+    async fn has_pass_to_spare(&self, thread: Tid) -> bool;
 
     /// Whether the lookup that it waits for is seen to be about a dentry that the kernel has.
     async fn is_revalidating(&self, thread: Tid) -> bool;

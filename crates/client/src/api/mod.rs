@@ -22,4 +22,4 @@ pub use hashing::{HashJob, Hashed};
 pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};
 pub(crate) use pack_bytes::PackBytes;
-pub use results::{Created, Done, Found, Listing, LookupResult, Opened, Piece, Stat, Unnamed};
+pub use results::{Created, Departure, Done, Found, Listing, LookupResult, Opened, Piece, Stat, Unnamed};

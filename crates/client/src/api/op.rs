@@ -5,9 +5,12 @@
 use bytes::Bytes;
 use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space, Xattrs};
 
+use super::CallId;
 use super::args::{self, Allocation, Handle, NewInode, Position, Victim, XattrChange};
 use super::loss::{LossId, Losses};
-use super::results::{Created, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat, Unnamed};
+use super::results::{
+    Created, Departure, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat, Unnamed,
+};
 
 /// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
 pub trait Operation: Into<Call> + 'static {
@@ -66,8 +69,8 @@ macro_rules! operations {
 
 operations! {
     Lookup { place: Place } -> LookupResult;
-    /// The directory that this client has just renamed away from `place`, if it has held that name since, and left it free. Never waits.
-    Departed { place: Place } -> Option<Ino>;
+    /// How far the call `rename` has got with the directory at `place`. Never waits.
+    Departed { rename: CallId, place: Place } -> Departure;
     GetAttr { ino: Ino } -> Stat;
     /// Has `GetAttr` show a shared directory's true times, if its writers have stopped. It costs each of them a flush.
     LearnTimes { dir: Ino } -> ();
@@ -81,6 +84,9 @@ operations! {
     Make { place: Place, perm: u16, inode: NewInode } -> Found;
     /// `open` with `O_CREAT`.
     Create { place: Place, perm: u16, exclusive: bool, truncate: bool, mode: OpenMode } -> Created;
+    /// A `Create` that fails with `Stale` keeps its name from other clients for a moment, so that the kernel can look again. This
+    /// says that it has. Never waits.
+    Unreserve { place: Place } -> ();
     Link { ino: Ino, place: Place } -> Found;
     Unlink { place: Place } -> Unnamed;
     Rmdir { place: Place, victim: Victim } -> Unnamed;

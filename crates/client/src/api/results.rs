@@ -36,6 +36,17 @@ pub enum LookupResult {
     Absent,
 }
 
+/// How far a directory's rename has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// It waits, and has had no effect.
+    NotYet,
+    /// It is made. This client has held the old name since, and left it free.
+    Unseen,
+    /// Other clients may have used the old name since, or the call has failed, or has yet to come.
+    Unknown,
+}
+
 /// A directory's entries at one moment, without `.` and `..`.
 #[derive(Clone, Debug)]
 pub struct Listing {
@@ -115,7 +126,7 @@ macro_rules! results {
 
 results! {
     Found(Found),
-    Departed(Option<Ino>),
+    Departed(Departure),
     Stat(Stat),
     Xattrs(Xattrs),
     Link(Bytes),

@@ -9,6 +9,7 @@ mod changes;
 mod contents;
 mod dir;
 mod node;
+mod reservations;
 mod rights;
 mod table;
 mod times;
@@ -52,6 +53,10 @@ pub(crate) struct Cache {
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
     unfinished: FxHashMap<Ino, Instant>,
+    /// When the latest `syncfs` began that has saved its work.
+    synced_at: Instant,
+    /// Each with its end, oldest first.
+    reservations: Vec<(Place, Instant)>,
 }
 
 /// For an inode that the caller knows to be cached.

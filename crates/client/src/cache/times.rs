@@ -43,13 +43,17 @@ impl Cache {
         self.unfinished.insert(dir, now);
     }
 
-    /// The directories that others may take to be changing because of this client.
-    pub(crate) fn unfinished_dirs(&self) -> impl Iterator<Item = Ino> {
-        self.unfinished.keys().copied()
-    }
-
-    pub(crate) fn is_unfinished(&self, ino: Ino) -> bool {
-        self.unfinished.contains_key(&ino)
+    /// A sync that `began` then has saved all earlier work, and speaks for `only` one inode, or for all. Returns the directories
+    /// among those that others may take to be changing because of this client.
+    pub(crate) fn note_synced(&mut self, only: Option<Ino>, began: Instant) -> Vec<Ino> {
+        let Some(ino) = only else {
+            self.synced_at = self.synced_at.max(began);
+            return self.unfinished.keys().copied().collect();
+        };
+        if let Some(dir) = self.dir_mut(ino).filter(|dir| dir.names_changed_at <= began) {
+            dir.names_changed_at = Instant::default();
+        }
+        Vec::from_iter(self.unfinished.contains_key(&ino).then_some(ino))
     }
 
     /// Its shard has answered a query to finish it, for which this client had stopped writing by `asked`.

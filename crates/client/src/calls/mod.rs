@@ -121,6 +121,11 @@ impl Calls {
         true
     }
 
+    /// Whether that call waits, and has had no effect.
+    pub(crate) fn is_without_effect(&self, id: CallId) -> bool {
+        self.waiting.values().any(|call| call.state.id() == id && call.state.has_had_no_effect())
+    }
+
     fn find_mut(&mut self, id: CallId) -> Option<&mut PendingCall> {
         self.waiting
             .values_mut()

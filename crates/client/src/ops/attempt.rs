@@ -33,7 +33,7 @@ pub(crate) struct Attempt<'a> {
     pub(super) read_ahead: &'a mut ReadAhead,
     pub(super) spreading: &'a mut Spreading,
     pub(super) recalls: &'a Recalls,
-    other_calls: &'a Calls,
+    pub(super) other_calls: &'a Calls,
 }
 
 impl<'a> Attempt<'a> {

@@ -6,7 +6,7 @@ use deputy_proto::{AclDigest, Attr, Glimpse, Ino, Intent, Kind, Mode, Place};
 
 use super::attempt::Attempt;
 use super::permission::Access;
-use crate::api::{Found, FsError, Listing, LookupResult, Stat};
+use crate::api::{CallId, Departure, Found, FsError, Listing, LookupResult, Stat};
 use crate::runtime::{OpError, OpResult, Wait};
 
 /// How often a lookup starts over because the inode that it found has gone in the meantime.
@@ -62,6 +62,15 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         at.wb.cache.set_parent(at.wb.rt, target.ino, place.dir);
     }
     Ok(LookupResult::Found(Found { stat }))
+}
+
+pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Departure {
+    let is_valid = || at.wb.sessions[at.wb.cache.home_of(place.dir)].ensure_lease(at.now()).is_ok();
+    match at.wb.cache.has_departed(place) {
+        _ if at.other_calls.is_without_effect(rename) => Departure::NotYet,
+        true if is_valid() => Departure::Unseen,
+        _ => Departure::Unknown,
+    }
 }
 
 pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {

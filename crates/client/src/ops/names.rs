@@ -49,7 +49,10 @@ pub(super) fn create(
             let Opened { stat, handle, mode } = files::open(at, existing.ino, mode, truncate)?;
             Ok(Created { found: Found { stat }, handle, mode })
         }
-        _ => Err(FsError::Stale.into()),
+        _ => {
+            at.wb.cache.reserve(at.now(), place);
+            Err(FsError::Stale.into())
+        }
     }
 }
 

@@ -49,12 +49,11 @@ pub(super) fn ensure_finished(at: &mut Attempt<'_>, sync: &mut Syncing) -> OpRes
 
 /// Returns those that their shards are to hear of. A shard that gives no lease would give no answer either.
 fn finish_dirs(at: &mut Attempt<'_>, purpose: &SyncPurpose) -> Vec<Ino> {
-    let mut dirs = match *purpose {
-        SyncPurpose::Fsync(handle) => {
-            Vec::from_iter(at.wb.handles.inode(handle).ok().filter(|&ino| at.wb.cache.is_unfinished(ino)))
-        }
-        _ => at.wb.cache.unfinished_dirs().collect(),
+    let only = match *purpose {
+        SyncPurpose::Fsync(handle) => at.wb.handles.inode(handle).ok(),
+        _ => None,
     };
+    let mut dirs = at.wb.cache.note_synced(only, at.call.began());
     dirs.retain(|&dir| {
         !probe::planted(Bug::SyncKeepsNames)
             && stop_writing(at, dir)
@@ -66,12 +65,13 @@ fn finish_dirs(at: &mut Attempt<'_>, purpose: &SyncPurpose) -> Vec<Ino> {
 /// Returns false if later calls have changed `dir`.
 fn stop_writing(at: &mut Attempt<'_>, dir: Ino) -> bool {
     let wb = &mut at.wb;
-    if let Some(node) = wb.cache.get(dir).filter(|node| node.writes_names()) {
+    if let Some(node) = wb.cache.get(dir).filter(|node| !node.holds(Mode::Write)) {
         let saved = wb.stream(node.home()).saved();
         if node.name_rights().iter().any(|right| right.last_batch() > saved) {
             return false;
         }
-        if node.whole().is_none() && node.name_rights().iter().all(|right| right.mode() == Mode::Write) {
+        if node.whole().is_none() {
+            // That covers any grant that it has ignored.
             wb.release(dir);
         } else {
             wb.release_names(dir, |_, right| right.mode() == Mode::Write);

@@ -135,6 +135,7 @@ impl<'a> Responder<'a> {
         }
         let ready_at =
             (open.since + hold).max(self.target_ready_by(open)).max(self.quiet_by(open).unwrap_or_default());
+        let ready_at = ready_at.max(self.wb.cache.reserved_until(&open.recall, open.since));
         if ready_at > now {
             self.wb.rt.set_timer(ready_at);
             return Readiness::Blocked;

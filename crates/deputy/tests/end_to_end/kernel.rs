@@ -198,8 +198,8 @@ fn is_at(open: &File, path: &Path) -> bool {
 }
 
 /// Renames a directory between two paths, beside threads that ask for both.
-fn rename_beside_lookups(options: &str, paths: [&str; 2]) {
-    let cluster = TestCluster::up(&format!("--mounts 1 {NO_TIMEOUTS} {options}"));
+fn rename_beside_lookups(up: fn(&str) -> TestCluster, options: &str, paths: [&str; 2]) {
+    let cluster = up(&format!("--mounts 1 {NO_TIMEOUTS} {options}"));
     bash(&cluster.mount(0), "mkdir p q");
     let (top, full) = (File::open(cluster.mount(0)).unwrap(), paths.map(|path| cluster.mount(0).join(path)));
     let mut below = Cover::new(full[0].join("out"), "size=4k");
@@ -220,16 +220,27 @@ fn rename_beside_lookups(options: &str, paths: [&str; 2]) {
 
 #[test]
 fn a_rename_beside_lookups_of_the_old_name_unmounts_nothing() {
-    rename_beside_lookups("", ["new", "old"]);
+    rename_beside_lookups(TestCluster::up, "", ["new", "old"]);
 }
 
 #[test]
-fn nor_does_one_between_directories_that_waits_to_be_saved() {
-    rename_beside_lookups("--sync", ["p/new", "q/old"]);
+fn a_rename_beside_lookups_unmounts_nothing_on_a_mount_that_cannot_see_its_callers() {
+    rename_beside_lookups(TestCluster::up_with_hidden_calls, "", ["new", "old"]);
+}
+
+/// A name of 40 bytes is not kept within its dentry, and is freed at the move.
+#[test]
+fn a_rename_beside_lookups_unmounts_nothing_between_a_short_name_and_a_long_one() {
+    rename_beside_lookups(TestCluster::up, "", ["new", "a-name-that-is-longer-than-a-dentry-has-room-for"]);
 }
 
 #[test]
-fn nor_does_a_chmod_that_shuts_out_those_who_look() {
+fn a_rename_between_directories_that_waits_to_be_saved_unmounts_nothing() {
+    rename_beside_lookups(TestCluster::up, "--sync", ["p/new", "q/old"]);
+}
+
+#[test]
+fn a_chmod_that_shuts_out_those_who_look_unmounts_nothing() {
     let cluster = open_cluster(&format!("--mounts 1 {NO_TIMEOUTS}"));
     let (top, names) = (cluster.mount(0).join("top"), ["dir", "file"]);
     let _below = Cover::new(top.join("dir/out"), "size=4k");
@@ -251,7 +262,7 @@ fn nor_does_a_chmod_that_shuts_out_those_who_look() {
 }
 
 #[test]
-fn nor_does_a_rename_that_is_killed() {
+fn a_rename_that_is_killed_unmounts_nothing() {
     let cluster = TestCluster::up(&format!("--mounts 1 --sync {NO_TIMEOUTS}"));
     let [old, new] = ["old", "new"].map(|name| cluster.mount(0).join(name));
     let mut below = Cover::new(old.join("out"), "size=4k");

@@ -437,32 +437,50 @@ fn move_out(cluster: &TestCluster) -> File {
 }
 
 #[test]
-#[should_panic(expected = "known issue: old parent")]
+#[should_panic(expected = "limit: old parent")]
 fn a_program_inside_a_moved_directory_sees_its_new_parent_at_once() {
     let cluster = TestCluster::up("--mounts 2");
     let inside = move_out(&cluster);
     let (parent, top) = (ino(through(&inside).join("..")), ino(cluster.mount(0)));
-    assert_eq!(parent, top, "known issue: old parent");
+    assert_eq!(parent, top, "limit: old parent");
 }
 
 /// `getcwd` and the links in `/proc` are read off the same dentries.
 #[test]
-#[should_panic(expected = "known issue: old path")]
+#[should_panic(expected = "limit: old path")]
 fn a_program_inside_a_moved_directory_sees_its_new_path_at_once() {
     let cluster = TestCluster::up("--mounts 2");
     let path = fs::read_link(through(&move_out(&cluster))).unwrap();
-    assert_ne!(path, cluster.mount(0).join("a/b"), "known issue: old path");
+    assert_ne!(path, cluster.mount(0).join("a/b"), "limit: old path");
     assert_eq!(path, cluster.mount(0).join("b"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: undone cycle")]
 fn a_rename_is_not_refused_for_a_cycle_that_another_mount_has_undone() {
     let cluster = TestCluster::up("--mounts 2");
     let inside = move_out(&cluster);
-    let renamed = errno(fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")));
-    assert_ne!(renamed, Some(Errno::INVAL), "known issue: undone cycle");
-    assert_eq!(renamed, None);
+    fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
+    assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("b"))), [["a"]; 2]);
+}
+
+#[test]
+fn a_directory_can_be_replaced_from_below_a_former_child_that_another_mount_has_moved_out() {
+    let cluster = TestCluster::up("--mounts 2");
+    let inside = move_out(&cluster);
+    bash(&cluster.mount(1), "mkdir -p b/new/inner");
+    fs::rename(through(&inside).join("new"), cluster.mount(0).join("a")).unwrap();
+    assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("a"))), [["inner"]; 2]);
+}
+
+#[test]
+fn a_rename_that_would_make_a_true_cycle_is_refused_and_drops_no_dentry() {
+    let cluster = TestCluster::up("--mounts 1");
+    bash(&cluster.mount(0), "mkdir -p a/b/c/d");
+    let (top, path) = (cluster.mount(0).join("a"), cluster.mount(0).join("a/b/c"));
+    let (above, inside) = (File::open(&top).unwrap(), File::open(&path).unwrap());
+    assert_eq!(errno(fs::rename(&top, through(&inside).join("a"))), Some(Errno::INVAL));
+    assert_eq!(errno(fs::rename(through(&inside).join("d"), &top)), Some(Errno::NOTEMPTY));
+    assert_eq!(fs::read_link(through(&above)).unwrap(), top);
 }
 
 #[test]
@@ -484,7 +502,7 @@ fn a_directory_that_its_own_mount_has_removed_lasts_while_it_is_open() {
 
 /// This kernel has not heard of the removal, so it does not forget the directory.
 #[test]
-fn one_that_another_mount_has_removed_is_freed_though_this_one_has_changed_it_since() {
+fn a_directory_that_another_mount_has_removed_is_freed_though_this_one_has_changed_it_since() {
     let cluster = TestCluster::up("--mounts 2");
     let inodes = || rustix::fs::statvfs(cluster.mount(1)).map(|it| it.f_files - it.f_ffree).unwrap();
     let before = inodes();

@@ -1,7 +1,7 @@
 //! Who may do what, when the kernel's word is not enough.
 
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
 use crate::harness::TestCluster;
-use crate::harness::{bash, succeed};
+use crate::harness::{bash, succeed, under_load};
 use crate::posix::open_cluster;
 
 const USER: u32 = 1234;
@@ -209,12 +209,17 @@ fn an_open_that_only_reads_and_keeps_losing_the_race_to_create_needs_no_right_to
     assert_eq!(stale_opens(&open_cluster("--mounts 3 --shards 1"), 0o444, 400), 0);
 }
 
-/// It should be `EACCES`. Symbolic links, ACLs and strangers' files in sticky directories go the same way.
+/// It gives `EACCES`. ACLs and strangers' files in sticky directories go the same way.
 #[test]
-#[should_panic(expected = "known issue: two lost races to create")]
-fn nor_does_one_that_the_mode_forbids_give_estale() {
+fn an_open_that_the_mode_forbids_and_that_keeps_losing_the_race_to_create_gives_no_estale() {
     let cluster = open_cluster("--mounts 3 --shards 1");
-    for _ in 0..200 {
-        assert_eq!(stale_opens(&cluster, 0, 50), 0, "known issue: two lost races to create");
-    }
+    assert_eq!(stale_opens(&cluster, 0, 1000), 0);
+}
+
+#[test]
+fn an_open_that_keeps_losing_the_race_to_a_symbolic_link_gives_no_estale() {
+    let cluster = open_cluster("--mounts 4 --shards 1");
+    let link = cluster.mount(3).join("lock");
+    fs::write(cluster.mount(3).join("target"), "").unwrap();
+    under_load(2, |_| _ = symlink("target", &link), || assert_eq!(stale_opens(&cluster, 0o666, 500), 0));
 }

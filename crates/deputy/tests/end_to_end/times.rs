@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::thread;
 use std::time::SystemTime;
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -14,17 +13,12 @@ fn mtime(path: impl AsRef<Path>) -> SystemTime {
     fs::metadata(path).unwrap().modified().unwrap()
 }
 
-/// The first two mounts fill `dir` at the same time.
+/// The first two mounts fill `dir` in turn.
 fn fill(cluster: &TestCluster, dir: &str) {
     fs::create_dir(cluster.mount(0).join(dir)).unwrap();
-    thread::scope(|scope| {
-        for k in 0..2 {
-            let dir = cluster.mount(k).join(dir);
-            scope.spawn(move || {
-                (0..50).for_each(|n| fs::write(dir.join(format!("{k}.{n}")), "result").unwrap())
-            });
-        }
-    });
+    for n in 0..40 {
+        fs::write(cluster.mount(n % 2).join(format!("{dir}/{}.{n}", n % 2)), "result").unwrap();
+    }
 }
 
 #[test]

@@ -32,7 +32,9 @@ use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::read_call::ReadCall;
 use super::reader::Reader;
-use super::system_call::{Batch, Flock, Vector, append_flag, is_ftruncate, paths_to_change};
+use super::system_call::{
+    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
+};
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
@@ -269,6 +271,10 @@ impl Kernel for Linux {
         self.drops_names_at_once
     }
 
+    async fn await_unread_requests(&self) {
+        self.reader().catch_up().await;
+    }
+
     fn top_name(&self) -> Option<Name> {
         self.top_name.clone()
     }
@@ -328,6 +334,10 @@ impl Callers for Linux {
 
     fn is_making_name(&self, thread: Tid) -> bool {
         Task::from(thread).is_making_name()
+    }
+
+    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
+        has_pass_to_spare(&self.system_call(thread).await)
     }
 
     async fn is_revalidating(&self, thread: Tid) -> bool {

@@ -4,11 +4,14 @@
 //! that to its core. Otherwise it spins a little for the next request, which saves waking its own core.
 
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 use std::{io, thread};
 
 use async_task::Runnable;
+use futures_timer::Delay;
 
 use super::workers::Workers;
 use crate::load::{has_requests, spin};
@@ -21,6 +24,9 @@ const STREAK: u32 = 16;
 const MAX_WORKERS: usize = 8;
 /// A worker is worth a core of its own only if programs have several.
 const CORES_PER_WORKER: usize = 4;
+/// More requests than ever wait in the kernel at once. A busy mount's queue may never be empty.
+const LONGEST_QUEUE: u64 = 1 << 14;
+const LOOK_INTERVAL: Duration = Duration::from_micros(100);
 
 pub(crate) struct Reader {
     device: BorrowedFd<'static>,
@@ -30,6 +36,8 @@ pub(crate) struct Reader {
     /// Who made the latest request, and how many in a row.
     caller: AtomicU32,
     streak: AtomicU32,
+    requests: AtomicU64,
+    thread: OnceLock<Task>,
 }
 
 impl Reader {
@@ -37,12 +45,22 @@ impl Reader {
     pub(crate) fn new(device: BorrowedFd<'static>, placement: &'static Placement) -> io::Result<Reader> {
         let count = (thread::available_parallelism()?.get() / CORES_PER_WORKER).min(MAX_WORKERS);
         let workers = (count > 0).then(|| Workers::start(count)).transpose()?;
-        Ok(Reader { device, placement, workers, caller: 0.into(), streak: 0.into() })
+        Ok(Reader {
+            device,
+            placement,
+            workers,
+            caller: 0.into(),
+            streak: 0.into(),
+            requests: 0.into(),
+            thread: OnceLock::new(),
+        })
     }
 
     /// A request has been read.
     pub(super) fn note(&self, task: Task) {
         self.placement.count_request();
+        self.requests.fetch_add(1, Release);
+        self.thread.get_or_init(|| Task(rustix::thread::gettid().as_raw_pid().cast_unsigned()));
         if task.is_visible() {
             let is_same = self.caller.swap(task.0, Relaxed) == task.0;
             self.streak.store(if is_same { self.streak.load(Relaxed).saturating_add(1) } else { 1 }, Relaxed);
@@ -73,6 +91,20 @@ impl Reader {
         task.run();
         if self.workers.is_some() && !self.placement.is_following() {
             spin(|| has_requests(self.device).then_some(()));
+        }
+    }
+
+    /// Returns once every request that the kernel has queued so far has been read, and begun.
+    pub(super) async fn catch_up(&self) {
+        let count = || self.requests.load(Acquire);
+        let until = count() + LONGEST_QUEUE;
+        while has_requests(self.device) && count() < until {
+            Delay::new(LOOK_INTERVAL).await;
+        }
+        // It may have one in hand, which is behind it once it sleeps or has counted the next.
+        let until = count() + 2;
+        while count() < until && self.thread.get().is_some_and(|reader| reader.state() != Some('S')) {
+            Delay::new(LOOK_INTERVAL).await;
         }
     }
 

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use deputy_serve::{AppendFlag, FromEnd, Pieces};
 
-use crate::task::Task;
+use crate::task::{NAME_MAKERS, Task};
 
 /// Its numbers for 64-bit and for 32-bit programs.
 const PWRITEV2: &[libc::c_long] = &[
@@ -81,6 +81,11 @@ pub(super) fn paths_to_change(call: &str) -> Vec<u64> {
     let paths =
         number(call).and_then(|number| known.find(|(it, _)| *it == number)).map_or(&[][..], |it| it.1);
     paths.iter().filter_map(|&index| argument(call, index)).collect()
+}
+
+/// Not if it is hidden, or makes or removes a name.
+pub(super) fn has_pass_to_spare(call: &str) -> bool {
+    number(call).is_some_and(|number| !NAME_MAKERS.contains(&number)) && paths_to_change(call).is_empty()
 }
 
 pub(super) fn number(call: &str) -> Option<libc::c_long> {

@@ -69,13 +69,11 @@ impl<H: Host> Server<H> {
             // The read may be served from cached pages, so this is the last chance to fail it.
             self.call(origin, op::Flush { handle }).await?;
         }
-        let Cacheable { reply, receipt } = self.reply(origin, |cache| cache.getattr(node, &stat)).await;
-        if self.host.drops_names_at_once() && self.inspect_cache(|cache| cache.shut_by(node)).is_some() {
-            Box::pin(self.await_opening(node)).await;
-        }
+        let Cacheable { reply, receipt } =
+            self.reply_when_open(origin, node, |cache| cache.getattr(node, &stat)).await?;
         let Some(ticket) = reply else { return Ok(Cacheable { reply: attr_reply(&stat), receipt }) };
         Box::pin(self.hold(origin.request.thread, ticket)).await?;
-        let reply = self.reply(origin, |cache| cache.after_hold(ticket, &stat)).await;
+        let reply = self.reply_when_open(origin, node, |cache| cache.after_hold(ticket, &stat)).await?;
         Ok(reply.map(|()| attr_reply(&stat)))
     }
 

@@ -1,50 +1,65 @@
-//! Lookups of a dentry that is still good, which an old kernel would drop at any answer but its node.
+//! Lookups of a dentry that is still good, which an old kernel would drop at any answer but its node: see `departures.rs` in
+//! `deputy_kernel_cache`.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use deputy_client::{LookupResult, Stat, op};
-use deputy_kernel_cache::{Dentry, NodeId, Rename, Tid};
-use futures_util::future::select;
+use deputy_client::{Departure, LookupResult, Stat, op};
+use deputy_kernel_cache::{Admission, Dentry, NodeId, OldName, Rename, Reply};
+use deputy_proto::Instant;
 
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
+use crate::reply::Cacheable;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(500);
-/// A thread that is awake may be at other work, so a rename waits for it only this long.
-const PATIENCE_WITH_SEARCHERS: Duration = Duration::from_millis(50);
 
 impl<H: Host> Server<H> {
-    /// Before a rename is answered: sees to it that no lookup is on its way when the kernel gives a directory a longer name.
+    /// Before a rename is answered: sees to it that no lookup is on its way when the kernel moves a directory's dentry.
     pub(super) async fn clear_the_way(&self, rename: &Rename) {
-        let searchers = self.with(|cache| cache.shut(self.host.now(), rename)).await;
-        if !searchers.is_empty() {
-            select(pin!(self.await_rest(&searchers)), pin!(self.host.sleep(PATIENCE_WITH_SEARCHERS))).await;
+        if let Some(searchers) = self.with(|cache| cache.shut(rename)).await {
+            self.await_recipients(&searchers).await;
+            self.host.await_unread_requests().await;
         }
     }
 
-    /// It takes two looks in a row, since a thread also sleeps for the reply that lets it in.
-    async fn await_rest(&self, threads: &[Tid]) {
-        let mut quiet_looks = 0;
-        while quiet_looks < 2 {
-            self.host.sleep(LOOK_INTERVAL).await;
-            quiet_looks += 1;
-            for &thread in threads {
-                if self.host.is_awake(thread) || self.host.is_revalidating(thread).await {
-                    quiet_looks = 0;
+    /// For a getattr, which may let its caller search `node`. Makes the reply with `say` once no rename is in the way.
+    pub(super) async fn reply_when_open<T>(
+        &self,
+        origin: Origin,
+        node: NodeId,
+        say: impl Fn(&mut Reply<'_>) -> T,
+    ) -> Result<Cacheable<T>> {
+        loop {
+            if self.host.drops_names_at_once() {
+                Box::pin(self.await_opening(origin, node)).await?;
+            }
+            if let Some(reply) =
+                self.try_reply(origin, |cache| (!cache.is_shut(node)).then(|| say(cache))).await
+            {
+                return Ok(reply);
+            }
+        }
+    }
+
+    /// Whoever comes in will find the old name. So that must still have the directory, as far as other mounts can know.
+    async fn await_opening(&self, origin: Origin, node: NodeId) -> Result<()> {
+        loop {
+            match self.inspect_cache(|cache| cache.admission(node)) {
+                Admission::Open => return Ok(()),
+                Admission::Unknown { rename, from } => {
+                    let departed = op::Departed { rename, place: self.place(&from) };
+                    if self.call(origin.about(node), departed).await? != Departure::Unknown {
+                        return Ok(());
+                    }
                 }
+                Admission::Shut(renamers) if !renamers.is_empty() => {
+                    self.await_recipients(&renamers).await;
+                    continue;
+                }
+                Admission::Shut(_) => {}
             }
-        }
-    }
-
-    /// For a getattr, which may let its caller search `node`.
-    pub(super) async fn await_opening(&self, node: NodeId) {
-        while let Some(renamers) = self.inspect_cache(|cache| cache.shut_by(node)) {
-            if renamers.is_empty() {
-                self.host.sleep(LOOK_INTERVAL).await;
-            }
-            self.await_recipients(&renamers).await;
+            self.host.sleep(LOOK_INTERVAL).await;
         }
     }
 
@@ -62,19 +77,29 @@ impl<H: Host> Server<H> {
         }
     }
 
-    /// What to give a lookup that has found no such name, if it is about a directory that this mount's rename has taken from
-    /// there: see `departures.rs` in `deputy_kernel_cache`. That would be stale if another mount had used the name since.
-    pub(super) async fn departed(&self, origin: Origin, dentry: &Dentry) -> Result<Option<(NodeId, Stat)>> {
-        let Some(departure) = self.inspect_cache(|cache| cache.departure(dentry)) else { return Ok(None) };
-        let ino = departure.ino;
-        if self.call(origin, op::Departed { place: self.place(&departure.from) }).await? != Some(ino)
-            || departure.is_answered && !self.host.is_revalidating(origin.request.thread).await
-        {
-            return Ok(None);
-        }
+    /// What to give a lookup that was `read` then, if it is about a directory that this mount's rename has taken from there.
+    pub(super) async fn departed(
+        &self,
+        origin: Origin,
+        dentry: &Dentry,
+        read: Instant,
+    ) -> Result<Option<(NodeId, Stat)>> {
+        let (node, ino) = loop {
+            match self.inspect_cache(|cache| cache.old_name(dentry, read)) {
+                OldName::No => return Ok(None),
+                OldName::Of(node, ino) => break (node, ino),
+                OldName::Unknown { rename, node, ino } => {
+                    match self.call(origin, op::Departed { rename, place: self.place(dentry) }).await? {
+                        Departure::NotYet => return Ok(None),
+                        Departure::Unseen => break (node, ino),
+                        Departure::Unknown => self.host.sleep(LOOK_INTERVAL).await,
+                    }
+                }
+            }
+        };
         match self.call(origin, op::GetAttr { ino }).await {
             Err(Errno::STALE | Errno::NOENT) => Ok(None),
-            stat => Ok(Some((departure.node, stat?))),
+            stat => Ok(Some((node, stat?))),
         }
     }
 }

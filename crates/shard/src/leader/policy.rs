@@ -183,11 +183,12 @@ impl Chooser {
         }
     }
 
-    /// Taking a name must trouble no reader, nor split a directory that nobody else is using.
+    /// Taking a name must trouble no reader, nor split a directory that nobody else is using, nor hide the times of a finished one.
     fn may_take(&self, state: &State, waiter: &Waiter, dir: Ino, name: &Name) -> bool {
         let in_way = |mode| state.holders().conflicting(waiter.session, &Right::on_name(dir, mode, name));
         let writers = in_way(Mode::Read);
-        writers == in_way(Mode::Write)
+        self.is_changing(state, dir)
+            && writers == in_way(Mode::Write)
             && !(writers.is_empty() && self.suits_whole(state, waiter, dir, Mode::Write))
     }
 

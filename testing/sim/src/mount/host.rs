@@ -90,7 +90,7 @@ impl Daemon {
 
 impl Kernel for Daemon {
     fn drops_names_at_once(&self) -> bool {
-        self.machine().linux.drops_names_at_once()
+        self.1.drops_names_at_once()
     }
 
     fn allows_stores(&self) -> bool {
@@ -99,6 +99,11 @@ impl Kernel for Daemon {
 
     fn caches_reads(&self) -> bool {
         self.machine().linux.caches_reads()
+    }
+
+    /// The model has no queue. The pause sets earlier requests apart by their times.
+    async fn await_unread_requests(&self) {
+        self.sleep(Duration::from_micros(1)).await;
     }
 
     fn top_name(&self) -> Option<Name> {
@@ -183,6 +188,10 @@ impl Callers for Daemon {
 
     fn is_making_name(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_making_name)
+    }
+
+    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| !it.is_making_name && !it.hides_call)
     }
 
     async fn is_revalidating(&self, thread: Tid) -> bool {

@@ -51,6 +51,8 @@ pub(super) struct ThreadStatus {
     pub is_own: bool,
     pub is_making_name: bool,
     pub is_revalidating: bool,
+    /// Its system call can't be read, as with io_uring.
+    pub hides_call: bool,
     /// Its writes come through io_uring, so their flags can't be read.
     pub hides_flags: bool,
     /// The file and the offset, while it waits for an append.
@@ -75,7 +77,7 @@ pub(super) struct Request {
 }
 
 /// The server's host.
-pub(super) struct Daemon(Weak<Machine>);
+pub(super) struct Daemon(Weak<Machine>, pub(super) Linux);
 
 impl Daemon {
     pub(super) fn machine(&self) -> Rc<Machine> {
@@ -109,7 +111,7 @@ impl Mount {
         };
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
-            server: Server::new(Daemon(Weak::clone(machine))),
+            server: Server::new(Daemon(Weak::clone(machine), linux)),
             linux,
             rng: rng.into(),
             scheduler,

@@ -112,7 +112,7 @@ impl Thread {
                 let steps = std::iter::successors(Some(Rc::clone(dir)), |below| below.parent());
                 let steps = steps
                     .take_while(|step| !Rc::ptr_eq(step, above))
-                    .filter_map(|step| step.place())
+                    .filter_map(|step| Some((step.place()?, step.inode().ino)))
                     .collect();
                 let sighting = Sighting::Within { dir: dir.inode().ino, above: above.inode().ino, steps };
                 return Err(self.refuse(errno, sighting));

@@ -16,7 +16,7 @@ use super::machine::{Machine, Output};
 use super::scheduler::Side;
 use super::thread::{Odds, Thread};
 use super::vfs::Dentry;
-use super::walk::Path;
+use super::walk::{Lookup, Path};
 use crate::network::ClientId;
 use crate::process::{Fs, FsResult};
 use crate::time::Time;
@@ -233,20 +233,18 @@ fn a_rename_of_a_directory_that_is_replaced_keeps_its_second_pass() {
     }
 }
 
-/// As from io_uring. The kernel fails to move the directory, and `mkdir` does not start over.
+/// As from io_uring. The kernel would fail to move the directory, and `mkdir` does not start over.
 #[test]
-#[should_panic(expected = "known issue: no second pass")]
 fn a_mkdir_whose_system_call_cannot_be_read_finds_a_moved_directory() {
     let set_up = async |fs: Fs| fs.mkdir("a").await.and(fs.mkdir("b").await).map(drop);
     let program = async |thread: &mut Thread, root: Rc<Dentry>| {
         let (machine, _held) = (Rc::clone(&thread.machine), thread.resolve(&path(&root, "b")).await?);
         thread.check_permission(root.inode()).await?;
-        thread.set(|status| status.is_making_name = false);
+        thread.set(|status| (status.is_making_name, status.hides_call) = (false, true));
         let _lock = machine.vfs.rename_lock.exclusive().await;
         thread.mkdir(&Path { dirs: vec![name("a")], ..path(&root, "b") }).await
     };
     let (made, _) = race(set_up, program, "b", async |fs| fs.rename("b", "a/b").await);
-    assert_ne!(made, Err(Errno::STALE), "known issue: no second pass");
     assert_eq!(made, Err(Errno::EXIST));
 }
 
@@ -340,9 +338,19 @@ fn nor_does_one_beside_a_rename_that_is_filed_seconds_late() {
     assert_eq!(race.end(), (Ok(()), vec!["p".into()]));
 }
 
-/// On an old kernel, this mount moves `x/p` out of `x`. Before that is filed, another client does something, and `x/p` is looked up.
-/// Returns how that went.
-fn revalidate_beside_a_rename(
+/// Who gets no processor for five seconds.
+#[derive(Clone, Copy, PartialEq)]
+enum Starved {
+    /// Before it has filed the rename. The lookup begins 1.5 s later.
+    Renamer,
+    /// Between its check of `x` and its lookup. The rename begins meanwhile.
+    Searcher,
+}
+
+/// On an old kernel, this mount moves `x/p` out of `x`, and `x/p` is looked up. In between, another client does something.
+/// The dentry must outlast that. Returns how the lookup went.
+fn look_up_beside_a_rename(
+    starved_one: Starved,
     to: &'static str,
     other: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
 ) -> Result<()> {
@@ -352,13 +360,27 @@ fn revalidate_beside_a_rename(
         let x = thread.resolve(&path(&root, "x")).await?;
         let p = thread.resolve(&path(&x, "p")).await?;
         let (at, paths) = (machine.scheduler.now() + millis(1), [path(&x, "p"), path(&root, to)]);
-        let renamed = rename_beside(&machine, at, paths, Some(Rc::clone(&p)));
-        machine.scheduler.sleep(millis(1500)).await;
+        let renamed =
+            rename_beside(&machine, at, paths, (starved_one == Starved::Renamer).then(|| Rc::clone(&p)));
+        if starved_one == Starved::Renamer {
+            machine.scheduler.sleep(millis(1500)).await;
+        }
         next_call(thread);
-        let found = thread.resolve(&path(&x, "p")).await;
+        thread.check_permission(x.inode()).await?;
+        let (old, source) = (name("p"), machine.vfs.dentry(&x.child_key(&name("p"))));
+        if starved_one == Starved::Searcher {
+            machine.scheduler.sleep(secs(5)).await;
+        }
+        // A rename that is filed meanwhile must not take the dentry from under the thread that has found it.
+        let found = match source {
+            Some(source) => thread.use_cached(&x, &old, source).await?.ok_or(Errno::NOENT),
+            None => thread.find(&x, &old, Lookup::Walking).await,
+        };
+        found.iter().for_each(|found| thread.relies_on_entry(&x, &old, found));
         renamed.await.unwrap();
         next_call(thread);
         assert_eq!(thread.resolve(&path(&x, "p")).await.err(), Some(Errno::NOENT));
+        assert!(Rc::ptr_eq(&thread.resolve(&path(&root, to)).await.unwrap(), &p) && !p.was_dropped.get());
         found.map(|it| assert!(Rc::ptr_eq(&it, &p)))
     };
     let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
@@ -370,20 +392,27 @@ fn revalidate_beside_a_rename(
     found
 }
 
-#[test]
-fn a_revalidation_beside_a_rename_keeps_the_dentry_that_is_moving() {
-    assert_eq!(revalidate_beside_a_rename("p", async |_| Ok(())), Ok(()));
+/// Only a lookup that began before the rename finds the old name.
+fn keeps_the_moving_dentry(other: impl AsyncFnOnce(Fs) -> FsResult<()> + Copy + 'static) {
+    for to in ["p", "longer"] {
+        assert_eq!(look_up_beside_a_rename(Starved::Renamer, to, other), Err(Errno::NOENT));
+        assert_eq!(look_up_beside_a_rename(Starved::Searcher, to, other), Ok(()));
+    }
 }
 
 #[test]
-fn there_is_none_beside_a_rename_to_a_longer_name() {
-    assert_eq!(revalidate_beside_a_rename("longer", async |_| Ok(())), Err(Errno::NOENT));
+fn a_lookup_beside_a_rename_keeps_the_dentry_that_is_moving() {
+    keeps_the_moving_dentry(async |_| Ok(()));
 }
 
 #[test]
-fn the_old_name_is_not_found_once_another_client_has_used_it() {
-    let used = async |fs: Fs| fs.mkdir("x/p").await.and(fs.rmdir("x/p").await).map(drop);
-    assert_eq!(revalidate_beside_a_rename("p", used), Err(Errno::NOENT));
+fn a_moving_dentry_is_kept_though_another_client_has_used_its_old_name() {
+    keeps_the_moving_dentry(async |fs| fs.mkdir("x/p").await.and(fs.rmdir("x/p").await).map(drop));
+}
+
+#[test]
+fn a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent() {
+    keeps_the_moving_dentry(async |fs| fs.chmod("x", 0o775).await.map(drop));
 }
 
 /// On an old kernel, this mount renames `x/old` along a route to `x/new`, and another client takes it from there. They share `x`.
@@ -431,15 +460,8 @@ fn the_new_name_is_not_found_once_another_client_has_taken_the_directory() {
 }
 
 #[test]
-fn nor_is_it_after_a_rename_out_of_the_parent_and_back() {
+fn the_new_name_of_a_taken_directory_is_not_found_after_a_rename_out_of_the_parent_and_back() {
     look_for_a_claimed_directory(&["x/old", "new", "x/new"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a dentry that is moving is dropped")]
-fn a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent() {
-    let found = revalidate_beside_a_rename("p", async |fs| fs.chmod("x", 0o775).await.map(drop));
-    assert_eq!(found, Ok(()), "known issue: a dentry that is moving is dropped");
 }
 
 /// Its lookups could not be paired, so it might win a rename that another client has won.

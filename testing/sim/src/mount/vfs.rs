@@ -33,6 +33,8 @@ pub(super) struct Dentry {
     place: RefCell<Option<(Rc<Dentry>, Name)>>,
     /// `None` if it is negative.
     pub inode: Option<Rc<Inode>>,
+    /// Whether it has ever been invalidated, which detaches what is mounted below.
+    pub was_dropped: Cell<bool>,
 }
 
 impl Dentry {
@@ -74,7 +76,7 @@ impl Vfs {
             Attr { kind: Kind::Dir, perm, uid, gid, nlink, size, atime: time, mtime: time, ctime: time };
         let root = Rc::new(Inode::new(node, Ino::ROOT, attr, Rc::clone(&forgets)));
         let inodes = RefCell::new(BTreeMap::from([(node, Rc::downgrade(&root))]));
-        let root = Rc::new(Dentry { place: None.into(), inode: Some(root) });
+        let root = Rc::new(Dentry { place: None.into(), inode: Some(root), was_dropped: false.into() });
         let (dentries, dirs, in_lookup, rename_lock, attr_version) = Default::default();
         Vfs { root, dentries, inodes, dirs, in_lookup, rename_lock, attr_version, forgets }
     }
@@ -128,7 +130,7 @@ impl Vfs {
 
     /// It has no name yet.
     pub(super) fn new_dentry(&self, inode: Option<Rc<Inode>>) -> Rc<Dentry> {
-        let dentry = Rc::new(Dentry { place: None.into(), inode });
+        let dentry = Rc::new(Dentry { place: None.into(), inode, was_dropped: false.into() });
         let dir = dentry.inode.as_ref().filter(|inode| inode.is_dir());
         self.dirs.borrow_mut().extend(dir.map(|dir| (dir.node, Rc::downgrade(&dentry))));
         dentry
@@ -144,6 +146,7 @@ impl Vfs {
     /// `d_invalidate`. No path leads to it any more, and what nothing refers to below it goes. Whoever has a reference keeps it.
     pub(super) fn invalidate(&self, dentry: &Rc<Dentry>) {
         self.unhash(dentry);
+        dentry.was_dropped.set(true);
         if dentry.inode.as_ref().is_some_and(|inode| inode.is_dir()) {
             while self.prune(|below| below.is_within(dentry)) {}
         }

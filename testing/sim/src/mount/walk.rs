@@ -72,6 +72,16 @@ impl Thread {
     /// `lookup_fast`. It takes no lock.
     pub(super) async fn lookup_cached(&mut self, dir: &Dentry, name: &Name) -> Result<Option<Rc<Dentry>>> {
         let Some(dentry) = self.machine.vfs.dentry(&dir.child_key(name)) else { return Ok(None) };
+        self.use_cached(dir, name, dentry).await
+    }
+
+    /// The rest of that, once it has found `dentry`.
+    pub(super) async fn use_cached(
+        &mut self,
+        dir: &Dentry,
+        name: &Name,
+        dentry: Rc<Dentry>,
+    ) -> Result<Option<Rc<Dentry>>> {
         if self.revalidate(dir, name, &dentry).await? {
             return Ok(Some(dentry));
         }

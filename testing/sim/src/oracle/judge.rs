@@ -145,7 +145,7 @@ impl Oracle {
                 true
             }
             (Call::TestLock { .. }, Done::Conflict(None))
-            | (Call::Flush { .. } | Call::LearnTimes { .. }, Done::Unit)
+            | (Call::Flush { .. } | Call::LearnTimes { .. } | Call::Unreserve { .. }, Done::Unit)
             | (Call::OpenDir { .. }, Done::OpenedDir(_))
             | (Call::StatFs, Done::Space(_)) => true,
             (&Call::Write { position: Position::Mapped(offset), ref data, .. }, Done::Unit)

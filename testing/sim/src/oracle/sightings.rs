@@ -42,12 +42,11 @@ pub(crate) enum Sighting {
     },
     /// `link` has found a link count of zero. The kernel counts removals by itself, and `link` does not ask again.
     NoLinks(Ino),
-    /// `rename` has found that `dir` lies below `above`, by these `steps`. It asks about none that is not part of its paths, and
-    /// takes such a directory to be where it was last seen.
+    /// `rename` has found that `dir` lies below `above`, by these `steps`. Like those of a path, each may be from another moment.
     Within {
         dir: Ino,
         above: Ino,
-        steps: Vec<Place>,
+        steps: Vec<(Place, Ino)>,
     },
     /// The call has failed, and neither the client core nor another sighting accounts for that.
     Failure(Errno),
@@ -207,7 +206,7 @@ impl Oracle {
                 call.views(history, |tree| tree.is_removed(ino)).contains(&true)
             }
             Sighting::Within { dir, above, ref steps } => {
-                steps.iter().any(|step| call.found.iter().all(|(place, _)| place != step))
+                steps.iter().all(|(place, ino)| entries(place).contains(&Some(*ino)))
                     || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
             }
             Sighting::Failure(errno) => {

@@ -77,6 +77,18 @@ fn every_client_shows_the_true_times_as_soon_as_the_writers_have_synced() {
 }
 
 #[test]
+fn a_watched_writer_that_has_synced_does_not_share_its_directory() {
+    let (mut world, a, b) = cluster();
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.touch("d/first").await);
+    attr(&mut world, b);
+    must(&mut world, a, async |fs| fs.touch("d/second").await.and(fs.syncfs().await));
+    let seen = attr(&mut world, b);
+    assert_eq!((seen.nlink, attr(&mut world, b)), (2, seen));
+    world.audit();
+}
+
+#[test]
 fn a_silent_watcher_delays_the_last_writers_sync_by_a_second_and_is_not_evicted() {
     let (mut world, a, b) = cluster();
     let walker = world.add_client();

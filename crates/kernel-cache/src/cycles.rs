@@ -1,0 +1,38 @@
+//! The cycles for which the kernel refuses a rename without asking.
+//!
+//! It gives `EINVAL` if it has the new parent below the source, and `ENOTEMPTY` if it has the old parent below the target. A path
+//! that starts from a descriptor has not led through the names in between, and another mount may have moved one of those away.
+//! Then the source or the target gets a new node, which has nothing below it, and the client core decides.
+
+use deputy_proto::Ino;
+
+use crate::cache::KernelCache;
+use crate::request::{Dentry, NodeId, Tid};
+
+/// A directory that a rename has looked up, and that the kernel has above the rename's other parent.
+pub struct Cycle {
+    above: NodeId,
+    /// The names that lead down from it, and the directory that the kernel has under each.
+    pub steps: Vec<(Dentry, Ino)>,
+}
+
+impl KernelCache {
+    /// For a lookup of a directory at `dentry`. Only a rename looks a name up where it has not just been checked: see `pairs.rs`.
+    pub fn cycles(&self, thread: Tid, dentry: &Dentry) -> Vec<Cycle> {
+        let other_parents = match (self.pairs.source(thread, dentry), self.gates.latest(thread)) {
+            (Some(source), _) => vec![source.dentry.parent],
+            (None, Some(checked)) if checked != self.ino(dentry.parent) => self.nodes.of(checked).collect(),
+            (None, _) => return Vec::new(),
+        };
+        let cycle = |above| {
+            let steps = other_parents.iter().flat_map(|&below| self.nodes.steps_between(above, below));
+            Some(Cycle { above, steps: steps.collect() }).filter(|cycle| !cycle.steps.is_empty())
+        };
+        self.nodes.occupants(dentry).nodes.into_iter().filter_map(cycle).collect()
+    }
+
+    /// One of its steps is no longer true.
+    pub fn break_cycle(&mut self, cycle: &Cycle) {
+        self.nodes.retire(cycle.above);
+    }
+}
