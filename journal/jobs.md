@@ -57,3 +57,17 @@ So the job's is mounted twice. The kernel pulls the lower one out, and what the 
 
 - Before 6.18 the machine's own mounts can no longer delegate, nor map files for writing, and their `syncfs` does not report a lost lock.
 - A job can't install a seccomp listener of its own.
+- A job started in 0.15 to 0.33 s, 0.5 ms from three servers, on 32 cores at a load of 76 to 130, with the development build. It was not timed on an idle machine.
+  Setting up loop devices took 10 to 30 ms each there, and a start makes three: for the supervisor's proof, the daemon's, and the mount.
+
+## The tests on old kernels
+
+| Tried, on a machine that was overloaded throughout | Result |
+|---|---|
+| KVM | That machine's could not boot Debian's kernel |
+| Other models of processor; tmpfs for the servers' disks | No gain beyond the noise |
+| Two tests at a time in a guest of four cores | Three tests in seven minutes. The guests got 0.6 cores each, and their processors waited for each other |
+| One server in place of three | 15 rounds of renames between two mounts took 7.3, 8.2 and 8.4 s, against 14.3, 14.4 and 13.7. Kept |
+| Guests of two cores that take tests from one queue | Kept. No guest waits for a slow one's share |
+
+The two guests under memory pressure went with the keeper, whose sector they tested.
