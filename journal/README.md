@@ -81,6 +81,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
+- [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
 - [Serving many programs, and asking less](serving-in-parallel.md)

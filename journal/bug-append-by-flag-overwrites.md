@@ -1,5 +1,7 @@
 # L11: an append by flag overwrites another mount's
 
+What this entry leaves open about old ends and split appends was taken up in [announcing a new size](announcing-sizes.md).
+
 **How it showed.** `pwritev2(RWF_APPEND)` wrote at the size that its kernel last knew, over bytes that another mount had appended and synced. Likewise `RWF_NOAPPEND` on a descriptor with `O_APPEND` appended.
 
 **Cause.** The request has the descriptor's flags, and not the call's. Neither judge makes such calls.

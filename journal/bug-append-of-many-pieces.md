@@ -1,5 +1,7 @@
 # An append of many pieces was torn
 
+What this entry leaves open about old ends and split appends was taken up in [announcing a new size](announcing-sizes.md).
+
 **How it showed.** Found by a tester of the clients. Two mounts appended 3,000-byte records by `writev` in 300 pieces, and 521 of 2,000 were torn. It took no fault.
 
 **Cause.** A request has room for 256 pages, and each piece takes at least one. So the call came as several requests, and each was put at the end by itself. Neither judge calls `writev`.

@@ -1,5 +1,7 @@
 # The kernel copies from old pages
 
+What this entry leaves open about old ends and split appends was taken up in [announcing a new size](announcing-sizes.md).
+
 **How it showed.** With a descriptor that was open before another mount's write, `copy_file_range` copied the old bytes, and so did `sendfile`.
 
 **Cause.** The kernel asks for attributes before a `read`, and that is where the mount has old pages dropped. Before these calls it does not. It offers `copy_file_range` to the mount, but after one `ENOSYS` never again.

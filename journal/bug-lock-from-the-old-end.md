@@ -1,5 +1,7 @@
 # Two mounts both locked the bytes at a file's end
 
+What this entry leaves open about old ends and split appends was taken up in [announcing a new size](announcing-sizes.md).
+
 **How it showed.** One mount made a file longer. Then it and another both got a write lock on the eight bytes at `SEEK_END`.
 
 **Cause.** `flock64_to_posix_lock` adds `l_start` to the size that the kernel has cached, and asks for no attributes first. The request has only the resulting range.

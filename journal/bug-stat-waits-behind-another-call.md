@@ -31,7 +31,7 @@ With `--sync` no change keeps the lock through a wait for the index, since such 
 
 **Two faults of that fix, mended.** The kernel has not checked the caller by then. So a user who may not search a directory could have any name there recalled, and learn from the wait that another mount had made it.
 Now the mount looks ahead only for one who surely may: `a_user_who_may_not_search…`. And a read of the caller's memory that was given up kept its thread, so a program could make the mount start any number.
-Now there is one for each caller at most, and 256 in all (`mount/src/serve/peeks.rs`, with its test).
+Now there is one for each caller at most, and 256 overdue ones for each user (`mount/src/serve/overdue.rs`, with its test).
 
 **Cost.** In a shared directory, each getattr reads a file in `/proc`, and each change of a name makes one more lookup. The daemon makes 7 read calls for a `stat` of such a directory, against 3 for another, and 21 for a create in it, against 9. A path that misleads, through a link or a bind mount, can make a change wait for an unsaved name that it does not need.
 

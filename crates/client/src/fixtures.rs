@@ -78,6 +78,7 @@ pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
         xattrs: Default::default(),
         body,
         open_elsewhere: OpenMode::READ,
+        is_watched: false,
         is_remote: false,
     }
 }
@@ -92,6 +93,7 @@ pub(crate) fn file_grant(mode: Mode) -> Grant {
         xattrs: Default::default(),
         body,
         open_elsewhere: OpenMode::READ,
+        is_watched: false,
         is_remote: false,
     }
 }

@@ -4,7 +4,9 @@
 
 use std::collections::VecDeque;
 
-use deputy_client::{Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Purge};
+use deputy_client::{
+    Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Purge, Resize,
+};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, PackRange, Refusal, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
@@ -23,6 +25,7 @@ pub type CallResult = Result<Done, FsError>;
 pub enum Notice {
     Purge(Purge),
     PurgeOver { ino: Ino },
+    Resize(Box<Resize>),
     DescriptorFailed { ino: Ino },
     Evicted { shard: ShardId, loss: Option<Loss> },
     Losses(Losses),
@@ -147,6 +150,7 @@ impl Agent {
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },
                 Event::Purge(purge) => Output::Notice(Notice::Purge(purge)),
                 Event::PurgeOver { ino } => Output::Notice(Notice::PurgeOver { ino }),
+                Event::Resize(resize) => Output::Notice(Notice::Resize(resize)),
                 Event::DescriptorFailed { ino } => Output::Notice(Notice::DescriptorFailed { ino }),
                 Event::Evicted { shard, loss } => Output::Notice(Notice::Evicted { shard, loss }),
                 Event::Losses(losses) => Output::Notice(Notice::Losses(losses)),

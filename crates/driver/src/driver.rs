@@ -8,7 +8,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use deputy_client::{Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Stakes};
+use deputy_client::{
+    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
+};
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
@@ -145,6 +147,10 @@ impl Driver {
 
     pub fn purged(&self, purge: Purge) {
         self.with_state(|state, now| state.agent.tell(|core| core.on_purged(now, purge)));
+    }
+
+    pub fn resized(&self, resize: Resize) {
+        self.with_state(|state, now| state.agent.tell(|core| core.on_resized(now, resize)));
     }
 
     /// See [`Client::inherit_loss`](deputy_client::Client::inherit_loss).

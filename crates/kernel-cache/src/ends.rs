@@ -29,6 +29,8 @@ pub(crate) struct Ends {
     fenced: u64,
     /// There were too many, so any offset from here on may be one.
     from: Option<u64>,
+    /// Where the kernel takes the last write to end. It may have yet to file the reply, and raise its size to that.
+    pub(crate) last_write: u64,
     /// The inode's version when the kernel was last known to be right.
     pub(crate) version: u64,
 }
@@ -36,6 +38,10 @@ pub(crate) struct Ends {
 impl Ends {
     pub(crate) fn new(version: u64) -> Ends {
         Ends { version, ..Ends::default() }
+    }
+
+    pub(crate) fn forget(&mut self, version: u64) {
+        *self = Ends { last_write: self.last_write, ..Ends::new(version) };
     }
 
     pub(crate) fn add(&mut self, size: u64) {
@@ -48,8 +54,20 @@ impl Ends {
         self.added += 1;
     }
 
-    pub(crate) fn asked(&mut self, thread: Tid) {
+    /// The kernel may be told this size.
+    pub(crate) fn note_size(&mut self, size: u64) {
+        if size < self.last_write {
+            let end = std::mem::take(&mut self.last_write);
+            self.add(end);
+        }
+    }
+
+    pub(crate) fn unask(&mut self, thread: Tid) {
         self.askers.retain(|&(other, _)| other != thread);
+    }
+
+    pub(crate) fn asked(&mut self, thread: Tid) {
+        self.unask(thread);
         if self.askers.len() == MAX_ASKERS {
             self.askers.remove(0);
         }

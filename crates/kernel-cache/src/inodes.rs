@@ -143,6 +143,7 @@ impl Inodes {
                 essentials.size
             });
         }
+        inode.ends.note_size(essentials.size);
         inode.has_news |= stat.version != inode.version;
         if stat.version > inode.version {
             inode.version_since = Some(now);
@@ -228,7 +229,11 @@ impl Inodes {
 
     /// The kernel has the right size, and no write is on its way that began with another.
     pub(crate) fn forget_ends(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends = Ends::new(inode.version));
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends.forget(inode.version));
+    }
+
+    pub(crate) fn set_last_write(&mut self, node: NodeId, end: u64) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends.last_write = end);
     }
 
     /// The kernel may take this for the size.
@@ -239,6 +244,10 @@ impl Inodes {
     /// The thread goes on only when the kernel has the size that was last observed, or a later one.
     pub(crate) fn asked(&mut self, node: NodeId, thread: Tid) {
         self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends.asked(thread));
+    }
+
+    pub(crate) fn unask(&mut self, node: NodeId, thread: Tid) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends.unask(thread));
     }
 
     pub(crate) fn awaits_fence(&self, node: NodeId) -> bool {
@@ -258,11 +267,6 @@ impl Inodes {
     pub(crate) fn may_have_ended_at(&self, node: NodeId, thread: Tid, offset: u64) -> Option<u64> {
         let inode = self.0.get(&node)?;
         (inode.essentials.size == offset || inode.ends.contains(thread, offset)).then_some(inode.ends.version)
-    }
-
-    /// The size, unless an append may have begun at another.
-    pub(crate) fn only_end(&self, node: NodeId) -> Option<u64> {
-        self.0.get(&node).filter(|inode| !inode.ends.awaits_fence()).map(|inode| inode.essentials.size)
     }
 
     pub(crate) fn has_writers(&self, node: NodeId) -> bool {

@@ -32,6 +32,7 @@ mod recipients;
 mod reply;
 mod request;
 mod settle;
+mod sizes;
 
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use departures::{Admission, OldName};

@@ -86,11 +86,6 @@ impl Unsettled {
         self.0.get(&node).is_some_and(is_in_doubt)
     }
 
-    /// The essentials are in doubt, and no round is under way.
-    pub(crate) fn awaits_round(&self, node: NodeId) -> bool {
-        self.doubts_essentials(node) && self.0[&node].running.is_none()
-    }
-
     pub(crate) fn is_dropping_pages(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|state| state.running.is_some() && state.drops_pages)
     }

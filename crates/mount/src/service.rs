@@ -170,6 +170,7 @@ fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Not
     match notice {
         Notice::Purge(purge) => mount.wait().begin_purge(purge),
         Notice::PurgeOver { ino } => mount.wait().end_purge(ino),
+        Notice::Resize(resize) => mount.wait().begin_resize(resize),
         Notice::DescriptorFailed { ino } => {
             warn!(%ino, "another mount wrote a program while this one was silent; descriptors that run it fail");
         }

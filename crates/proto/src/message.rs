@@ -108,6 +108,11 @@ pub enum Request {
     },
     /// Returns a [`Reply::Bookmark`].
     Bookmark(u64),
+    /// The kernel has the size from the [`Reply::Resize`] with this `number`, or a later one. No reply comes.
+    Resized {
+        ino: Ino,
+        number: u64,
+    },
 }
 
 impl Request {
@@ -211,6 +216,11 @@ pub enum Query {
     Space,
     /// Reads resident packs. That takes no right, since their bytes never change.
     Resident(Vec<PackRange>),
+    /// The batch `after` changes the size of `ino`. Once it is saved, the file's [watchers](Record::Watch) are to be told.
+    Announce {
+        ino: Ino,
+        after: Seq,
+    },
 }
 
 /// From a shard to a client.
@@ -320,6 +330,13 @@ pub enum Reply {
     },
     /// The client sends it straight back, so that the shard knows how much it has read. Further large answers wait for that.
     Bookmark(u64),
+    /// How a [watched](Record::Watch) file has been saved. Its writer has not been asked for later changes.
+    /// The client answers with [`Request::Resized`].
+    Resize {
+        ino: Ino,
+        number: u64,
+        saved: Box<Glimpse>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -352,6 +369,10 @@ pub enum Answer {
         grant: Box<Grant>,
     },
     Resident(Vec<(PackRange, Residence)>),
+    /// Each watcher has the new size, or is no longer waited for. Says whether there are any.
+    Announced {
+        is_watched: bool,
+    },
 }
 
 impl Answer {

@@ -130,6 +130,8 @@ pub enum Defence {
     RecountLinks,
     HideTargets,
     PurgePages,
+    AwaitWatchers,
+    SettleAppends,
 }
 
 impl Defence {
@@ -140,7 +142,7 @@ impl Defence {
             SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters, DropBypassedPages, AwaitSizeForPages,
             AwaitCuts, AwaitReaders, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename, NoMoveIntoItself,
             LookAgainAfterRename, SpareMovedVictims, DecoyTargets, UpdateOvertakenAnswers, NoMoveWhileNaming,
-            NoMoveBeforeFiling, RecountLinks, HideTargets, PurgePages,
+            NoMoveBeforeFiling, RecountLinks, HideTargets, PurgePages, AwaitWatchers, SettleAppends,
         ]
     };
 

@@ -120,6 +120,13 @@ pub enum Record {
     Finish {
         batch: Seq,
     },
+
+    /// Says whether the client *watches* a file that it has pinned: its kernel goes by the size without asking, and must be
+    /// [told](crate::Reply::Resize) each new one. That ends with the pin.
+    Watch {
+        ino: Ino,
+        is_watching: bool,
+    },
 }
 
 impl Record {
@@ -168,6 +175,7 @@ impl Record {
             | Record::ForfeitAck { .. }
             | Record::Pin { .. }
             | Record::Unpin { .. }
+            | Record::Watch { .. }
             | Record::Lock { .. }
             | Record::EndCustody { .. }
             | Record::Unlock { .. }

@@ -89,6 +89,8 @@ pub struct Grant {
     /// How other sessions have it open, according to their pins. While this right lasts, they can add no mode that
     /// conflicts with one that the right allows.
     pub open_elsewhere: OpenMode,
+    /// Whether another session [watches](crate::Record::Watch) it. None begins to under a right to write.
+    pub is_watched: bool,
     /// Whether it may have a name in a directory of another shard.
     pub is_remote: bool,
 }

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge};
-use deputy_kernel_cache::{Essentials, NodeId, Settle, Tid};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
+use deputy_kernel_cache::{Essentials, NodeId, Settle, Ticket, Tid};
 use deputy_proto::{Ino, Instant, Name};
 
 use crate::errno::Result;
@@ -40,6 +40,8 @@ pub enum Job {
     /// After the cuts that are to come, or a truncation that may have been made without the kernel's knowing.
     DropPages(NodeId),
     Purge(Purge),
+    Resize(Box<Resize>),
+    LowerSize(Ino, Ticket),
     WatchRecipients,
 }
 
@@ -51,6 +53,7 @@ pub trait ClientCore {
     fn close(&self, handle: Handle);
     fn forget(&self, ino: Ino);
     fn purged(&self, purge: Purge);
+    fn resized(&self, resize: Resize);
 }
 
 /// What the daemon can do to the kernel, other than replying.
@@ -69,6 +72,9 @@ pub trait Kernel {
 
     /// The last name of the mount point.
     fn top_name(&self) -> Option<Name>;
+
+    /// A request has room for so many, and each holds at least a byte. So a shorter write is not cut short.
+    fn pages_of_a_request(&self) -> usize;
 
     /// The unit in which it locks and drops a file's cached bytes.
     fn page_bytes(&self) -> u64;
@@ -133,6 +139,9 @@ pub struct FromEnd {
 
 /// What can be found out about the thread behind a request.
 pub trait Callers {
+    /// Whether the system calls of all users can be read.
+    fn sees_calls(&self) -> bool;
+
     /// Whether a signal is known to wait for it that will end it.
     fn is_dying(&self, thread: Tid) -> bool;
 

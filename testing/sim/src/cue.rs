@@ -47,6 +47,7 @@ impl Cue {
             | Request::LockStands { .. }
             | Request::Withdraw { .. }
             | Request::SentBefore(_)
+            | Request::Resized { .. }
             | Request::Restate(_) => None,
         }
     }

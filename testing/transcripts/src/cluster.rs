@@ -286,7 +286,7 @@ impl Cluster {
                 }
                 Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
-                Event::Losses(_) | Event::Purge(_) | Event::PurgeOver { .. } => {}
+                Event::Losses(_) | Event::Purge(_) | Event::PurgeOver { .. } | Event::Resize(_) => {}
             }
         }
         output

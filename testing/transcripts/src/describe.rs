@@ -116,6 +116,7 @@ impl Paths {
                 LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),
                 LockPurpose::Try | LockPurpose::Wait => format!("lock {}", self.path(wants.ino)),
             },
+            Query::Announce { ino, .. } => format!("announce the size of {}", self.path(*ino)),
             Query::Resident(_) => "resident bytes".to_owned(),
             Query::Space => "space".to_owned(),
         }
@@ -176,6 +177,8 @@ impl Paths {
             Record::Pin { ino, mode } if *mode == OpenMode::READ => format!("pin {}", self.path(*ino)),
             Record::Pin { ino, .. } => format!("pin {} with its open mode", self.path(*ino)),
             Record::ForfeitAck { .. } => "ack the forfeit".to_owned(),
+            Record::Watch { ino, is_watching: true } => format!("watch {}", self.path(*ino)),
+            Record::Watch { ino, .. } => format!("stop watching {}", self.path(*ino)),
             Record::Unpin { ino } => format!("unpin {}", self.path(*ino)),
             Record::BeginCustody { ino } => format!("take custody of the locks on {}", self.path(*ino)),
             Record::Lock { ino, lock } => format!("I have a {} lock on {}", mode(lock.mode), self.path(*ino)),

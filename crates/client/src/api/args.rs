@@ -77,8 +77,10 @@ pub enum Position {
         offset: u64,
         is_whole: bool,
     },
-    /// Here, if the file has only holes there, or ends first. Otherwise the call fails with `NotAtEnd`.
+    /// Here, if the file reaches this far, and has only holes from here on or ends first. Otherwise the call fails with `NotAtEnd`.
     IfVacant(u64),
+    /// The end of the file, if this client's last write to it ended there. Otherwise the call fails with `NotAtEnd`.
+    Next,
     /// Whole pages of a shared mapping, of which the program may have stored into only a part.
     Mapped(u64),
 }

@@ -13,6 +13,8 @@ pub struct Caller {
     pub umask: u16,
     /// It means to read the file that it opens, or the user's attributes that it asks for.
     pub reads: bool,
+    /// A kernel will go by the size of the file that it opens, without asking: see [`Event::Resize`](crate::Event::Resize).
+    pub watches: bool,
     /// A file that it changes loses its setuid and setgid bits.
     pub drops_privileges: bool,
     pub standing: Standing,

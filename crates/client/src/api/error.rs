@@ -61,7 +61,7 @@ pub enum FsError {
         "another client has written to the mapped page since it was read, or may have mapped the file too"
     )]
     StalePage,
-    /// Nothing was written: see [`Position::IfEnd`](crate::Position::IfEnd) and [`Position::IfVacant`](crate::Position::IfVacant).
+    /// Nothing was written: the condition of its [`Position`](crate::Position) does not hold.
     #[error("the file may not end there")]
     NotAtEnd,
     /// `EINTR`

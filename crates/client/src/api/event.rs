@@ -1,13 +1,13 @@
 //! What the core asks of its surroundings.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, SessionId, ShardId};
+use deputy_proto::{Ino, Instant, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
 use super::hashing::HashJob;
 use super::loss::{Loss, Losses};
-use super::results::Done;
+use super::results::{Done, Stat};
 
 #[derive(Debug)]
 pub enum Event {
@@ -29,6 +29,9 @@ pub enum Event {
     Purge(Purge),
     /// They may be filled again.
     PurgeOver { ino: Ino },
+    /// Another client may have changed the size of a file that is [watched](crate::Caller::watches), and may be waiting.
+    /// Give the kernel that size, then call `on_resized`.
+    Resize(Box<Resize>),
     /// A descriptor has failed for good, since its mode was violated while this client was silent.
     DescriptorFailed { ino: Ino },
     /// A session was ended against this client's will, with or without a loss.
@@ -43,6 +46,17 @@ pub enum Event {
 pub struct Purge {
     pub ino: Ino,
     pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resize {
+    pub ino: Ino,
+    /// No older than any that a call has returned by the time `at`. Its writer may have later changes, so it is not for programs.
+    /// Without it, ask.
+    pub stat: Option<Stat>,
+    pub at: Instant,
+    /// The shard's, if that waits to hear.
+    pub(crate) number: Option<u64>,
 }
 
 /// Totals since the client started, and a few gauges.

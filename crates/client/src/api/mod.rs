@@ -17,7 +17,7 @@ pub use args::{
 pub use caller::{Caller, Capability, Credentials, Gate, Standing};
 pub use config::{Config, Now};
 pub use error::FsError;
-pub use event::{Counters, Event, Purge};
+pub use event::{Counters, Event, Purge, Resize};
 pub use hashing::{HashJob, Hashed};
 pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};

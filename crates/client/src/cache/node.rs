@@ -29,6 +29,7 @@ pub(crate) struct Node {
     pub(super) is_remote: bool,
     pub(super) version: u64,
     pub(super) open_elsewhere: OpenMode,
+    pub(super) is_watched: bool,
 
     pub(super) used_at: Instant,
     pub(super) changed_at: Instant,
@@ -66,6 +67,7 @@ impl Node {
             is_remote: false,
             version,
             open_elsewhere: OpenMode::READ,
+            is_watched: false,
             used_at: now,
             changed_at: Instant::default(),
             was_downgraded: false,
@@ -144,6 +146,11 @@ impl Node {
     /// The most that other clients may have it open in, as far as that matters under this right.
     pub(crate) fn open_elsewhere(&self) -> OpenMode {
         self.open_elsewhere
+    }
+
+    /// Whether another client must be told each new size.
+    pub(crate) fn is_watched(&self) -> bool {
+        self.is_watched
     }
 
     /// The right on the whole inode, if any.

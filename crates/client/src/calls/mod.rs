@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
 
-pub(crate) use self::stage::{Finishing, Stage, SyncPurpose, Syncing};
+pub(crate) use self::stage::{Announcement, Finishing, Stage, SyncPurpose, Syncing, Unasked};
 pub(crate) use self::state::{CallState, Shortage};
 use crate::api::{Call, CallId, Caller};
 use crate::runtime::{Runtime, Ticket, Wait};

@@ -1,7 +1,7 @@
 //! How far a call has got. Only the first stage is run again from the top.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Instant, Seq, ShardId};
+use deputy_proto::{Attr, Ino, Instant, QueryId, Seq, ShardId};
 
 use crate::api::{Done, Handle};
 
@@ -28,6 +28,28 @@ pub(crate) struct Syncing {
     /// Whether it has met a loss. Accepting that meanwhile does not take the error away.
     pub(crate) has_lost: bool,
     pub(crate) finishing: Option<Finishing>,
+    pub(crate) announcement: Option<Announcement>,
+}
+
+/// What a kernel goes by without asking, for a call on a descriptor. It checks `fchmod` and the like by the owner that it has.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Unasked {
+    size: u64,
+    uid: u32,
+    gid: u32,
+}
+
+impl Unasked {
+    pub(crate) fn of(&Attr { size, uid, gid, .. }: &Attr) -> Unasked {
+        Unasked { size, uid, gid }
+    }
+}
+
+/// The call has changed that for a file which other clients watch, in the batch `after`.
+pub(crate) struct Announcement {
+    pub(crate) ino: Ino,
+    pub(crate) after: Seq,
+    pub(crate) query: Option<QueryId>,
 }
 
 pub(crate) enum SyncPurpose {
@@ -46,6 +68,8 @@ impl Stage {
                 for (_, seq) in sync.awaited.extract_if(.., |&mut (of, _)| of == shard) {
                     sync.has_lost |= saved < seq && !probe::planted(Bug::SwallowError);
                 }
+                let announcement = sync.announcement.iter_mut().filter(|it| it.ino.origin() == shard);
+                announcement.for_each(|it| it.after = Seq(0));
             }
         }
     }

@@ -6,7 +6,7 @@ mod schedule;
 use deputy_proto::{Ino, Instant, PackId, Reply, ServerId, ShardId};
 
 use crate::api::{
-    Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Hashed, Now, Purge, Stakes,
+    Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Hashed, Now, Purge, Resize, Stakes,
 };
 use crate::cache::Cache;
 use crate::calls::Calls;
@@ -184,6 +184,11 @@ impl Client {
         self.base.rt.set_now(now);
         self.recalls.purges.on_purged(purge);
         self.resume_waiters();
+    }
+
+    pub fn on_resized(&mut self, now: Now, resize: Resize) {
+        self.base.rt.set_now(now);
+        self.base.writeback().on_resized(resize);
     }
 
     /// A read has failed for good, since bytes of `pack` are damaged or lost.

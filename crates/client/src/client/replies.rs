@@ -53,6 +53,9 @@ impl Client {
                 inquiry.custody.into_iter().for_each(|ino| self.base.writeback().on_custody_recalled(ino));
                 self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry);
             }
+            Inbound::Resize { ino, number, saved } => {
+                self.base.writeback().resize(ino, Some((number, &saved)))
+            }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
             Inbound::GivenUp => {
                 let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
@@ -89,7 +92,7 @@ impl Client {
         let OpenQuery { shard, owner, subject, .. } = query;
         let owner = owner.filter(|&owner| self.calls.contains(owner));
         let ino = match subject {
-            Subject::Right(ino, _) | Subject::Lock(ino) => ino,
+            Subject::Right(ino, _) | Subject::Lock(ino) | Subject::Announcement(ino) => ino,
             Subject::Numbers | Subject::Space | Subject::Resident => Ino::first_of(shard),
         };
         let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
@@ -98,6 +101,7 @@ impl Client {
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
             Answer::Glimpse(_) => wb.cache.doubt_changing(ino),
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
+            Answer::Announced { is_watched } => wb.cache.set_watched(ino, is_watched),
             Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
             Answer::Resident(ref found) => wb.sessions.residences().on_answer(found),
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),

@@ -5,6 +5,7 @@ mod held_locks;
 mod lock_line;
 mod mapped;
 mod suspended;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -19,6 +20,7 @@ pub(crate) use self::held_locks::HeldLocks;
 pub(crate) use self::lock_line::{LockLine, Unlock};
 pub(crate) use self::mapped::MappedFile;
 use self::suspended::Suspended;
+use self::watches::Watches;
 use crate::api::{FsError, Handle};
 
 #[derive(Default)]
@@ -29,6 +31,7 @@ pub(crate) struct Handles {
     /// Those of `files` whose rights must be regained: a forfeit has suspended their modes, or their session has ended.
     suspended: BTreeMap<Ino, Suspended>,
     next_suspended: Option<Ino>,
+    watches: Watches,
     last: u64,
     /// How many of `descriptors` allow stores through a mapping.
     storing: usize,
@@ -64,6 +67,7 @@ struct OpenFile {
     mapped: Option<Box<MappedFile>>,
     /// If it is being run, its extents and size when this client last held it.
     program: Option<Box<(Extents, u64)>>,
+    last_write_end: u64,
     /// Everyone who may hold a lock on it, with each descriptor that they have taken one through.
     lockers: BTreeSet<(LockOwner, Handle)>,
     /// The client's work count when the first of them did.
@@ -258,6 +262,27 @@ impl Handles {
         pins
     }
 
+    /// After a forfeit, others may have changed the files that were watched under a right alone. Those must be regained too.
+    pub(crate) fn suspend_watches(&mut self, shard: ShardId, is_written: impl Fn(Ino) -> bool) {
+        for ino in self.watches.unknown_to(shard).filter(|&ino| !is_written(ino)) {
+            self.suspended.entry(ino).or_default();
+        }
+    }
+
+    /// Whether it is watched, and a new size may not have been announced.
+    pub(crate) fn may_have_missed_size(&self, ino: Ino) -> bool {
+        self.suspended.contains_key(&ino) && self.watches.has(ino)
+    }
+
+    /// Where this client's last write to an open file ended.
+    pub(crate) fn last_write_end(&mut self, ino: Ino) -> &mut u64 {
+        &mut self.files.get_mut(&ino).expect("the file is open").last_write_end
+    }
+
+    pub(crate) fn watches(&mut self) -> &mut Watches {
+        &mut self.watches
+    }
+
     /// For an inode that its shard has freed, or whose right is back and that has no modes.
     pub(crate) fn stop_regaining(&mut self, ino: Ino) {
         self.suspended.remove(&ino);
@@ -374,6 +399,7 @@ impl Handles {
     pub(crate) fn on_session_end(&mut self, shard: ShardId, lease_end: Instant) -> FxHashSet<Ino> {
         self.custodies.on_session_end(shard);
         self.lock_line.on_session_end(shard);
+        self.watches.on_session_end(shard);
         for (&ino, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
             self.suspended.insert(ino, Suspended::default());
             file.pin = None;

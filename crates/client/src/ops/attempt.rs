@@ -9,6 +9,7 @@ use deputy_proto::{
 use super::permission::Access;
 use crate::api::FsError;
 use crate::cache::{Dentry, Node};
+use crate::calls::Unasked;
 use crate::calls::{CallState, Calls, Shortage};
 use crate::loss::OpenLosses;
 use crate::predict::{Findings, Prefixes, ReadAhead, Spreading, Tally};
@@ -34,6 +35,8 @@ pub(crate) struct Attempt<'a> {
     pub(super) spreading: &'a mut Spreading,
     pub(super) recalls: &'a Recalls,
     pub(super) other_calls: &'a Calls,
+    /// A file that others watch and that this attempt may change, with what is announced of it.
+    pub(super) watched: Option<(Ino, Unasked)>,
 }
 
 impl<'a> Attempt<'a> {
@@ -50,7 +53,18 @@ impl<'a> Attempt<'a> {
         recalls: &'a Recalls,
         other_calls: &'a Calls,
     ) -> Self {
-        Attempt { call, wb, losses, prefixes, findings, read_ahead, spreading, recalls, other_calls }
+        Attempt {
+            call,
+            wb,
+            losses,
+            prefixes,
+            findings,
+            read_ahead,
+            spreading,
+            recalls,
+            other_calls,
+            watched: None,
+        }
     }
 
     pub(super) fn now(&self) -> Instant {

@@ -4,6 +4,7 @@
 //! Those return `WouldBlock` if something is missing, so `?` ends the attempt, and the call is later retried from
 //! the top. A call that has had an effect and must still wait moves to a later `Stage` instead.
 
+mod announce;
 mod attempt;
 mod dispatch;
 mod files;

@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Answer, INDEX_SHARD, Ino, Inquiry, Instant, Intent, LockCheck, Progress, Query, QueryId, Recall, Reply,
-    Request, Seq, ServerId, ShardId,
+    Answer, Glimpse, INDEX_SHARD, Ino, Inquiry, Instant, Intent, LockCheck, Progress, Query, QueryId, Recall,
+    Reply, Request, Seq, ServerId, ShardId,
 };
 
 use self::greeting::Greeting;
@@ -76,6 +76,11 @@ pub(crate) enum Inbound {
     /// The oldest call that waits for this inode is so old.
     Urge(Ino, Duration),
     Inquiry(Inquiry),
+    Resize {
+        ino: Ino,
+        number: u64,
+        saved: Box<Glimpse>,
+    },
     CheckLock(LockCheck),
     /// The shard has taken the session's read rights, for this many times now.
     Forfeited(u64),
@@ -234,6 +239,13 @@ impl Sessions {
             let (also, prefetch, call_age) = Default::default();
             let query = Query::Right { ino: file, intent, also, prefetch, call_age };
             self.send_query(rt, file.origin(), None, query);
+        }
+    }
+
+    /// For a request that is owed no reply, and that may be lost.
+    pub(crate) fn tell_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {
+        if self[shard].link.is_attached() {
+            self[shard].tell(rt, request);
         }
     }
 
@@ -408,6 +420,9 @@ impl Sessions {
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
             Reply::Urge { ino, call_age } => return Some(Inbound::Urge(ino, call_age)),
+            Reply::Resize { ino, number, saved } if ino.origin() == shard => {
+                return Some(Inbound::Resize { ino, number, saved });
+            }
             Reply::CheckLock(check) => return Some(Inbound::CheckLock(check)),
             Reply::Forfeited { number } if !self.is_closing => return Some(Inbound::Forfeited(number)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
@@ -502,7 +517,10 @@ impl Sessions {
 /// Whether a leader may go on saying this though it hears nothing from the client.
 fn is_unprompted(reply: &Reply) -> bool {
     use Reply::*;
-    matches!(reply, Recall(_) | Urge { .. } | Inquiry(_) | CheckLock(_) | Overtaken { .. } | Hail)
+    matches!(
+        reply,
+        Recall(_) | Urge { .. } | Inquiry(_) | CheckLock(_) | Overtaken { .. } | Hail | Resize { .. }
+    )
 }
 
 #[cfg(test)]

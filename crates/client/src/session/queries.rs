@@ -28,6 +28,7 @@ pub(crate) enum Subject {
     Lock(Ino),
     Space,
     Resident,
+    Announcement(Ino),
 }
 
 impl OpenQuery {
@@ -65,6 +66,7 @@ impl Queries {
             Query::Lock(wants) => Subject::Lock(wants.ino),
             Query::Space => Subject::Space,
             Query::Resident(_) => Subject::Resident,
+            Query::Announce { ino, .. } => Subject::Announcement(*ino),
         };
         self.last_id = self.last_id.next();
         self.open.insert(self.last_id, OpenQuery { shard, owner, subject, parts: None });

@@ -11,6 +11,9 @@ impl Writeback<'_> {
     pub(crate) fn close(&mut self, handle: Handle) {
         let Some((ino, closed)) = self.handles.close(handle) else { return };
         self.rt.waiters_mut().wake_inode(ino);
+        if self.handles.watches().remove(ino, handle) && matches!(closed, Closed::Shared { .. }) {
+            self.update_pin(ino, Record::Watch { ino, is_watching: false });
+        }
         match closed {
             Closed::Shared { new_pin: None } => {}
             Closed::Shared { new_pin: Some(mode) } => self.update_pin(ino, Record::Pin { ino, mode }),

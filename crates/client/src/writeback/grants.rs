@@ -65,6 +65,7 @@ impl Writeback<'_> {
 
     fn install(&mut self, shard: ShardId, grant: Grant) {
         let (ino, saved) = (grant.ino, self.stream(shard).saved());
+        let may_have_missed_size = self.handles.may_have_missed_size(ino);
         if let Body::File(extents) = &grant.body
             && self.handles.on_regained(ino, extents, grant.attr.size, grant.open_elsewhere)
         {
@@ -76,6 +77,9 @@ impl Writeback<'_> {
         if self.cache.install(self.rt, shard, saved, grant) {
             // The shard would go on counting them against this session's limit.
             self.release_names(ino, |_, _| true);
+        }
+        if may_have_missed_size {
+            self.resize(ino, None);
         }
     }
 }

@@ -10,6 +10,7 @@ mod locks;
 mod order;
 pub(crate) mod record;
 mod release;
+mod sizes;
 mod txn;
 
 use deputy_proto::{Ino, Seq, ShardId};

@@ -80,6 +80,9 @@ impl Writeback<'_> {
         if let Some(mode) = self.handles.pin(ino) {
             self.append(ino.origin()).hand_back(Record::Pin { ino, mode });
         }
+        if self.handles.watches().take_news(ino) {
+            self.append(ino.origin()).hand_back(Record::Watch { ino, is_watching: true });
+        }
     }
 
     /// Drops a node whose rights are gone.

@@ -11,7 +11,7 @@ use nix::libc;
 use rustix::fs::{OFlags, fcntl_setfl, ftruncate};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, succeed};
+use crate::harness::{NO_TIMEOUTS, TestCluster, succeed, under_load};
 
 fn shared_log() -> (TestCluster, [PathBuf; 2]) {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
@@ -82,6 +82,13 @@ def call(*words):
     result = c.CDLL(None).syscall(*(c.c_long(it if type(it) is int else c.addressof(it)) for it in words))
     assert result >= 0
     return result
+def unannounced():
+    # A descriptor for writing anywhere, whose mount hears of no new size, as in a race.
+    import fcntl
+    os.close(here)
+    file = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+    fcntl.fcntl(file, fcntl.F_SETFL, 0)
+    return file
 def outcome(result): return errno.errorcode[-result] if result < 0 else result
 def by_submit(file, text, offset, flags, reads=False, mixed=False):
     context, data, events = c.c_long(), c.create_string_buffer(text), c.create_string_buffer(64)
@@ -140,6 +147,7 @@ fn with_each(ways: impl IntoIterator<Item = &'static str>, script: &str) -> Vec<
 #[test]
 fn a_submitted_write_appends_or_not_as_its_flags_say() {
     let script = "
+here = unannounced()
 os.pwrite(there, b'B;', 2)
 print(write(here, b'A;', 0, os.RWF_APPEND))
 os.fstat(here)
@@ -158,8 +166,17 @@ fn a_submitted_write_that_waives_o_append_goes_where_it_says() {
 }
 
 #[test]
-fn an_asynchronous_append_by_flag_does_not_overwrite_another_mounts() {
+fn an_asynchronous_append_by_flag_lands_after_another_mounts() {
     let script = "
+os.pwrite(there, b'B;', 2)
+print(write(here, b'A;', 0, os.RWF_APPEND))";
+    assert_eq!(with_hidden_flags(script), ["2 0;B;A;"]);
+}
+
+#[test]
+fn an_asynchronous_append_by_flag_from_an_old_size_does_not_overwrite_another_mounts() {
+    let script = "
+here = unannounced()
 os.pwrite(there, b'B;', 2)
 print(write(here, b'A;', 0, os.RWF_APPEND))
 os.fstat(here)
@@ -168,8 +185,18 @@ print(write(here, b'A;', 0, os.RWF_APPEND))";
 }
 
 #[test]
+fn an_asynchronous_append_by_flag_from_an_old_size_leaves_no_gap_behind_another_mounts_cut() {
+    let script = "
+here = unannounced()
+os.ftruncate(there, 1)
+print(write(here, b'A;', 0, os.RWF_APPEND))";
+    assert_eq!(with_hidden_flags(script), ["ESTALE 0"]);
+}
+
+#[test]
 fn asynchronous_writes_fill_their_part_of_a_file_below_another_mounts_and_overwrite_it() {
     let script = "
+here = unannounced()
 os.pwrite(there, b'B;B;', 6)
 print(*(write(here, b'A;', offset, 0) for offset in (2, 4, 0, 8, 2)))";
     assert_eq!(with_hidden_flags(script), ["2 2 2 2 2 A;A;A;B;A;"]);
@@ -177,26 +204,25 @@ print(*(write(here, b'A;', offset, 0) for offset in (2, 4, 0, 8, 2)))";
 
 /// As in a container without `CAP_SYS_PTRACE`. There every write has hidden flags, and no `ftruncate` is seen.
 #[test]
-fn a_thread_that_has_seen_the_new_size_may_write_or_cut_at_the_old_though_its_calls_are_hidden() {
+fn a_write_or_cut_at_the_old_end_and_an_append_by_flag_are_made_though_their_calls_are_hidden() {
     let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| File::create(cluster.mount(mount).join("log")).unwrap());
     let add = |offset| there.write_all_at(b"B;B;", offset).unwrap();
-    let size = || here.metadata().unwrap().len();
     add(0);
-    assert_eq!(size(), 4);
     add(4);
-    assert_eq!((size(), write(&here, "A;", 4, ReadWriteFlags::empty())), (8, Ok(2)));
+    assert_eq!(write(&here, "A;", 4, ReadWriteFlags::empty()), Ok(2));
     add(8);
-    assert_eq!((size(), ftruncate(&here, 8)), (12, Ok(())));
+    assert_eq!(ftruncate(&here, 8), Ok(()));
     add(8);
-    assert_eq!(write(&here, "A;", 0, ReadWriteFlags::APPEND), Err(Errno::STALE));
-    assert_eq!(fs::read_to_string(cluster.mount(1).join("log")).unwrap(), "B;B;A;B;B;B;");
+    assert_eq!(write(&here, "A;", 0, ReadWriteFlags::APPEND), Ok(2));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("log")).unwrap(), "B;B;A;B;B;B;A;");
 }
 
 #[test]
 fn an_asynchronous_write_overwrites_what_another_mount_has_appended() {
     let script = "
 import concurrent.futures
+here = unannounced()
 os.pwrite(there, b'B;', 2)
 concurrent.futures.ThreadPoolExecutor().submit(os.fstat, here).result()
 print(*(write(here, b'A;', 2, 0) for _ in range(2)))";
@@ -217,29 +243,20 @@ os.fsync(here)";
     assert_eq!(with_hidden_flags(script), ["!;B;"]);
 }
 
-/// The kernel has the old size still, so an append would make the same request.
 #[test]
-#[should_panic(expected = "known issue: an asynchronous write at the old end is refused")]
-fn it_does_so_too_before_anybody_on_its_mount_has_asked_for_the_size() {
+fn an_asynchronous_write_at_the_old_end_is_made_before_anybody_on_its_mount_has_asked_for_the_size() {
     let script = "
 os.pwrite(there, b'B;', 2)
-print(write(here, b'A;', 2, 0))
-os.fstat(here)
-# If the fence had to wait for that write, the next may beat it.
-again = write(here, b'A;', 2, 0)
-print(write(here, b'A;', 2, 0) if again == 'ESTALE' else again)";
-    let outputs = with_hidden_flags(script);
-    assert_ne!(outputs, ["ESTALE 2 0;A;"], "known issue: an asynchronous write at the old end is refused");
-    assert_eq!(outputs, ["2 2 0;A;"]);
+print(write(here, b'A;', 2, 0))";
+    assert_eq!(with_hidden_flags(script), ["2 0;A;"]);
 }
 
-/// The mount can't tell it from a plain write, of the kind that fills a part of a file.
 #[test]
-#[should_panic(expected = "known issue: an asynchronous append by flag lands in a hole")]
 fn an_asynchronous_append_by_flag_lands_at_the_end_after_another_mounts_truncation() {
-    let outputs = with_hidden_flags("os.ftruncate(there, 4); write(here, b'A;', 0, os.RWF_APPEND)");
-    assert_ne!(outputs, ["0;A;"], "known issue: an asynchronous append by flag lands in a hole");
-    assert_eq!(outputs, ["0;\0\0A;"]);
+    let after = |size| {
+        with_hidden_flags(&format!("os.ftruncate(there, {size}); write(here, b'A;', 0, os.RWF_APPEND)"))
+    };
+    assert_eq!([4, 1].map(after), [["0;\0\0A;"], ["0A;"]]);
 }
 
 /// The kernel then cuts the file to the size that it knows. This write fails before it gets to the mount.
@@ -247,6 +264,7 @@ fn an_asynchronous_append_by_flag_lands_at_the_end_after_another_mounts_truncati
 fn a_direct_write_that_fails_leaves_what_another_mount_has_appended() {
     let script = "
 import fcntl
+here = unannounced()
 fcntl.fcntl(here, fcntl.F_SETFL, os.O_DIRECT)
 os.pwrite(there, b'B;', 2)
 print(c.CDLL(None).pwrite(here, c.c_long(4096), c.c_long(4096), c.c_long(4096)))";
@@ -262,17 +280,14 @@ fn ftruncate_to_the_old_end_cuts_what_another_mount_has_appended() {
     assert_eq!(fs::read_to_string(&there).unwrap(), "0;");
 }
 
-/// The descriptor bypasses the page cache, so the kernel asks for no size first.
 #[test]
-#[should_panic(expected = "known issue: an asynchronous read stops at the old end")]
 fn an_asynchronous_read_finds_what_another_mount_has_appended() {
     let script = "
-here = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND | os.O_DIRECT)
-os.pwrite(there, b'B;', 2)
-print(write(here, b'..', 2, 0, reads=True))";
-    let outputs = with_hidden_flags(script);
-    assert_ne!(outputs, ["0 0;B;"], "known issue: an asynchronous read stops at the old end");
-    assert_eq!(outputs, ["2 0;B;"]);
+readers = [os.open(sys.argv[1], flags) for flags in (os.O_RDONLY, os.O_RDWR | os.O_APPEND | os.O_DIRECT)]
+for n, reader in enumerate(readers, 1):
+    os.pwrite(there, b'B;', 2 * n)
+    print(write(reader, b'..', 2 * n, 0, reads=True))";
+    assert_eq!(with_hidden_flags(script), ["2 2 0;B;B;"]);
 }
 
 #[test]
@@ -281,18 +296,33 @@ fn an_asynchronous_write_that_waives_o_append_goes_where_it_says() {
     assert!(outputs == ["1 1;"] || outputs == ["ENOTSUP 0;"], "{outputs:?}");
 }
 
-/// It begins at the size that the kernel has, so an append would make the same request.
 #[test]
-#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
-fn so_it_does_at_the_old_end() {
+fn an_asynchronous_write_that_waives_o_append_goes_where_it_says_at_the_old_end() {
     let script = "
-here = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+here = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
 os.pwrite(there, b'B;', 2)
 print(write(here, b'1', 2, 0x20))";
     let outputs = with_hidden_flags(script);
-    let is_unheeded = outputs == ["1 0;B;1"] || outputs == ["ENOTSUP 0;B;"];
-    assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
-    assert_eq!(outputs, ["1 0;1;"]);
+    assert!(outputs == ["1 0;1;"] || outputs == ["ENOTSUP 0;B;"], "{outputs:?}");
+}
+
+#[test]
+fn a_hidden_write_that_waives_o_append_goes_where_it_says_while_another_mount_appends() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    fs::write(&paths[0], "0;").unwrap();
+    let [here, there] = paths.each_ref().map(|path| File::options().append(true).open(path).unwrap());
+    let no_append = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND.cast_unsigned());
+    under_load(
+        1,
+        |_| (&there).write_all(b".").unwrap(),
+        || {
+            (0..300).for_each(|_| {
+                assert!(matches!(write(&here, "1", 0, no_append), Ok(1) | Err(Errno::OPNOTSUPP)))
+            })
+        },
+    );
+    assert_eq!(fs::read_to_string(&paths[1]).unwrap()[1..].trim_end_matches('.'), ";");
 }
 
 /// None may pass for a write that waives `O_APPEND`. The long ones come in several parts.

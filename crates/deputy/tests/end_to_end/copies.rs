@@ -38,7 +38,7 @@ fn copy_file_range_copies_what_another_mount_has_written() {
 }
 
 #[test]
-fn so_it_does_within_one_file() {
+fn copy_file_range_within_one_file_copies_what_another_mount_has_written() {
     let (cluster, source) = overwritten_source("new and");
     assert_eq!(copy_file_range(&source, Some(&mut 0), &source, Some(&mut 7), 3), Ok(3));
     assert_eq!(fs::read_to_string(cluster.mount(1).join("source")).unwrap(), "new andnew");
@@ -87,7 +87,7 @@ fn a_mapping_and_sendfile_show_what_another_mount_has_written() {
 
 /// Their requests keep the first page locked until the right has gone. A drop that waited for one would never reach the second.
 #[test]
-fn so_they_do_while_other_threads_read_and_write_an_earlier_page() {
+fn a_mapping_shows_another_mounts_write_while_other_threads_read_and_write_an_earlier_page() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     fs::write(cluster.mount(1).join("f"), [0; 2 * PAGE]).unwrap();
     let (own_writer, file) =
@@ -117,7 +117,7 @@ fn so_they_do_while_other_threads_read_and_write_an_earlier_page() {
 
 /// The first page can't be written back until the other mount has had its turn, since a reader has taken the right to write.
 #[test]
-fn so_they_do_behind_a_page_with_stores_that_must_wait() {
+fn a_mapping_shows_another_mounts_write_behind_a_page_with_stores_that_must_wait() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
     fs::write(&there, [b'.'; 2 * PAGE]).unwrap();
@@ -133,11 +133,15 @@ fn so_they_do_behind_a_page_with_stores_that_must_wait() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the kernel stops at the old end")]
 fn copies_go_on_from_the_old_end_to_what_another_mount_has_added() {
-    let (cluster, source) = overwritten_source("old and new");
-    let copy = File::create(cluster.mount(0).join("copy")).unwrap();
-    let sent = sendfile(&copy, &source, Some(&mut 3), 100).unwrap();
-    let copied = copy_file_range(&source, Some(&mut 3), &copy, None, 100).unwrap();
-    assert!(sent > 0 && copied > 0, "known issue: the kernel stops at the old end");
+    let ways: [fn(&File, &File) -> rustix::io::Result<usize>; 2] = [
+        |source, copy| sendfile(copy, source, Some(&mut 3), 100),
+        |source, copy| copy_file_range(source, Some(&mut 3), copy, None, 100),
+    ];
+    for copy in ways {
+        let (cluster, source) = overwritten_source("old and new");
+        let path = cluster.mount(0).join("copy");
+        assert_eq!(copy(&source, &File::create(&path).unwrap()), Ok(8));
+        assert_eq!(fs::read_to_string(path).unwrap(), " and new");
+    }
 }

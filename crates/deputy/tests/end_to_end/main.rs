@@ -1,5 +1,6 @@
 //! Tests of the built program: real processes, real mounts and real tools. They need root and /dev/fuse.
 
+mod announcements;
 mod append_flags;
 mod availability;
 mod bad_entry;

@@ -66,16 +66,12 @@ fn a_former_owner_can_only_go_on_writing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new owner is refused")]
 fn a_new_owner_can_change_the_mode_through_an_old_descriptor() {
     let cluster = open_cluster("--mounts 2");
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
     let file = given_away(&here, &there, 0, USER);
-    let chmod = || as_user(|| fchmod(&file, Mode::RUSR));
-    let at_once = chmod();
+    assert_eq!(as_user(|| fchmod(&file, Mode::RUSR)), Ok(()));
     assert_eq!(file.metadata().unwrap().uid(), USER);
-    assert_eq!(chmod(), Ok(()));
-    assert_eq!(at_once, Ok(()), "known issue: a new owner is refused");
 }
 
 #[test]

@@ -165,7 +165,7 @@ fn threads_that_read_a_file_see_all_that_another_mount_has_appended() {
 #[test]
 fn a_mode_that_changed_with_the_size_reaches_the_kernel() {
     let shared = Shared::new();
-    for (look, mode) in [(check_stat as fn(&File, &[u8]), 0o600), (check_read, 0o640)] {
+    for (look, mode) in [(check_stat as fn(&File, &[u8]), 0o600), (check_seek, 0o640)] {
         shared.change_there(LONGER);
         shared.there.set_permissions(Permissions::from_mode(mode)).unwrap();
         look(&shared.here, LONGER);

@@ -7,15 +7,12 @@ use std::path::PathBuf;
 use std::thread;
 
 use deputy_local::Node;
-use nix::fcntl::{FcntlArg, fcntl};
-use nix::libc;
 use rustix::fs::{AtFlags, OFlags, fcntl_setfl, statat};
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::coherence::shared_directory;
 use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, fsync, list, syncfs};
-use crate::locks::{at_end, grown_elsewhere};
 use crate::loss::{assert_lost, cluster_with, lose};
 use crate::open_files::Mapping;
 
@@ -53,34 +50,6 @@ except BlockingIOError: print('refused')";
 }
 
 #[test]
-#[should_panic(expected = "known issue: FIONREAD")]
-fn the_count_of_bytes_to_read_has_those_that_another_mount_has_added() {
-    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    let [here, _there] = grown_elsewhere(&cluster);
-    assert_eq!(rustix::io::ioctl_fionread(&here).unwrap(), 100, "known issue: FIONREAD");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lock from the old end")]
-fn a_lock_may_reach_back_over_what_another_mount_has_added() {
-    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    let [here, _there] = grown_elsewhere(&cluster);
-    let outcome = fcntl(&here, FcntlArg::F_OFD_SETLK(&at_end(libc::F_WRLCK, -8)));
-    assert_ne!(outcome, Err(nix::Error::EINVAL), "known issue: a lock from the old end");
-    outcome.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known issue: a hidden lock from the old end")]
-fn a_lock_at_the_end_goes_by_the_new_size_though_its_call_is_hidden() {
-    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    let [here, there] = grown_elsewhere(&cluster);
-    let set = |file| fcntl(file, FcntlArg::F_OFD_SETLK(&at_end(libc::F_WRLCK, 0)));
-    set(&here).unwrap();
-    assert!(set(&there).is_err(), "known issue: a hidden lock from the old end");
-}
-
-#[test]
 #[should_panic(expected = "known issue: read-only superblock")]
 fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
     let cluster = cluster_with("mkdir p");
@@ -92,14 +61,14 @@ fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: short offset")]
+#[should_panic(expected = "limit: short offset")]
 fn the_offset_after_an_append_is_where_that_ended() {
     let cluster = TestCluster::up("--mounts 2");
     let append = |dir: PathBuf| File::options().create(true).append(true).open(dir.join("log"));
     let [mut here, mut there] = shared_directory(&cluster).map(|dir| append(dir).unwrap());
     there.write_all(b"B;").unwrap();
     here.write_all(b"A;").unwrap();
-    assert_eq!(here.stream_position().unwrap(), 4, "known issue: short offset");
+    assert_eq!(here.stream_position().unwrap(), 4, "limit: short offset");
 }
 
 #[test]

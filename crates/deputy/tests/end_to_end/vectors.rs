@@ -2,12 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
-use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
+use deputy_local::Node;
 use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::mm::ProtFlags;
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, succeed, under_load};
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, under_load};
+use crate::open_files::Mapping;
 
 /// Each mount appends records of 1,024 pieces, all of one letter. Returns how many are mixed in the file.
 fn torn_records(cluster: &TestCluster) -> usize {
@@ -36,20 +40,68 @@ fn an_append_of_a_thousand_pieces_is_whole() {
     assert_eq!(torn_records(&TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"))), 0);
 }
 
-/// The same goes for io_uring, `io_submit` and 32-bit programs.
 #[test]
-#[should_panic(expected = "known issue: hidden pieces")]
-fn so_is_one_whose_call_is_hidden() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS} --no-start"));
-    let mut setpriv = Command::new("setpriv");
-    succeed(setpriv.args(["--bounding-set", "-sys_ptrace", DEPUTY]).args(cluster.up_command().get_args()));
-    for _ in 0..10 {
-        assert_eq!(torn_records(&cluster), 0, "known issue: hidden pieces");
+fn a_hidden_append_of_one_piece_is_never_refused_or_cut_short() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1, 2].map(|mount| cluster.mount(mount).join("log"));
+    fs::write(&paths[0], "").unwrap();
+    let look = |mount: usize| drop(File::open(&paths[mount]).unwrap());
+    under_load(3, look, || {
+        thread::scope(|scope| {
+            for (path, letter) in paths.iter().zip(b'a'..) {
+                scope.spawn(move || {
+                    let mut log = File::options().append(true).open(path).unwrap();
+                    (0..300).for_each(|_| assert_eq!(log.write(&[letter; 300]).unwrap(), 300));
+                });
+            }
+        });
+    });
+    let log = fs::read(&paths[1]).unwrap();
+    assert_eq!(log.chunks(300).filter(|record| **record == [record[0]; 300]).count(), 900);
+}
+
+/// The second part's bytes are not to be had until a third mount goes on. Returns the count, and what follows the first part.
+fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize, Vec<u8>) {
+    let up = if is_hidden { TestCluster::up_with_hidden_calls } else { TestCluster::up };
+    let cluster = up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
+    let mapping =
+        Mapping::new(&File::open(cluster.mount(2).join("source")).unwrap(), ProtFlags::READ).unwrap();
+    // These take away any right on the log that the third mount has got with its neighbour.
+    let log = File::options().write(true).append(is_hidden).open(here).unwrap();
+    let rival = File::options().append(true).open(&there).unwrap();
+    let mut pieces = vec![IoSlice::new(b"a"); 256];
+    pieces.push(IoSlice::new(&mapping.bytes()[..2]));
+    cluster.pause(&[Node::Mount(2)]);
+    let count = thread::scope(|scope| {
+        let append = scope.spawn(|| pwritev2(&log, &pieces, 0, ReadWriteFlags::APPEND).unwrap());
+        eventually("the first part is written", || rival.metadata().unwrap().len() == 256);
+        thread::sleep(Duration::from_millis(500));
+        meanwhile(&log);
+        (&rival).write_all(b"B;").unwrap();
+        cluster.resume(&[Node::Mount(2)]);
+        append.join().unwrap()
+    });
+    (count, fs::read(there).unwrap().split_off(256))
+}
+
+#[test]
+fn an_append_that_is_hidden_or_by_flag_returns_a_short_count_if_another_mounts_comes_between_its_parts() {
+    for is_hidden in [true, false] {
+        assert_eq!(append_around_another_mounts(is_hidden, |_| ()), (256, b"B;".to_vec()));
     }
 }
 
 #[test]
-fn such_an_append_writes_just_what_it_says() {
+#[should_panic(expected = "limit: a stat hides the end of a call")]
+fn a_hidden_append_is_not_split_though_its_mount_asks_for_the_size_between_its_parts() {
+    let outcome = append_around_another_mounts(true, |log| _ = log.metadata().unwrap());
+    assert_ne!(outcome, (258, b"B;zz".to_vec()), "limit: a stat hides the end of a call");
+}
+
+#[test]
+fn an_append_of_many_pieces_writes_just_what_it_says() {
     let cluster = TestCluster::up(&format!("--mounts 1 --shards 1 {NO_TIMEOUTS}"));
     let script = r#"python3 - <<END
 import ctypes, os, resource, struct
@@ -77,11 +129,10 @@ END"#;
     bash(&cluster.mount(0), script);
 }
 
-/// Such a descriptor stays with the page cache, if it can read. Only one mount can have one.
 #[test]
-fn an_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
+fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     const RECORDS: usize = 300;
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     let mut log = File::create_new(&paths[0]).unwrap();
     fcntl_setfl(&log, OFlags::APPEND).unwrap();
@@ -104,7 +155,7 @@ fn an_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
 
 /// Beside stores through a mapping, and another mount's appends. The kernel stops short at a page that the caller may not read.
 #[test]
-fn and_writes_just_what_it_says() {
+fn an_append_on_a_descriptor_that_got_the_flag_later_writes_just_what_it_says() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let script = r#"python3 - <<END
 import ctypes as c, fcntl, mmap, os, random, resource

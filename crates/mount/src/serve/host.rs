@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -24,11 +24,11 @@ use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
+use rustix::thread::{CapabilitySet, capabilities};
 
 use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
-use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::read_call::ReadCall;
 use super::reader::Reader;
@@ -63,13 +63,13 @@ pub(crate) struct Linux {
     allows_stores: bool,
     /// It is set before the first request.
     pub(super) caches_reads: AtomicBool,
+    sees_calls: bool,
     top_name: Option<Name>,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     file_clock: FileClock,
-    peeks: Peeks,
     overdue: Overdue,
     channel: OnceLock<Arc<Channel>>,
 }
@@ -98,6 +98,7 @@ impl Linux {
             read_ahead: ReadAhead::default(),
             allows_stores,
             caches_reads: AtomicBool::new(false),
+            sees_calls: capabilities(None)?.effective.contains(CapabilitySet::SYS_PTRACE),
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,
@@ -105,7 +106,6 @@ impl Linux {
             mount,
             pool: Pool::start()?,
             file_clock: FileClock::new()?,
-            peeks: Peeks::default(),
             overdue: Overdue::default(),
             channel: OnceLock::new(),
         })
@@ -169,6 +169,17 @@ impl Linux {
                 None => self.sleep(LOOK_INTERVAL).await,
             }
         }
+    }
+
+    /// `None` if that fails, or takes too long.
+    async fn read_memory<T: Send + 'static>(
+        &self,
+        thread: Tid,
+        patience: Duration,
+        read: impl FnOnce(Task) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let task = Task::from(thread);
+        self.overdue.read(&self.pool, (thread, || task.belonging()), patience, move || read(task)).await
     }
 
     /// For an operation that may block in the kernel.
@@ -256,6 +267,10 @@ impl ClientCore for Linux {
     fn purged(&self, purge: Purge) {
         self.driver.purged(purge);
     }
+
+    fn resized(&self, resize: Resize) {
+        self.driver.resized(resize);
+    }
 }
 
 impl Kernel for Linux {
@@ -277,6 +292,10 @@ impl Kernel for Linux {
 
     fn top_name(&self) -> Option<Name> {
         self.top_name.clone()
+    }
+
+    fn pages_of_a_request(&self) -> usize {
+        256
     }
 
     fn page_bytes(&self) -> u64 {
@@ -324,6 +343,10 @@ impl Kernel for Linux {
 }
 
 impl Callers for Linux {
+    fn sees_calls(&self) -> bool {
+        self.sees_calls
+    }
+
     fn is_dying(&self, thread: Tid) -> bool {
         Task::from(thread).is_dying()
     }
@@ -351,8 +374,8 @@ impl Callers for Linux {
         if addresses.is_empty() {
             return Vec::new();
         }
-        let read = move || addresses.into_iter().filter_map(|it| Task::from(thread).path_at(it)).collect();
-        self.peeks.peek(&self.pool, thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
+        let read = move |task: Task| Some(addresses.into_iter().filter_map(|it| task.path_at(it)).collect());
+        self.read_memory(thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
     }
 
     async fn append_flag(&self, thread: Tid) -> AppendFlag {
@@ -361,27 +384,21 @@ impl Callers for Linux {
 
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
         let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let task = Task::from(thread);
-        let read = move || batch.flag(&task.memory()?);
-        let flag = self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_BATCH, read).await;
-        flag.unwrap_or(AppendFlag::Hidden)
+        let read = move |task: Task| batch.flag(&task.memory()?);
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
     }
 
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
         let lock = Flock::of(&self.system_call(thread).await)?;
-        let task = Task::from(thread);
-        let read = move || lock.range(&task.memory()?);
-        self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, read).await
+        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory()?)).await
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
         let Some(vector) = Vector::of(&self.system_call(thread).await) else {
             return Pieces::NotSought;
         };
-        let task = Task::from(thread);
-        let read = move || vector.join(task, task.longest_file()?.saturating_sub(offset));
-        let pieces = self.peeks.peek(&self.pool, thread, PATIENCE_WITH_BATCH, read).await;
-        pieces.flatten().unwrap_or(Pieces::Unreadable)
+        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
     }
 
     async fn is_truncating(&self, thread: Tid) -> bool {
@@ -401,7 +418,7 @@ impl Callers for Linux {
         let (task, mount) = (Task::from(thread), self.own_calls().device_number());
         let look = move || call.mapped_buffers(task, read, mount);
         self.overdue
-            .read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, look)
+            .read(&self.pool, (thread, || task.belonging()), PATIENCE_WITH_MEMORY, look)
             .await
             .unwrap_or_default()
     }

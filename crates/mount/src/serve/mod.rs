@@ -6,7 +6,6 @@ mod host;
 mod leaving;
 mod mappable;
 mod overdue;
-mod peeks;
 mod read_ahead;
 mod read_call;
 mod reader;

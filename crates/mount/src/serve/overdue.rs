@@ -1,4 +1,4 @@
-//! Reads of a caller's memory that an answer depends on.
+//! Reads of a caller's memory. A program can make one last for ever, and the thread that makes it can't be called back.
 //!
 //! While its caller waits, such a read costs the program a thread too. One that outlasts the mount's patience costs it
 //! nothing, and may never end, so those are counted. There is no limit for all together, which one user could take from the rest.
@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use deputy_kernel_cache::Tid;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
@@ -20,18 +21,18 @@ const MAX_FOR_USER: usize = 256;
 
 /// Each has ended once its pointer is dead.
 #[derive(Default)]
-pub(super) struct Overdue(Mutex<Vec<(Belonging, Weak<()>)>>);
+pub(super) struct Overdue(Mutex<Vec<(Tid, Belonging, Weak<()>)>>);
 
 impl Overdue {
-    /// `whose` is asked only if some read is overdue.
+    /// Gives up at once if one for `thread` is overdue, since that may have a directory locked by now. `whose` is asked only if any is.
     pub(super) async fn read<T: Send + 'static>(
         &self,
         pool: &Pool,
-        whose: impl Fn() -> Option<Belonging>,
+        (thread, whose): (Tid, impl Fn() -> Option<Belonging>),
         patience: Duration,
         read: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        if self.has_any() && !self.has_room(whose()?) {
+        if self.has_any() && !self.has_room(thread, whose()?) {
             return None;
         }
         let token = Arc::new(());
@@ -44,21 +45,22 @@ impl Overdue {
             return found;
         }
         let whose = whose()?;
-        self.0.lock().push((whose, watch));
+        self.0.lock().push((thread, whose, watch));
         None
     }
 
     fn has_any(&self) -> bool {
         let mut reads = self.0.lock();
-        reads.retain(|(_, watch)| watch.strong_count() > 0);
+        reads.retain(|(.., watch)| watch.strong_count() > 0);
         !reads.is_empty()
     }
 
-    fn has_room(&self, Belonging { user, process }: Belonging) -> bool {
+    fn has_room(&self, thread: Tid, Belonging { user, process }: Belonging) -> bool {
         let reads = self.0.lock();
-        let users = || reads.iter().filter(|(it, _)| it.user == user);
-        users().count() < MAX_FOR_USER
-            && users().filter(|(it, _)| it.process == process).count() < MAX_FOR_PROCESS
+        let users = || reads.iter().filter(|(_, it, _)| it.user == user);
+        reads.iter().all(|(other, ..)| *other != thread)
+            && users().count() < MAX_FOR_USER
+            && users().filter(|(_, it, _)| it.process == process).count() < MAX_FOR_PROCESS
     }
 }
 
@@ -75,13 +77,15 @@ mod tests {
     fn reads_that_never_end_are_bounded_for_each_process_and_user_and_hinder_no_other() {
         let (overdue, pool) = (Arc::new(Overdue::default()), Pool::start().unwrap());
         let (gate, open) = (Arc::new(RwLock::new(0)), Arc::new(RwLock::new(0)));
+        let last_thread = std::cell::Cell::new(0);
         let read = |user, process, gate: &Arc<RwLock<u8>>, patience| {
             let (overdue, pool, gate) = (Arc::clone(&overdue), Arc::clone(&pool), Arc::clone(gate));
             let (sender, found) = mpsc::channel();
+            let thread = Tid(last_thread.replace(last_thread.get() + 1));
             run(async move {
                 let whose = || Some(Belonging { user, process });
                 let read = move || Some(*gate.read());
-                sender.send(overdue.read(&pool, whose, patience, read).await).unwrap();
+                sender.send(overdue.read(&pool, (thread, whose), patience, read).await).unwrap();
             });
             found.recv().unwrap().is_some()
         };
@@ -95,6 +99,8 @@ mod tests {
         (0..2 * MAX_FOR_USER as i32).for_each(hang);
         assert_eq!(overdue.0.lock().len(), MAX_FOR_USER);
         assert_eq!([(1, -1), (2, -1)].map(is_read), [false, true]);
+        last_thread.set(0);
+        assert!(!is_read((2, -1)), "its thread has one overdue");
         drop(closed);
         while overdue.has_any() {
             std::thread::sleep(Duration::from_millis(1));

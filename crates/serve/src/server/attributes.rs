@@ -72,7 +72,8 @@ impl<H: Host> Server<H> {
         let Cacheable { reply, receipt } =
             self.reply_when_open(origin, node, |cache| cache.getattr(node, &stat)).await?;
         let Some(ticket) = reply else { return Ok(Cacheable { reply: attr_reply(&stat), receipt }) };
-        Box::pin(self.hold(origin.request.thread, ticket)).await?;
+        let held = Box::pin(self.hold(origin.request.thread, ticket)).await;
+        held.inspect_err(|_| self.cache.lock().hold_failed(node, origin.request.thread))?;
         let reply = self.reply_when_open(origin, node, |cache| cache.after_hold(ticket, &stat)).await?;
         Ok(reply.map(|()| attr_reply(&stat)))
     }
@@ -90,6 +91,7 @@ impl<H: Host> Server<H> {
             return Box::pin(self.answer_own(origin, node, true)).await;
         }
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));
+        let _unstable = set.size.map(|_| self.sizes.unstable(origin, ino));
         let stat = if Box::pin(self.may_undo_write(origin, request)).await {
             let stat = self.call(origin, op::GetAttr { ino }).await?;
             if set.size != Some(stat.attr.size) {

@@ -18,6 +18,7 @@ impl<H: Host> Server<H> {
         (source, read): (Ino, op::Read),
         (ino, handle, offset): (Ino, Handle, u64),
     ) -> Cacheable<Result<u32>> {
+        let _unstable = self.sizes.unstable(origin, ino);
         if let Err(errno) = self.prepare_copy(origin, source, read.handle, ino).await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
         }
@@ -32,6 +33,7 @@ impl<H: Host> Server<H> {
             }
             _ => Cacheable { reply: outcome, receipt: Receipt::default() },
         };
+        self.settle_after_write(ino);
         self.copy_targets.lock().remove(&ino);
         reply
     }

@@ -47,6 +47,10 @@ impl Holds {
 impl<H: Host> Server<H> {
     /// Fails if `thread` is being killed.
     pub(super) async fn hold(&self, thread: Tid, ticket: Ticket) -> Result<()> {
+        self.hold_unless(ticket, || self.host.is_dying(thread)).await
+    }
+
+    pub(super) async fn hold_unless(&self, ticket: Ticket, is_dying: impl Fn() -> bool) -> Result<()> {
         loop {
             let progress = self.holds.next_progress();
             match self.with(|cache| cache.poll_hold(ticket)).await {
@@ -55,7 +59,7 @@ impl<H: Host> Server<H> {
                 Hold::Needs(round) => self.host.start(Job::Settle(round)),
             }
             if let Either::Right(_) = select(progress, pin!(self.host.sleep(HOLD_INTERVAL))).await
-                && self.host.is_dying(thread)
+                && is_dying()
             {
                 return Err(Errno::INTR);
             }
@@ -140,6 +144,7 @@ impl<H: Host> Server<H> {
             Some(stat) => stat,
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
+        self.before_new_size(stat.ino).await;
         let reply = self.reply(origin, |cache| cache.own(node, stat, is_setattr)).await;
         Ok(reply.map(|stat| attr_reply(&stat)))
     }

@@ -22,6 +22,8 @@ impl<H: Host> Server<H> {
                 self.host.drop_pages(node, 0..u64::MAX).await
             }
             Job::Purge(purge) => self.purge(purge).await,
+            Job::Resize(resize) => self.resize(*resize).await,
+            Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,
             Job::WatchRecipients => self.watch_recipients().await,
         }
     }

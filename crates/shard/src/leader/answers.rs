@@ -27,7 +27,8 @@ fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) ->
     let inode = state.tree().get(ino).expect("it has just been granted");
     let open_elsewhere = state.pins().elsewhere(ino, session);
     let (xattrs, is_remote) = (state.tree().xattrs(ino), inode.access.is_remote);
-    Grant { ino, mode, attr: inode.attr, xattrs, body: inode.body(&span), span, open_elsewhere, is_remote }
+    let (body, is_watched) = (inode.body(&span), state.pins().other_watchers(ino, session).next().is_some());
+    Grant { ino, mode, attr: inode.attr, xattrs, body, span, open_elsewhere, is_watched, is_remote }
 }
 
 pub(super) fn resident(state: &State, ranges: Vec<PackRange>) -> Answer {

@@ -87,7 +87,10 @@ impl Leader {
                 self.vetting.on_rewound(session);
                 self.on_attached(conn, session, sent, saved, state, out)
             }
-            Event::Saved { session, through } => self.send_saved(session, through, out),
+            Event::Saved { session, through } => {
+                self.send_saved(session, through, out);
+                self.announce_saved(session, state, out);
+            }
             Event::Answer { session, query, saved, answer: it } => {
                 self.clients.send(session, answer(query, saved, it), out)
             }
@@ -123,6 +126,7 @@ impl Leader {
                 self.with_liveness(state, out, |liveness, _| liveness.on_ended(session));
                 self.vetting.on_ended(session);
                 self.clients.remove(session);
+                self.drop_announcements(session, state, out);
                 self.lock_queues.drop_session(session);
                 self.advance_lock_queues(self.lock_queues.files(), state, out);
             }

@@ -87,6 +87,10 @@ impl Leader {
                 self.arbiter.on_bookmark(session, read);
                 return None;
             }
+            (Request::Resized { ino, number }, Some(session)) => {
+                self.on_resized((ino, session), number, state, out);
+                return None;
+            }
             (Request::LockStands { check, held }, Some(session)) => {
                 self.on_lock_stands(check, (session, held), state, out);
                 return None;
@@ -166,6 +170,10 @@ impl Leader {
                     arbiter.read_resident(round, session, id, ranges)
                 });
                 return None;
+            }
+            Query::Announce { ino, after } => {
+                let is_queued = self.on_announce((session, id), ino, after, state, out);
+                return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
             }
             Query::Space => Command::Usage { session, query: id },
         };

@@ -31,6 +31,8 @@ impl Leader {
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
         self.lock_queues.drop_session(session);
+        self.drop_announcements(session, state, out);
+        self.repeat_sizes(session, state, out);
 
         for recall in self.arbiter.recalls().messages_to(session) {
             probe::reached("repeated a recall after a reconnect");

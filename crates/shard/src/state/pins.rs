@@ -13,6 +13,16 @@ pub(crate) struct Pins {
     modes: BTreeMap<(Ino, SessionId), OpenMode>,
     /// Files whose rights were taken from a lapsed session, and which it may have open.
     presumed: BTreeSet<(Ino, SessionId)>,
+    /// A checkpoint has these row by row.
+    #[serde(skip)]
+    watches: Watches,
+}
+
+/// The pins whose sessions [watch](deputy_proto::Record::Watch) their files, in both orders.
+#[derive(Clone, Default)]
+struct Watches {
+    by_file: BTreeSet<(Ino, SessionId)>,
+    by_session: BTreeSet<(SessionId, Ino)>,
 }
 
 impl Pins {
@@ -50,6 +60,36 @@ impl Pins {
 
     pub(crate) fn remove(&mut self, ino: Ino, session: SessionId) {
         self.modes.remove(&(ino, session));
+        self.set_watch(ino, session, false);
+    }
+
+    /// It takes a pin to begin one.
+    pub(crate) fn set_watch(&mut self, ino: Ino, session: SessionId, is_watching: bool) {
+        let Watches { by_file, by_session } = &mut self.watches;
+        if is_watching && self.modes.contains_key(&(ino, session)) {
+            by_file.insert((ino, session));
+            by_session.insert((session, ino));
+        } else {
+            by_file.remove(&(ino, session));
+            by_session.remove(&(session, ino));
+        }
+    }
+
+    pub(crate) fn watches(&self) -> impl Iterator<Item = (Ino, SessionId)> {
+        self.watches.by_file.iter().copied()
+    }
+
+    pub(crate) fn is_watching(&self, ino: Ino, session: SessionId) -> bool {
+        self.watches.by_file.contains(&(ino, session))
+    }
+
+    /// The sessions other than `asker` that watch `ino`.
+    pub(crate) fn other_watchers(&self, ino: Ino, asker: SessionId) -> impl Iterator<Item = SessionId> {
+        self.watches.by_file.range(all_on(ino)).map(|&(_, it)| it).filter(move |&it| it != asker)
+    }
+
+    pub(crate) fn watched_by(&self, session: SessionId) -> impl Iterator<Item = Ino> {
+        self.watches.by_session.range((session, Ino(0))..=(session, Ino(u64::MAX))).map(|&(_, ino)| ino)
     }
 
     /// From now on only those of the session's pins that are for writing exclude anybody.
@@ -67,6 +107,9 @@ impl Pins {
     }
 
     pub(crate) fn drop_session(&mut self, session: SessionId) {
+        for ino in Vec::from_iter(self.watched_by(session)) {
+            self.set_watch(ino, session, false);
+        }
         self.modes.retain(|&(_, holder), _| holder != session);
         self.drop_presumed(session);
     }

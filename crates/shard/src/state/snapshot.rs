@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
-    encode_into, stable_hash,
+    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, SessionId, ShardId, Xattrs,
+    decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,7 @@ enum Item<'a> {
     Split(Ino, Arc<Split>),
     Resident(PackId, Arc<Pack>),
     End { inodes: u64 },
+    Watch(Ino, SessionId),
     Format(Format),
     ConfirmedPacks(Arc<ConfirmedPacks>),
 }
@@ -138,6 +139,7 @@ impl Snapshot {
                     }
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
+                    (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
                     }
@@ -169,6 +171,7 @@ impl Snapshot {
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
+            .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }
 }

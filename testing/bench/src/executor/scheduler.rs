@@ -140,7 +140,9 @@ impl Scheduler {
                 self.mishaps.errors += 1;
                 self.mishaps.note(format!("refused by server {server}: {refusal}"));
             }
-            PoolEvent::Notice(Notice::Losses(_) | Notice::Purge(_) | Notice::PurgeOver { .. }) => {}
+            PoolEvent::Notice(
+                Notice::Losses(_) | Notice::Purge(_) | Notice::PurgeOver { .. } | Notice::Resize(_),
+            ) => {}
             // The call that uses it says so.
             PoolEvent::Notice(Notice::DescriptorFailed { .. }) => {}
         }

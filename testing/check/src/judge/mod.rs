@@ -19,6 +19,7 @@ mod prefix;
 mod read_only;
 mod register;
 mod round;
+mod sizes;
 mod span;
 mod story;
 #[cfg(test)]
@@ -67,6 +68,8 @@ fn judge_round(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec
         violations.push(violation);
     }
     violations.extend(moment::check_listings(&round).take(MOST_STORIES));
+    violations
+        .extend(excuses.into_iter().flat_map(|excuses| sizes::check(&round, excuses)).take(MOST_STORIES));
     violations.extend(mtime::check(&round));
     violations.extend(excuses.map(|excuses| mtime::check_finished(&round, excuses)).unwrap_or_default());
     for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {

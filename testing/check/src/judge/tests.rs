@@ -759,3 +759,16 @@ fn a_story_leaves_out_the_calls_that_do_not_matter() {
     let verdict = script.misses(B, 0).verdict();
     assert_eq!(verdict.violations[0].length(), 3, "{verdict}");
 }
+
+#[test]
+fn a_kernels_size_reflects_each_change_that_has_returned_unless_its_mount_was_away() {
+    let look = |cells| Call::CachedSize { file: FILE, cells };
+    let cut = |cells| Call::Truncate { file: FILE, cells };
+    let calm = || Script::new().fault(Harm::Nothing, None, 0.0);
+    let after_cut = |script: Script, found| script.ok(A, cut(2)).syncs(A).ok(B, look(found)).broken();
+    assert_eq!([1, 2, 3].map(|found| after_cut(calm(), found)), [vec![FreshSizes], vec![], vec![FreshSizes]]);
+    assert_eq!(after_cut(calm().fault(Harm::MountSilenced, Some(B), 0.1), 1), HELD);
+    assert_eq!(calm().ok(A, cut(2)).meanwhile(A, cut(1)).ok(B, look(1)).later().syncs(A).broken(), HELD);
+    let appended = || calm().ok(A, Call::Append { file: FILE, stamp: Stamp(1) }).syncs(A);
+    assert_eq!([0, 1].map(|found| appended().ok(B, look(found)).broken()), [vec![FreshSizes], vec![]]);
+}

@@ -9,6 +9,7 @@ use anyhow::Context;
 use rustix::fs::{Mode, OFlags};
 
 use super::calls::{Answer, Calls, Open, Trouble};
+use super::contents::cell_size;
 use super::cue::{Cue, Prompter};
 use super::plan::{Plan, ROUND};
 use super::shift::Shift;
@@ -205,13 +206,14 @@ impl Acting {
     pub(super) fn use_held_file(&mut self) -> Step {
         let Some(index) = self.rng.choice(0..self.held.len()) else { return Ok(()) };
         let file = self.held.remove(index);
+        let looked = self.calls.cached_size(&file, cell_size(file.ino)).map(drop);
         let outcome = match self.rng.u8(..4) {
             0 => self.change(&file),
             1 => self.calls.fstat(&file).map(drop),
             _ => self.calls.read(&file).map(drop),
         };
         self.held.insert(index, file);
-        outcome
+        looked.and(outcome)
     }
 
     /// Ends the job, and syncs until that succeeds, on a new mount if need be. The judge then knows which changes are

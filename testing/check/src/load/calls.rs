@@ -193,6 +193,16 @@ impl Calls {
         self.note(file.round, times, attributes(file.ino, stat.as_ref().ok()), stat.map(drop))
     }
 
+    /// Of a file whose cells or appends have `unit` bytes. Neither call sends the mount a request.
+    pub(super) fn cached_size(&mut self, file: &Open, unit: usize) -> Answer<()> {
+        let (times, size) = self.timed(|| {
+            fs::seek(&file.fd, fs::SeekFrom::Start(0))?;
+            rustix::io::ioctl_fionread(&file.fd)
+        });
+        let cells = (size.unwrap_or(0) / unit as u64) as u32;
+        self.note(file.round, times, Call::CachedSize { file: file.ino, cells }, size.map(drop))
+    }
+
     pub(super) fn stat_directory(&mut self, dir: &Open) -> Answer<()> {
         let (times, stat) = self.timed(|| fs::fstat(&dir.fd));
         let mtime =

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::actor::{Acting, Step, enter};
 use super::calls::Open;
+use super::contents::append_size;
 use super::cue::Cue;
 use super::job_tree::{Job, JobFile};
 use crate::record::{Cell, Kind, Name};
@@ -186,6 +187,7 @@ impl Acting {
         let Some(log) = self.calls.create(dir, Name::Log, false)? else { return Ok(()) };
         for _ in 0..self.rng.u32(1..4) {
             self.calls.append(&log)?;
+            self.calls.cached_size(&log, append_size(log.ino))?;
         }
         if self.one_in(8) {
             self.calls.read_log(&log)?;

@@ -185,6 +185,11 @@ pub(crate) enum Call {
     Map {
         file: Ino,
     },
+    /// `FIONREAD`, which the kernel answers from the size that it has. That is so many whole `cells`, or appends in a log.
+    CachedSize {
+        file: Ino,
+        cells: u32,
+    },
 }
 
 impl Call {
@@ -370,6 +375,7 @@ impl fmt::Display for Call {
             Call::StatDirectory { dir, mtime } => write!(f, "stat {dir}: mtime {mtime}"),
             Call::Append { file, stamp } => write!(f, "append {stamp} to {file}"),
             Call::ReadLog { file, cells } => write!(f, "read {file}: {} appends", cells.len()),
+            Call::CachedSize { file, cells } => write!(f, "FIONREAD {file}: {cells} cells"),
             Call::Lock { file } => write!(f, "lock {file}"),
             Call::Map { file } => write!(f, "mmap {file}"),
             Call::Close { file, .. } => write!(f, "close {file}"),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use deputy_client::{Handle, SetAttr};
 use deputy_proto::probe;
-use deputy_serve::{OpenReply, Opening, Result, WriteRequest};
+use deputy_serve::{Errno, OpenReply, Opening, Result, WriteRequest};
 
 use super::inode::Inode;
 use super::thread::Thread;
@@ -32,6 +32,10 @@ impl File {
 
     pub(super) fn can_read(&self) -> bool {
         self.flags.0 & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    pub(super) fn only_appends(&self) -> bool {
+        !self.can_read() && self.flags.0 & libc::O_APPEND != 0
     }
 
     pub(super) fn can_write(&self) -> bool {
@@ -165,21 +169,39 @@ impl Thread {
         if drops_page {
             self.drop_page(inode).await;
         }
-        let (ino, handle, flags) = (inode.ino, file.handle(), file.flags);
-        let write =
-            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
-        self.set(|status| status.appends_at = appends.then_some((ino, offset)));
-        let result = self.fuse_write(write).await;
-        self.set(|status| status.appends_at = None);
+        let first = if appends && self.happens(4) { 1 } else { data.len() };
+        let result = self.write_part(file, offset, data.slice(..first)).await;
+        assert_ne!(result, Err(Errno::BUSY), "a new append to {} was taken for a later part", inode.ino);
+        let mut reached = offset + first as u64;
+        if result.is_ok() && reached < end {
+            self.may_preempt().await;
+            reached = self.write_part(file, reached, data.slice(first..)).await.map_or(reached, |()| end);
+        }
         if drops_page && result.is_ok() {
             self.drop_page(inode).await;
         }
+        if result.is_ok() && reached > inode.attr().size {
+            self.note_raised(inode, reached);
+        }
         // `fuse_write_update_attr`
         machine.vfs.modify(inode, |cached| {
-            cached.attr.size = cached.attr.size.max(if result.is_ok() { end } else { 0 });
+            cached.attr.size = cached.attr.size.max(if result.is_ok() { reached } else { 0 });
         });
-        inode.writes.borrow_mut().1 += 1;
+        let mut writes = inode.writes.borrow_mut();
+        writes.0.last_mut().into_iter().for_each(|end| *end = reached);
+        writes.1 += 1;
         inode.page.end_change(offset..end);
+        result
+    }
+
+    /// One request of `fuse_direct_io`.
+    async fn write_part(&mut self, file: &File, offset: u64, data: Bytes) -> Result<()> {
+        let (ino, handle, flags) = (file.inode().ino, file.handle(), file.flags);
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        self.set(|status| status.appends_at = (flags.0 & libc::O_APPEND != 0).then_some((ino, offset)));
+        let result = self.fuse_write(write).await;
+        self.set(|status| status.appends_at = None);
         result
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, SetAttr};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_serve::{
@@ -74,6 +74,11 @@ impl ClientCore for Daemon {
         self.machine().purges.borrow_mut().retain(|&(other, _)| other != purge);
         self.machine().output(Output::Purged(purge));
     }
+
+    fn resized(&self, resize: Resize) {
+        self.machine().note_resized(resize);
+        self.machine().output(Output::Resized(resize));
+    }
 }
 
 impl Daemon {
@@ -89,6 +94,11 @@ impl Daemon {
 }
 
 impl Kernel for Daemon {
+    /// The model's writes have a few bytes.
+    fn pages_of_a_request(&self) -> usize {
+        1
+    }
+
     fn drops_names_at_once(&self) -> bool {
         self.1.drops_names_at_once()
     }
@@ -178,6 +188,10 @@ impl Kernel for Daemon {
 }
 
 impl Callers for Daemon {
+    fn sees_calls(&self) -> bool {
+        true
+    }
+
     fn is_dying(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_dying)
     }
@@ -206,7 +220,8 @@ impl Callers for Daemon {
     async fn append_flag(&self, thread: Tid) -> AppendFlag {
         let machine = self.machine();
         if let Some((ino, offset)) = machine.threads.borrow().get(&thread).and_then(|it| it.appends_at) {
-            let overwrites = machine.server.inspect_cache(|cache| cache.is_no_end(ino, offset));
+            let overwrites =
+                machine.server.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_none());
             assert!(!overwrites, "with hidden flags, an append to {ino} would have been made at {offset}");
         }
         let is_hidden = self.machine().threads.borrow().get(&thread).is_some_and(|it| it.hides_flags);

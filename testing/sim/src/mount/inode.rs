@@ -8,6 +8,8 @@ use deputy_proto::{Attr, Ino, Kind};
 
 use super::lock::Lock;
 use super::page::Page;
+use super::sizes::Excuse;
+use crate::time::Time;
 
 /// The `FUSE_FORGET`s that have not been sent yet.
 pub(super) type Forgets = RefCell<Vec<(NodeId, u64)>>;
@@ -24,6 +26,7 @@ pub(super) struct Inode {
     pub is_dead: Cell<bool>,
     /// The end of each write that has begun, and how many of them have returned.
     pub writes: RefCell<(Vec<u64>, usize)>,
+    pub size_excuse: Cell<Option<(Excuse, Time)>>,
     pub lookups: Cell<u64>,
     forgets: Rc<Forgets>,
 }
@@ -45,8 +48,8 @@ impl Drop for Inode {
 impl Inode {
     pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Rc<Forgets>) -> Inode {
         let attributes = Attributes { attr, is_size_unstable: false, version: 0 }.into();
-        let (lock, page, is_dead, writes, lookups) = Default::default();
-        Inode { node, ino, lock, attributes, page, is_dead, writes, lookups, forgets }
+        let (lock, page, is_dead, writes, size_excuse, lookups) = Default::default();
+        Inode { node, ino, lock, attributes, page, is_dead, writes, size_excuse, lookups, forgets }
     }
 
     pub(super) fn attr(&self) -> Attr {

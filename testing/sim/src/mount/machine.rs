@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Done, Handle, Purge};
+use deputy_client::{Call, CallId, Caller, Done, Handle, Purge, Resize};
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Instant, probe};
 use deputy_serve::Server;
@@ -41,6 +41,8 @@ pub(super) struct Machine {
     pub threads: RefCell<BTreeMap<Tid, ThreadStatus>>,
     /// The purges that have yet to drop their pages, and whether the client core has stopped waiting for each.
     pub purges: RefCell<Vec<(Purge, bool)>>,
+    /// Those that have not been answered, and when each came.
+    pub resizes: RefCell<Vec<(Resize, Time)>>,
     last_number: Cell<u32>,
     outputs: RefCell<Vec<Output>>,
 }
@@ -93,6 +95,7 @@ pub(crate) enum Output {
     Close(Handle),
     Forget(Ino),
     Purged(Purge),
+    Resized(Resize),
     /// A thread begins a system call.
     Enter(Tid),
     Judge(Tid, Sighting),
@@ -103,7 +106,7 @@ pub(crate) enum Output {
 impl Mount {
     pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
         let (scheduler, programs, requests, calls, threads) = Default::default();
-        let (purges, last_number, outputs) = Default::default();
+        let (purges, resizes, last_number, outputs) = Default::default();
         let linux = match rng.u8(..4) {
             0 => Linux::V6_1,
             1 => Linux::V7WithoutSyncfs,
@@ -122,6 +125,7 @@ impl Mount {
             calls,
             threads,
             purges,
+            resizes,
             last_number,
             outputs,
         }))
@@ -160,6 +164,12 @@ impl Mount {
             *is_late = true;
         }
         self.0.server.end_purge(ino);
+    }
+
+    pub(crate) fn begin_resize(&self, now: Time, resize: Box<Resize>) {
+        self.0.trace(|| format!("begins {resize:?}"));
+        self.0.resizes.borrow_mut().push((*resize, now));
+        self.0.server.begin_resize(resize);
     }
 
     pub(crate) fn take_outputs(&self) -> Vec<Output> {

@@ -19,6 +19,7 @@ mod page;
 mod programs;
 mod requests;
 mod scheduler;
+mod sizes;
 #[cfg(test)]
 mod tests;
 mod thread;

@@ -36,6 +36,8 @@ enum Step {
     Read,
     Splice,
     SeekEnd,
+    /// `FIONREAD`
+    UseSize,
     Fstat,
     /// Of the file that is held, or else the working directory.
     StatHeld,
@@ -62,7 +64,7 @@ use Step::*;
 
 const LOOKS: &[Step] = &[
     Stat, Stat, Stat, StatDir, List, Chdir, Open, Open, Map, Hold, Read, Read, Read, Splice, SeekEnd, Fstat,
-    StatHeld, Reclaim,
+    StatHeld, Reclaim, UseSize, UseSize,
 ];
 const ALL_CHANGES: &[Step] = &[
     Create,
@@ -191,6 +193,7 @@ impl Program {
         let paths = [self.any_path(names), self.any_path(names)];
         let open = (0..self.files.len()).filter(|&index| match step {
             Read | Splice => self.files[index].can_read(),
+            UseSize => !self.files[index].only_appends(),
             Write | Truncate => self.files[index].can_write(),
             Store => {
                 self.files[index].can_read()
@@ -199,7 +202,7 @@ impl Program {
             }
             _ => true,
         });
-        let by_descriptor = matches!(step, Read | Splice | SeekEnd | Fstat | Write | Store)
+        let by_descriptor = matches!(step, Read | Splice | SeekEnd | UseSize | Fstat | Write | Store)
             || matches!(step, Truncate | SetTimeBack | Chmod) && self.thread.rng.bool();
         let file = self.thread.rng.choice(Vec::from_iter(open)).filter(|_| by_descriptor);
         self.thread.trace(|| match file {
@@ -251,6 +254,10 @@ impl Program {
             Read => thread.read(file).await,
             Splice => thread.splice(file).await,
             SeekEnd => thread.seek_end(file).await,
+            UseSize => {
+                thread.use_size(file);
+                Ok(())
+            }
             Fstat => thread.stat(file.inode()).await,
             Store => {
                 let byte = thread.rng.alphanumeric() as u8;
@@ -272,7 +279,7 @@ impl Program {
     async fn use_path(&mut self, step: Step, [path, other]: &[Path; 2]) -> Result<()> {
         let thread = &mut self.thread;
         match step {
-            Open | Read | Splice | SeekEnd | Fstat => {
+            Open | Read | Splice | SeekEnd | UseSize | Fstat => {
                 self.files.push(thread.open(path, Opening(O_RDONLY)).await?)
             }
             Store => self.files.push(thread.open(path, Opening(O_RDWR | O_CREAT)).await?),

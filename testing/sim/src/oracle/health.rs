@@ -136,6 +136,11 @@ impl Health {
             && (is_over(self.store_outage, SHORT_AFTERMATH) || !needs_store())
     }
 
+    /// Whether `client` has had a lease for long enough to have heard every size that was announced without it.
+    pub(crate) fn hears_announcements(&self, now: Time, client: ClientId) -> bool {
+        self.outage.max(self.handover).max(self.own_trouble(client)).is_none_or(|at| at + RECOVERY <= now)
+    }
+
     /// When a change or a sync that `client` began at `began` must have ended, as things stand.
     ///
     /// Nothing is promised during an outage or to a client in trouble. After that, the call gets one recall

@@ -93,6 +93,11 @@ impl Oracle {
         if let Some(change) = self.history.unsaved.iter_mut().rev().find(|change| change.call == id) {
             change.returned = Some(stamp);
         }
+        pending
+            .recorded
+            .and_then(|(_, ino)| ino)
+            .into_iter()
+            .for_each(|ino| self.sizes.note_success(id, ino));
         let (handle, ino) = match (done, &pending.op.call) {
             (Done::Created(Created { found, handle, .. }), _) => (*handle, found.stat.ino),
             (Done::Opened(Opened { stat, handle, .. }), _) => (*handle, stat.ino),
@@ -328,7 +333,9 @@ impl Oracle {
             }
             (
                 FsError::NotAtEnd,
-                Call::Write { position: Position::IfEnd { .. } | Position::IfVacant(_), .. },
+                Call::Write {
+                    position: Position::IfEnd { .. } | Position::IfVacant(_) | Position::Next, ..
+                },
             ) => true,
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
             (FsError::Interrupted, _) => pending.signal.is_some(),

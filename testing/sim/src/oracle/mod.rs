@@ -16,6 +16,7 @@ mod losses;
 mod open_modes;
 mod order;
 mod sightings;
+mod sizes;
 mod tree;
 mod turns;
 mod txns;
@@ -48,6 +49,7 @@ use losses::Losses;
 use open_modes::OpenModes;
 use order::Order;
 use sightings::SystemCalls;
+use sizes::Sizes;
 use tree::Op;
 use turns::Turns;
 use txns::{Cuts, Txns};
@@ -141,6 +143,7 @@ pub(crate) struct Oracle {
     order: Order,
     txns: Txns,
     system_calls: SystemCalls,
+    sizes: Sizes,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
     pub health: Health,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
@@ -166,6 +169,7 @@ impl Oracle {
             order: Order::default(),
             txns: Txns::default(),
             system_calls: SystemCalls::default(),
+            sizes: Sizes::default(),
             health,
             full_until: Time::ZERO,
         }
@@ -429,6 +433,7 @@ impl Oracle {
         pending.recorded = Some((batch, change.print.subject));
         self.order.record(&change, pending.stamp, stamp, &before);
         self.system_calls.note_change(call, self.history.moment());
+        self.sizes.record(&before, &change, &self.history);
         let at = self.next_stamp();
         self.open_modes.record(at, &before, &change);
         self.dir_times.note_sizes(&change.print.dirs, self.history.current());

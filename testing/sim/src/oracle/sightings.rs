@@ -15,6 +15,7 @@ use super::history::{History, Moment, Stamp};
 use super::tree::{Node, Tree};
 use super::{Oracle, broken};
 use crate::network::ClientId;
+use crate::time::Time;
 
 #[derive(Debug)]
 pub(crate) enum Sighting {
@@ -25,6 +26,8 @@ pub(crate) enum Sighting {
     Permissions(Ino, Attr),
     Stat(Ino, Attr),
     Size(Ino, u64),
+    /// The size that the kernel has, used with no request. It may lack any change that has not been announced.
+    CachedSize(Ino, u64),
     Read(Read),
     /// A cached page, used with no request.
     Page(Ino, Bytes),
@@ -125,12 +128,15 @@ impl Oracle {
         self.system_calls.0.entry((client, thread)).and_modify(|it| it.calls.push(call));
     }
 
-    pub(crate) fn judge_sighting(&mut self, client: ClientId, thread: Tid, sighting: Sighting) {
+    pub(crate) fn judge_sighting(&mut self, now: Time, client: ClientId, thread: Tid, sighting: Sighting) {
         let stamp = self.system_calls.0[&(client, thread)].stamp;
         if let Sighting::Read(Read { handle, .. }) = &sighting
             && self.account(client).descriptors[handle].doomed.is_some_and(|doomed| doomed <= stamp)
         {
             broken!(Loud, "{client:?} answered {sighting:?} on a file that had lost changes");
+        }
+        if matches!(sighting, Sighting::CachedSize(..)) && !self.health.hears_announcements(now, client) {
+            return;
         }
         if !self.was_true((client, thread), &sighting) {
             broken!(Fresh, "a system call of {thread:?} on {client:?} relied on {sighting:?}");
@@ -175,6 +181,9 @@ impl Oracle {
             }
             Sighting::Stat(ino, attr) => self.file_times.fits(ino, &attr, &states(ino)),
             Sighting::Size(ino, size) => contents(ino).any(|data| data.len() as u64 == size),
+            Sighting::CachedSize(ino, size) => {
+                self.sizes.fits(history, (caller.0, &call.unreturned), ino, size)
+            }
             // As on ext4, the size and the page may be from two moments of the call.
             Sighting::Read(ref read) => {
                 // But only a cut or a hole excuses zeros where a `read` has gone past the end of its page.

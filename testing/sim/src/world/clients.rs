@@ -224,6 +224,7 @@ impl World {
             }
             ClientEvent::Hashed(hashed) => self.drive(client, |core, now| core.on_hashed(now, hashed)),
             ClientEvent::Purged(purge) => self.drive(client, |core, now| core.on_purged(now, purge)),
+            ClientEvent::Resized(resize) => self.drive(client, |core, now| core.on_resized(now, *resize)),
             ClientEvent::Uploaded(key) => self.drive(client, |core, now| core.on_uploaded(now, key.pack)),
             ClientEvent::Timer | ClientEvent::Interrupt(..) => {}
         }
@@ -446,6 +447,13 @@ impl World {
             }
             Purge(purge) => self.drive_mount(client, |mount| mount.begin_purge(purge)),
             PurgeOver { ino } => self.drive_mount(client, |mount| mount.end_purge(ino)),
+            Resize(resize) if self.machine(client).mount.is_none() => {
+                self.agenda.at(self.now(), Event::Client(client, ClientEvent::Resized(resize)));
+            }
+            Resize(resize) => {
+                let now = self.now();
+                self.drive_mount(client, |mount| mount.begin_resize(now, resize));
+            }
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use deputy_client::{CallId, Hashed, Purge};
+use deputy_client::{CallId, Hashed, Purge, Resize};
 use deputy_net::redial_interval;
 use deputy_proto::{Checkup, Inspection, Note, PackId, Resident, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
@@ -73,6 +73,7 @@ enum ClientEvent {
     Interrupt(CallId, Signal),
     Hashed(Hashed),
     Purged(Purge),
+    Resized(Box<Resize>),
     Uploaded(deputy_packs::Key),
 }
 

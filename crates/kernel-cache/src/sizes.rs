@@ -1,0 +1,62 @@
+//! The sizes that other mounts announce, with no request from the kernel.
+
+use deputy_client::Stat;
+use deputy_proto::{Ino, Instant};
+
+use crate::cache::KernelCache;
+use crate::inodes::{Doubts, Write};
+use crate::reply::Reply;
+use crate::request::{NodeId, Request, Tid};
+use crate::settle::Ticket;
+
+impl KernelCache {
+    /// The client core has said `stat` at the time `said`, or only that the size may have changed.
+    /// Returns a ticket with which to wait until the kernel has that size.
+    pub fn resized(&mut self, now: Instant, ino: Ino, stat: Option<&Stat>, said: Instant) -> Option<Ticket> {
+        let node = NodeId::of(ino);
+        match stat {
+            _ if !self.inodes.contains(node) => return None,
+            Some(stat) => self.reply(now, Request { thread: Tid(0), began: said }).observe(node, stat),
+            None => {
+                self.doubt(node, Doubts { essentials: true, pages: false });
+                self.unsettled.set_latest(node, None);
+            }
+        }
+        self.hold_for_size(ino)
+    }
+
+    /// A ticket, if the kernel's size may be wrong.
+    pub fn hold_for_size(&self, ino: Ino) -> Option<Ticket> {
+        let node = NodeId::of(ino);
+        self.unsettled.doubts_essentials(node).then_some(Ticket { node, serial: self.serial })
+    }
+
+    /// The getattr of `thread` is answered with an error, before the kernel is right.
+    pub fn hold_failed(&mut self, node: NodeId, thread: Tid) {
+        self.inodes.unask(node, thread);
+    }
+
+    /// Whether the file was last known to end at another place than `offset`.
+    pub fn ends_elsewhere(&self, ino: Ino, offset: u64) -> bool {
+        self.inodes.size(NodeId::of(ino)).is_some_and(|size| size != offset)
+    }
+}
+
+impl Reply<'_> {
+    /// A write has failed. If it was a later part of its call, the kernel goes on to raise its size to where that began.
+    pub fn not_written(&mut self, ino: Ino, offset: u64) {
+        let node = NodeId::of(ino);
+        if self.cache.size(ino) < offset {
+            self.cache.doubt(node, Doubts { essentials: true, pages: false });
+            self.cache.inodes.add_end(node, offset);
+        }
+        self.overwrite(node);
+    }
+
+    /// For an append that the kernel's size already has. It will raise that all the same, if it takes the append to end beyond.
+    pub fn settled_append(&mut self, ino: Ino, write: Write) {
+        let overshoots = self.cache.size(ino) < write.offset + write.len;
+        self.cache.doubt(NodeId::of(ino), Doubts { essentials: overshoots, pages: false });
+        self.written(ino, Write { appends: false, ..write });
+    }
+}
