@@ -35,6 +35,10 @@ impl Sizes {
         }
     }
 
+    pub(super) fn is_changed_by(&self, call: CallId, ino: Ino) -> bool {
+        self.0.get(&ino).is_some_and(|all| all.iter().any(|it| it.call == call))
+    }
+
     pub(super) fn note_success(&mut self, call: CallId, ino: Ino) {
         let made = self.0.get_mut(&ino).into_iter().flatten().rfind(|it| it.call == call);
         made.into_iter().for_each(|it| it.has_returned = true);

@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use deputy_client::Call;
+use deputy_client::{Call, CallId};
 use deputy_proto::{Ino, Mode, NameRange, SessionId, Span};
 use deputy_shard::Shard;
 
-use super::health::{PATROL, RECALL_TIMEOUT};
+use super::health::{LONGEST_TURN, PATROL, RECALL_TIMEOUT};
 use super::tree::Op;
 use super::turns::{OpenMiss, Turns};
 use super::{Oracle, Pending, broken};
@@ -52,12 +52,23 @@ impl Oracle {
             if let Some(holders) = turns.three_in_turn().filter(|_| is_late) {
                 let call = format!("{client:?} {:?}", op.call);
                 self.open_misses.insert(id, OpenMiss { call, waited: turns.waited(), holders });
-            } else if is_late || !waits_for_a_lock && now > self.health.deadline(*client, *began) {
+            } else if is_late
+                || !waits_for_a_lock
+                    && now > self.health.deadline(*client, *began) + self.time_to_announce(id)
+            {
                 broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
             }
             self.calls.entry(id).and_modify(|pending| pending.turns = turns);
         }
         self.locks.end_patrol();
+    }
+
+    /// A mount's call that has changed a size may then wait out a kernel that a starved thread holds up.
+    fn time_to_announce(&self, id: CallId) -> Duration {
+        let changed = self.calls[&id].recorded.and_then(|(_, ino)| ino);
+        let announces =
+            self.system_calls.has_made(id) && changed.is_some_and(|ino| self.sizes.is_changed_by(id, ino));
+        if announces { LONGEST_TURN } else { Duration::ZERO }
     }
 
     /// The clients that hold a right which `read` needs, and have been asked for something.
