@@ -13,7 +13,6 @@ use deputy_proto::{Ino, probe};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::files::WriteRequest;
 use super::{Origin, Server};
 use crate::errno::{Errno, NOT_AT_END};
 use crate::host::{Host, Pieces};
@@ -117,19 +116,19 @@ impl<H: Host> Server<H> {
     }
 
     /// Whether the append is surely a later part of the last one.
-    pub(super) async fn continues_append(&self, origin: Origin, write: &WriteRequest) -> bool {
-        let tail = Some(Tail { thread: origin.request.thread, end: write.offset });
-        let is_next = self.vectors.tails.lock().get(&write.ino).copied() == tail;
-        is_next && self.check_tail(write.ino).await == tail
+    pub(super) async fn continues_append(&self, origin: Origin, ino: Ino, offset: u64) -> bool {
+        let tail = Some(Tail { thread: origin.request.thread, end: offset });
+        let is_next = self.vectors.tails.lock().get(&ino).copied() == tail;
+        is_next && self.check_tail(ino).await == tail
     }
 }
 
 /// The caller is told how much the earlier parts had, and not of this error.
-pub(super) fn refuse_later_part(write: &WriteRequest, errno: Errno) -> Errno {
+pub(super) fn refuse_later_part(ino: Ino, errno: Errno) -> Errno {
     if errno != NOT_AT_END {
         return errno;
     }
     probe::reached("mount: cut an append short");
-    tracing::warn!(ino = %write.ino, "cutting an append of many pieces short, since another mount has come between them");
+    tracing::warn!(%ino, "cutting an append of many pieces short, since another mount has come between them");
     Errno::BUSY
 }

@@ -8,7 +8,6 @@ use deputy_proto::{Attr, Ino, Kind};
 
 use super::lock::Lock;
 use super::page::Page;
-use super::sizes::Excuse;
 use crate::time::Time;
 
 /// The `FUSE_FORGET`s that have not been sent yet.
@@ -37,6 +36,15 @@ pub(super) struct Attributes {
     pub is_size_unstable: bool,
     /// A reply to a request that was sent before this is discarded.
     pub version: u64,
+}
+
+/// Why the size of an inode may be wrong, until the kernel has been seen to have a right one.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Excuse {
+    /// It could take no size when it was told of one, or took too long.
+    MissedSize,
+    /// It has raised its size to the end of a write, which another mount may have cut off.
+    Raised(u64),
 }
 
 impl Drop for Inode {

@@ -255,7 +255,7 @@ impl Program {
             Splice => thread.splice(file).await,
             SeekEnd => thread.seek_end(file).await,
             UseSize => {
-                thread.use_size(file);
+                thread.use_size(file.inode());
                 Ok(())
             }
             Fstat => thread.stat(file.inode()).await,

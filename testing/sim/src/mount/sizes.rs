@@ -8,8 +8,7 @@ use deputy_client::Resize;
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, probe};
 
-use super::files::File;
-use super::inode::Inode;
+use super::inode::{Excuse, Inode};
 use super::machine::Machine;
 use super::thread::Thread;
 use crate::oracle::Sighting;
@@ -17,15 +16,6 @@ use crate::time::{Time, millis};
 
 /// A writer waits for longer than this.
 const PROMPT: Duration = millis(1800);
-
-/// Why the size of an inode may be wrong, until the kernel has been seen to have a right one.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Excuse {
-    /// It could take no size when it was told of one, or took too long.
-    MissedSize,
-    /// It has raised its size to the end of a write, which another mount may have cut off.
-    Raised(u64),
-}
 
 impl Machine {
     pub(super) fn note_resized(&self, resize: Resize) {
@@ -53,8 +43,8 @@ impl Thread {
         }
     }
 
-    pub(super) fn use_size(&self, file: &File) {
-        let (machine, inode) = (&self.machine, file.inode());
+    pub(super) fn use_size(&self, inode: &Inode) {
+        let machine = &self.machine;
         let size = inode.attr().size;
         let is_settling = machine.server.inspect_cache(|cache| cache.hold_for_size(inode.ino)).is_some();
         let is_excused = match inode.size_excuse.get() {
