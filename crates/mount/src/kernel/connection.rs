@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use fuser::{Filesystem, Session, SessionACL};
+use parking_lot::Mutex;
 use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags, openat2, statfs};
 use rustix::io::Errno;
 use rustix::mount::{
@@ -256,11 +257,22 @@ impl Attachment {
                 }
             }
         }
-        while self.covers_dead_mount && is_dead_mount(&self.path) {
-            remove_dead_mount(&self.path)?;
-        }
-        Ok(())
+        if self.covers_dead_mount { remove_dead_mounts(&self.path) } else { Ok(()) }
     }
+
+    pub(crate) fn covers_dead_mount(&self) -> bool {
+        self.covers_dead_mount
+    }
+}
+
+/// Those that show at `path`, one after the other.
+pub(crate) fn remove_dead_mounts(path: &Path) -> Result<()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    while is_dead_mount(path) {
+        remove_dead_mount(path)?;
+    }
+    Ok(())
 }
 
 /// Whether `path` shows what a killed daemon has left.

@@ -13,7 +13,7 @@ mod syncfs;
 mod tag;
 
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
-pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount};
+pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount, remove_dead_mounts};
 pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
 pub(crate) use mount_table::{MountEntry, MountTable};

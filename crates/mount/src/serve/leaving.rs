@@ -18,11 +18,23 @@ pub(crate) struct Departure {
     server: &'static Mount,
     save_timeout: Duration,
     outcome: OnceLock<Result<(), String>>,
+    tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Departure {
     pub(crate) fn new(server: &'static Mount, save_timeout: Duration) -> Departure {
-        Departure { server, save_timeout, outcome: OnceLock::new() }
+        Departure { server, save_timeout, outcome: OnceLock::new(), tidy_up: OnceLock::new() }
+    }
+
+    /// Has `umount` wait for `tidy_up` too.
+    pub(crate) fn before_umount_returns(&self, tidy_up: impl Fn() + Send + Sync + 'static) {
+        self.tidy_up.get_or_init(|| Box::new(tidy_up));
+    }
+
+    /// The main thread reports the outcome.
+    pub(super) fn unmounted(&self) {
+        let _ = self.leave();
+        self.tidy_up.get().into_iter().for_each(|tidy_up| tidy_up());
     }
 
     /// Runs once, however many call it. The error says what is lost.
