@@ -73,6 +73,9 @@ The kernel checks a rename for cycles before it asks us, by the parents that it 
 If it has the other parent below what it finds, the mount looks up each name in between. If one has changed, that directory gets a new node, with nothing below it (`cycles.rs`).
 A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
 
+The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
+To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
+
 ## What is left
 
 - A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that

@@ -50,3 +50,26 @@ A new file in memory, made just after a `write` to a mount, looked older in 2,97
 
 From 6.13 the mount pushes that clock, by touching a file in memory and reading its times: four system calls for each change. Before, it can only wait. A `close` does, unless the mtime has been set, as `tar` and `cp -p` do.
 That holds one thread to one written file for each tick, which is 250 a second on Debian. Other changes do not wait, so a directory can still be a tick ahead there.
+
+## What the wait costs
+
+Two clusters on Linux 6.18 with a tick of 4 ms, in turn, under a load of 90 on 32 cores. In one, `strace` failed the mount's test of the clock, so it waited as on an old kernel.
+
+| Seconds for 1,000 small files | Pushed | Awaited |
+|---|---|---|
+| `cp -r` | 0.32; 0.55; 0.19 | 6.15; 6.08; 5.97 |
+| `tar -x`, whose `close` does not wait | 0.43; 0.43; 0.24 | 1.19; 1.27; 3.31 |
+
+What slowed `tar` was not traced. No stamps alone can replace the wait. A file must have exactly the tick, to be in order with local files on both sides of it.
+A directory that changes twice in that tick must show two times, so one of them is out of order with that file.
+
+| Option | |
+|---|---|
+| Files get the tick, and directories run ahead of it | A file looks older than the directory that it was just made in, on one mount. That is no limit of the kernel's. Not built |
+| All stamps run a tick behind | Nothing waits, but a target on the mount looks older than a local source that was written just before. Not built |
+| Everything gets the tick, and only a directory whose times a real `stat` has seen in that tick runs ahead, and waits | The kernel's own rule from 6.13, and the one to try. A walk sends the same getattr, so each would need a look at its caller. Not built |
+
+## A killed writer
+
+The names of a mount that is killed stay held until somebody needs them. A sync on its successor gives none back, so the directory shows the present until a listing, or an `fstat` after an `opendir`.
+The checker took that sync to have finished the directory, long after the fault. It now asks that the mount which made a change has lived to sync it.

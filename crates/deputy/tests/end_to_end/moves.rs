@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::coherence::assert_no_eviction;
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, list, under_load};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, under_load};
 use crate::kernel::{errno, is_waiting};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -461,6 +461,18 @@ fn a_rename_is_not_refused_for_a_cycle_that_another_mount_has_undone() {
     let inside = move_out(&cluster);
     fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
     assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("b"))), [["a"]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: detached")]
+fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let mut below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    let inside = move_out(&cluster);
+    fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
+    below.0 = through(&inside).join("a/out");
+    assert_eq!(list(&below.0), ["kept"], "known issue: detached");
 }
 
 #[test]

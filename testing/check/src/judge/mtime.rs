@@ -58,9 +58,13 @@ pub(super) fn check_finished(round: &Round, excuses: &Excuses) -> Vec<Violation>
             (before.start - history.uncertainty, after.end.max(before.end) + history.uncertainty);
         let earlier = || changes.get(&dir).into_iter().flatten().take_while(|change| change.start <= to);
         let last_change = earlier().map(|change| change.start).max().unwrap_or(Time(0));
-        if earlier().all(|change| change.settled.is_some_and(|synced| synced < from))
-            && excuses.is_calm(last_change - LONGEST_LINGERING, to)
-        {
+        // A killed mount keeps its names until they are needed, whatever its successor syncs.
+        let is_finished = |change: &&Op| {
+            change.settled.is_some_and(|synced| {
+                synced < from && !excuses.was_killed(change.actor.worker, change.start, synced)
+            })
+        };
+        if earlier().all(is_finished) && excuses.is_calm(last_change - LONGEST_LINGERING, to) {
             let claim = format!("{dir} was finished and synced, but its mtime moved");
             let mut violation = Violation::about(Promise::FreshTimes, claim, before);
             violation.tell(after, "IMPOSSIBLE");

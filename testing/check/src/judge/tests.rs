@@ -326,6 +326,19 @@ fn a_directory_whose_writers_have_synced_keeps_its_mtime() {
     assert_eq!(troubled.syncs(B).ok(C, stat(1)).ok(A, stat(2)).broken(), HELD);
 }
 
+/// Its successor's sync gives back none of its names.
+#[test]
+fn a_directory_is_not_finished_if_a_writers_mount_was_killed_before_it_synced() {
+    let stat = |mtime| Call::StatDirectory { dir: DIR, mtime };
+    let killed = |script: Script| script.at_second(10).fault(Harm::MountKilled, Some(B), 1.0).at_second(12);
+    let moves_later = |script: Script| {
+        script.at_second(30).ok(A, create(0, 10)).syncs(A).ok(C, stat(1)).ok(A, stat(2)).broken()
+    };
+    let written = || Script::new().ok(B, create(1, 11));
+    assert_eq!(moves_later(killed(written()).syncs(B)), HELD);
+    assert_eq!(moves_later(killed(written().syncs(B)).syncs(B)), [FreshTimes]);
+}
+
 #[test]
 fn a_file_renamed_into_place_has_its_contents() {
     let replaced = || created().ok(A, write(1, None)).ok(A, rename(at(0), at(1), 10)).evicted(A);
