@@ -440,7 +440,7 @@ fn a_writer_that_queues_behind_another_asks_its_own_holders_meanwhile() {
     let (mut world, a, first) = cluster();
     let [b, second] = [(); 2].map(|()| world.add_client());
     for (holder, path) in [(a, "d/a1"), (b, "d/b1"), (a, "d/a2"), (b, "d/b2")] {
-        must(&mut world, holder, async move |fs| fs.touch(path).await.and(fs.syncfs().await));
+        must(&mut world, holder, async move |fs| fs.touch(path).await.and(fs.save().await));
     }
     let dir = must(&mut world, second, async |fs| fs.stat("d").await).ino;
     [a, b].into_iter().for_each(|holder| world.crash_client(holder));

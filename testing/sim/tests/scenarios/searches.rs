@@ -166,7 +166,7 @@ fn a_large_batch_waits_for_no_answer_that_is_lost_and_keeps_no_reader_waiting() 
 fn a_large_batch_keeps_no_listing_of_its_own_mount_waiting_for_the_index() {
     let (mut world, a, b) = large_known_write();
     for (writer, path) in [(a, "d/a1"), (b, "d/b1"), (a, "d/a2"), (b, "d/b2")] {
-        must(&mut world, writer, async move |fs| fs.touch(path).await.and(fs.syncfs().await));
+        must(&mut world, writer, async move |fs| fs.touch(path).await.and(fs.save().await));
     }
     world.drop_replies(a, Some(is_found));
     must(&mut world, a, async |fs| fs.put("d/a3", large_source()).await);
