@@ -12,7 +12,9 @@
 | Delete an object only after some seconds | Three times the fetches, and a slow listing still needs a rule. |
 | **Keep two, and list again only if a server's newest has gone** | Chosen. The count is in the name for this. |
 
-A listing that takes over a second could miss both of a server's objects, so it is made twice. That is no proof, but the other servers' objects repeat what they have read.
+A listing that takes over a second could miss both of a server's objects, and at first was simply made twice, which proves nothing. Now a server leaves one empty *sign* for good before it deletes anything.
+A slow listing counts only if it has an object for each sign. A quick one always counts, so a store that has lost marks blocks no override. Taking only quick listings would have shut out a distant store.
+The sign costs a server one listing in each process, and one write ever.
 
 **What else changed.** A store may keep writes and confirm none, so a reading deletes all such tries but the last. A ticket that lands after its number was spent used to take the count back; now only the highest run of numbers counts.
 

@@ -9,6 +9,7 @@
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
+//! <cluster>/marks/0-<n>                   a sign that a server has marks; n has the server and a random part
 //! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
 //! ```
 //!

@@ -2,6 +2,7 @@
 //!
 //! Each write has a name of its own, so none can erase or replace another, however late it lands. A server deletes its
 //! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
+//! A slow listing may miss both. So before it deletes any, a server leaves an empty *sign* for good, which shows that it has some.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -19,6 +20,8 @@ use crate::{Store, StoreError};
 
 /// What the names of tickets have in place of a random number.
 pub(crate) const TICKETS: SessionId = SessionId(1);
+/// And those of signs. Format 6 had this too, with the number 0.
+const SIGNS: SessionId = SessionId(0);
 const MAX_BYTES: u32 = 4 << 20;
 /// A cold start waits for deletions here, and can record itself by a write instead.
 const DELETION_PATIENCE: Duration = Duration::from_secs(5);
@@ -49,6 +52,10 @@ impl MarksName {
         (pack.session != TICKETS).then_some(MarksName { server, number, random: pack.session })
     }
 
+    fn is_sign(self) -> bool {
+        self.random == SIGNS && self.number > 0
+    }
+
     fn pack(self) -> PackId {
         PackId {
             shard: MARKS,
@@ -70,22 +77,29 @@ impl Objects {
         deletion.await.map_err(|_| self.error("it does not answer"))?
     }
 
-    async fn list_marks(&self, reader: ServerId) -> Result<BTreeSet<MarksName>, StoreError> {
-        let mut names = BTreeSet::new();
-        for _ in 0..2 {
-            let began = Instant::now();
-            let listing = self.list(MARKS).await?;
-            let is_quick = began.elapsed() < QUICK_LISTING;
-            names.extend(listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack)));
-            let is_own = |pack| MarksName::of(pack).is_some_and(|it| it.server == reader);
-            let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
-            // A store that can only be read will do.
-            _ = self.delete_marks(left.map(|it| it.name).collect()).await;
-            if is_quick {
-                break;
-            }
+    /// `None` if it has missed some server's objects.
+    async fn list_marks(&self, reader: ServerId) -> Result<Option<BTreeSet<MarksName>>, StoreError> {
+        let began = Instant::now();
+        let listing = self.list(MARKS).await?;
+        let is_quick = began.elapsed() < QUICK_LISTING;
+        let names = listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack));
+        let (signs, names): (BTreeSet<_>, BTreeSet<_>) = names.partition(|it| it.is_sign());
+        let is_own = |pack| MarksName::of(pack).is_some_and(|it| it.server == reader);
+        let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
+        // A store that can only be read will do.
+        _ = self.delete_marks(left.map(|it| it.name).collect()).await;
+        let has_all = signs.iter().all(|sign| names.iter().any(|it| it.server == sign.server));
+        Ok((is_quick || has_all).then_some(names))
+    }
+
+    async fn leave_sign(&self, server: ServerId) -> Result<(), StoreError> {
+        let listing = self.list(MARKS).await?;
+        let mut names = listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack));
+        if names.any(|it| it.is_sign() && it.server == server) {
+            return Ok(());
         }
-        Ok(names)
+        let name = MarksName { server, number: (nonce() % NUMBERS).max(1), random: SIGNS };
+        self.put(NewKey::first(name.pack()), vec![Bytes::new()]).await.map(drop)
     }
 
     /// `None` if some server's newest has gone since the listing.
@@ -117,7 +131,9 @@ impl Store {
         let objects = &self.objects;
         self.runtime().block_on(objects.in_time(async {
             for _ in 0..MAX_LISTINGS {
-                if let Some(found) = objects.read_marks(&objects.list_marks(reader).await?).await {
+                if let Some(names) = objects.list_marks(reader).await?
+                    && let Some(found) = objects.read_marks(&names).await
+                {
                     return Ok(found);
                 }
             }
@@ -142,6 +158,7 @@ pub struct MarksWriter {
     read: BTreeSet<MarksName>,
     /// The writes since the confirmed one, the latest first. They may have landed.
     failed: VecDeque<MarksName>,
+    has_sign: bool,
 }
 
 impl MarksWriter {
@@ -153,6 +170,7 @@ impl MarksWriter {
             confirmed: None,
             read: BTreeSet::new(),
             failed: VecDeque::new(),
+            has_sign: false,
         }
     }
 
@@ -180,7 +198,13 @@ impl MarksWriter {
         let previous = self.confirmed.replace(name).or(self.read.last().copied());
         let mut older = std::mem::replace(&mut self.read, previous.into_iter().collect());
         older.extend(self.failed.drain(..));
-        _ = self.store.delete_marks(older.into_iter().filter(|it| Some(*it) != previous));
+        older.retain(|it| Some(*it) != previous);
+        if !self.has_sign && !older.is_empty() {
+            // If that fails, the deletion makes room for the next try.
+            let sign = objects.in_time(objects.leave_sign(self.server));
+            self.has_sign = self.store.runtime().block_on(sign).flatten().is_ok();
+        }
+        _ = self.store.delete_marks(older);
         Ok(())
     }
 }

@@ -205,7 +205,11 @@ fn marks_and_tickets_use_no_key_twice_and_stay_few_though_no_write_is_confirmed(
     assert_eq!(Vec::from_iter(kept), [1, 2, 11]);
     (0..3).for_each(|_| drop(store.add_ticket(0).unwrap_err()));
     let keys = keys.lock();
-    assert_eq!((keys.len(), std::collections::BTreeSet::from_iter(keys.iter()).len()), (15, 15));
+    assert_eq!(
+        (keys.len(), std::collections::BTreeSet::from_iter(keys.iter()).len()),
+        (16, 16),
+        "one is the sign"
+    );
 }
 
 #[test]
@@ -221,4 +225,36 @@ fn marks_that_are_replaced_between_the_listing_and_the_fetch_are_listed_again() 
         answer
     });
     assert_eq!(store.marks(server).unwrap().pop().unwrap().1.unwrap(), [2][..]);
+}
+
+/// The service scans its keys in order, and the writer's new ones keep landing behind the scan.
+#[test]
+fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
+    let (site, server) = (Site::garage(), ServerId(1));
+    let mut writer = MarksWriter::new(site.store(), server);
+    (0..3).for_each(|turn| writer.write(vec![turn].into()).unwrap());
+    let newest = |misses| {
+        let listings = AtomicU32::new(0);
+        let store = behind(&site, move |request, service| {
+            let answer = service();
+            if !request.contains("list-type") || listings.fetch_add(1, SeqCst) >= misses {
+                return answer;
+            }
+            thread::sleep(std::time::Duration::from_millis(1100));
+            let answer = String::from_utf8(answer).unwrap();
+            let is_missed = |part: &&str| part.contains("<Key>") && !part.contains("/marks/0-");
+            let parts = answer.split_once("\r\n\r\n").unwrap().1.split("<Contents>");
+            let mut parts = parts.flat_map(|part| part.split_inclusive("</Contents>"));
+            let head = parts.next().unwrap();
+            let opened =
+                |part: &str| format!("{}{part}", if part.contains("<Key>") { "<Contents>" } else { "" });
+            reply(
+                "200 OK",
+                &format!("{head}{}", String::from_iter(parts.filter(|it| !is_missed(it)).map(opened))),
+            )
+        });
+        store.marks(server).map(|mut objects| objects.pop().map(|(_, bytes)| bytes.unwrap()[0]))
+    };
+    assert_eq!(newest(2), Ok(Some(2)));
+    assert!(newest(u32::MAX).is_err());
 }
