@@ -15,12 +15,17 @@ If too few of the placement run, the operator's side swaps in others. All 48 cas
 - *A full quorum.* Three voters of five have a quorum of two, so a change would have been on two disks. The leader then promotes a fourth, running or not.
 - *A report from the new era* before a follower fetches a checkpoint, since an older report does not show that the follower's own entries were given up.
 
-**What it gives up.** A stand-in's quorum met every earlier one, so it was safe even if the silent voter was only cut off. Now safety rests on `--stopped`, with the notice in the store behind it. Two tests in which operators override both sides of a partition had to change:
-one now runs with the notice, and the other lets each override finish. If the chosen server is lost before the others have caught up, and is passed over in turn, it stands aside when it returns, though nothing saved was lost.
+**What it gives up.** A stand-in's quorum met every earlier one, so it was safe even if the silent voter was only cut off. Now safety rests on `--stopped`, with the notice in the store behind it. Two tests in which operators override both sides of a partition no longer pass, and stay as expected failures.
+The first can't be had back: a voter must be able to go on with *either* of two learners, so two sides that each call the other stopped both can. In its place, one test has the same partition with a truthful operator, and one has the notice.
+The second fails because a chosen copy applies its log's unconfirmed end. Its interleavings still run, judged by what serving leaders apply and confirm, with true and with false names.
+If the chosen server is lost before the others have caught up, and is passed over in turn, it stands aside when it returns, though nothing saved was lost.
 
 **Weighed.** Making the whole placement the voters at once needs no promotions, but the others then wait for the dead voter by the start-up rule, and need a waiver each. Taking a refused connection for "stopped" would have kept old scripts working, but a firewall refuses too.
 
-**Tests.** `overriding`, `replacing` and `old_members` in the replica's tests; `chaos::no_override_loses_anything_…` and `chaos::an_override_from_any_copy_…` (1,500 seeds each passed); one simulator seed in 16; `deputy check --storms override`. No test fails without the wait for a report.
+**Tests.** `overriding`, `replacing` and `old_members` in the replica's tests; `chaos::no_override_loses_anything_…` and `chaos::an_override_from_any_copy_…` (1,500 seeds each passed); one simulator seed in 16; `deputy check --storms override`. `an_override_from_another_history_sends_no_checkpoint…` fails without the wait for a report.
+
+**Two at once.** The chosen server used to record the override. Two operators who chose different copies could then both be given the same mark, since the store has no conditional write, and both copies became the only voter of one term.
+Now the first server that answers records it, whichever is chosen. Counting a fence that was already there as a refusal would also do, but a replica can get that term from a peer.
 
 ## No era before the store has it
 
@@ -31,3 +36,6 @@ by writing an empty one if none is left, or by a mark. Going by the *first* read
 
 **What is left.** A start that issues more than one era's ids (65,536 sessions, 2^32 inode numbers or 128 leaders) while the store takes no mark, and whose disks are then all put back, can overlap the next.
 A shard that was formed and never marked is in the same position. A running shard can't stop for an outage of the store, so this is part of the marks' window.
+
+**Recorded while it waits.** At first a server asked for its era only once it had heard from all its peers. Simulator seed 2195 showed the cost: the last server returned during an outage of the store, and the shard stood still, though the others had had the store for seconds.
+So a server that has waited a second for its peers has its era recorded then. Doing so at every start would spend a ticket on each ordinary restart.

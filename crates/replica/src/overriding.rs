@@ -119,8 +119,10 @@ impl Override {
             }
             return Ok(None);
         };
+        // Two servers could each give the same mark to one of two overrides at once. So all ask the same.
+        let recorder = answers(&survey).next().map_or(choice.from, |(server, _)| server);
         let mark = loop {
-            let mark = servers.record(choice.from, choice.known, choice.last)?;
+            let mark = servers.record(recorder, choice.known, choice.last)?;
             for (server, _) in answers(&survey) {
                 servers.order(server, Order::Fence(mark))?;
             }

@@ -23,6 +23,8 @@ const POLL_TICKS: u64 = 10;
 const FOLLOWER_POLL_TICKS: u64 = 40;
 /// How long a founder goes on asking before it takes a shard that others have started for cold.
 const FOUNDER_TICKS: u64 = 40;
+/// A start that has not heard enough by then is probably a cold one.
+const GREETING_TICKS: u64 = 20;
 /// Only for a planted bug.
 const GIVE_UP_TICKS: u64 = 60;
 
@@ -250,9 +252,24 @@ impl Recovery {
 
     /// No other start, from these disks or older ones, may begin the same era, and issue the same ids.
     fn unrecorded_era(&self, reports: &Reports) -> Option<u64> {
-        let term = self.cold_term.filter(|term| *term > 0 && self.has_store && reports.is_cold())?;
-        let recorded = self.mark?.begun;
-        Some(self.first_whole_mark?.cold_era(term)).filter(|era| *era > recorded)
+        self.lacking_era(self.cold_term.filter(|term| *term > 0 && reports.is_cold())?)
+    }
+
+    fn lacking_era(&self, cold_term: u64) -> Option<u64> {
+        let recorded = self.mark.filter(|_| self.has_store)?.begun;
+        Some(self.first_whole_mark?.cold_era(cold_term)).filter(|era| *era > recorded)
+    }
+
+    /// One that waits for its peers has its era recorded meanwhile, since the store may be away when they come.
+    pub(crate) fn era_to_record(&self, tick: u64, reports: &Reports) -> Option<u64> {
+        let last = reports.own.last;
+        match self.unmet(reports)? {
+            Waiting::Era(era) => Some(era),
+            Waiting::Peers { .. } if tick >= GREETING_TICKS && last.index > 1 => {
+                self.lacking_era(term_after_cold_start(last.term))
+            }
+            _ => None,
+        }
     }
 
     /// Why a member that is not current is not.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
 use deputy_proto::{ServerId, ShardId, decode, encode};
-use deputy_replica::{Limits, Mark, Position, Replica, Role, Waiting};
+use deputy_replica::{Limits, Mark, Position, Replica, Role};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
@@ -286,10 +286,7 @@ impl Marks {
         let loaded = shards().map(|(shard, replica)| (shard, replica.status()));
         let loaded = loaded.filter(|(_, status)| status.role != Role::Loading);
         let known = Vec::from_iter(loaded);
-        let eras = Vec::from_iter(known.iter().filter_map(|(shard, status)| match status.waiting {
-            Some(Waiting::Era(era)) => Some((*shard, era)),
-            _ => None,
-        }));
+        let eras = Vec::from_iter(known.iter().filter_map(|(shard, it)| Some((*shard, it.unrecorded_era?))));
         if !eras.is_empty() {
             self.record_eras(&eras).inspect_err(|error| debug!(%error, "cannot record a cold start"))?;
             *read_at = Instant::now();
@@ -415,22 +412,22 @@ mod tests {
             serve(index);
             late.extend(files_in(&dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())));
         }
-        assert_eq!(late.len(), 7, "a name was written twice");
+        assert_eq!(late.len(), 7 + 1, "a name was written twice");
         serve(9);
         late.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         assert_eq!(found_at_a_cold_start(&store), at(9));
         serve(10);
-        assert_eq!(files_in(&dir).len(), 2);
+        assert_eq!(files_in(&dir).len(), 3, "two and the sign");
     }
 
     #[test]
-    fn a_server_keeps_two_objects_however_many_it_writes() {
+    fn a_server_keeps_two_objects_and_a_sign_however_many_it_writes() {
         let (_guard, store, dir) = store();
         let marks = started(&store);
         for index in 2..30 {
             marks.write_shard(SHARD, at(index)).unwrap();
             (index % 7 == 0).then(|| marks.read().unwrap());
-            assert_eq!(files_in(&dir).len(), if index == 2 { 1 } else { 2 });
+            assert_eq!(files_in(&dir).len(), 3.min(index as usize - 1));
             assert_eq!(found_at_a_cold_start(&store), at(index));
         }
     }

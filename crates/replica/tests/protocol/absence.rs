@@ -1,7 +1,9 @@
 //! A voter that stays away loses its vote, so that the other two may restart without it.
 
+use std::collections::BTreeSet;
+
 use deputy_proto::ServerId;
-use deputy_replica::{MemoryDisk, Waiting};
+use deputy_replica::{MemoryDisk, Override, Refusal, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::ledger::Ledger;
@@ -530,29 +532,69 @@ fn overrides_on_both_sides_of_a_partition_of_five_give_one_leader() {
     }
 }
 
-/// Each operator has falsely named the other side as stopped, so only the notice in the store keeps them apart.
+/// A move has brought two voters a second learner. Voter 0 and `learner` are then cut off from the others.
+fn split_with_a_learner_on_each_side(mut cluster: Cluster, learner: usize) -> Cluster {
+    cluster.crash(3);
+    half_a_minute_without(&mut cluster, 2);
+    cluster.replica(0).place(ids(&[0, 2, 3])).unwrap();
+    cluster.until("there are two learners", |cluster| cluster.status(1).membership.learners.len() == 2);
+    cut_off(&mut cluster, &[0, learner]);
+    (2..4).for_each(|number| cluster.start(number));
+    cluster
+}
+
 #[test]
-fn overrides_on_both_sides_give_one_leader_if_a_move_has_brought_two_voters_a_second_learner() {
+fn either_voter_goes_on_with_either_learner_but_only_once_the_other_two_are_named_as_stopped() {
+    for (learner, is_near) in [(2, true), (2, false), (3, true), (3, false)] {
+        let mut cluster = split_with_a_learner_on_each_side(Cluster::of(4), learner);
+        let (near, far) = ([0, learner], [1, 5 - learner]);
+        cluster.run_ms(10_000);
+        for (side, other) in [(near, far), (far, near)] {
+            assert_eq!(
+                cluster.try_override(&side, &Override::default()),
+                Err(Refusal::NotNamed(ids(&other)))
+            );
+        }
+        let stopped = if is_near { far } else { near };
+        stopped.into_iter().for_each(|number| cluster.crash(number));
+        assert_eq!(override_all(&mut cluster), 1);
+        stopped.into_iter().for_each(|number| cluster.start(number));
+        cluster.save(10);
+        cluster.cut.clear();
+        cluster.save(10);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_notice_leaves_one_leader_if_each_side_of_a_partition_falsely_names_the_other_as_stopped() {
     for learner in [2, 3] {
         let mut cluster = Cluster::seeded(4, 0);
         cluster.give_notice();
         (0..4).for_each(|number| cluster.start(number));
         cluster.settle();
-        cluster.crash(3);
-        half_a_minute_without(&mut cluster, 2);
-        cluster.replica(0).place(ids(&[0, 2, 3])).unwrap();
-        cluster.until("there are two learners", |cluster| cluster.status(1).membership.learners.len() == 2);
-        cut_off(&mut cluster, &[0, learner]);
-        (2..4).for_each(|number| cluster.start(number));
+        let mut cluster = split_with_a_learner_on_each_side(cluster, learner);
         assert_eq!(override_all(&mut cluster), 1);
         cluster.cut.clear();
         cluster.save(10);
     }
 }
 
-/// Whatever can be overridden is, and those who are named as stopped are only cut off.
+/// No replica reads the store here, as if the first side had lost it. Both sides then save numbers.
 #[test]
-fn overrides_among_five_lose_nothing_whatever_else_happens() {
+#[should_panic(expected = "applied another number")]
+fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the_store() {
+    for learner in [2, 3] {
+        let mut cluster = split_with_a_learner_on_each_side(Cluster::of(4), learner);
+        assert_eq!(override_all(&mut cluster), 1);
+        cluster.cut.clear();
+        cluster.save(10);
+    }
+}
+
+/// Partitions five servers four times under load, each time within 0.3 s of what `operate` has done about the last.
+/// That is given the two that are apart, and says whether it has overridden. `recover` follows the last healing.
+fn partition_five(operate: impl Fn(&mut Cluster, &[usize]) -> bool, recover: impl Fn(&mut Cluster)) {
     let mut overrides = 0;
     for seed in 0..30 {
         let (mut cluster, mut order) = (five_without(&[]), [0, 1, 2, 3, 4]);
@@ -572,19 +614,63 @@ fn overrides_among_five_lose_nothing_whatever_else_happens() {
                 cluster.start(order[2]);
             }
             cluster.run_ms(5000);
-            if override_each_side(&mut cluster) > 0 {
-                overrides += 1;
-                // Until then the chosen copy is alone with its log's end, and another override would pass that over.
-                cluster.until("it serves", |cluster| cluster.leader().is_some());
-            }
+            overrides += u64::from(operate(&mut cluster, &order[..2]));
         }
         cluster.cut.clear();
+        recover(&mut cluster);
         cluster.save(20);
         cluster.is_loaded = false;
         cluster.until("all five vote", |it| (0..5).all(|n| it.status(n).membership.voters.len() == 5));
         cluster.settle();
+        let kept = BTreeSet::from_iter(&cluster.history);
+        assert!(cluster.confirmed.iter().all(|number| kept.contains(number)), "seed {seed}");
     }
     assert!(overrides > 15, "{overrides}");
+}
+
+/// Those who are named as stopped are only cut off.
+#[test]
+fn overrides_among_five_lose_nothing_and_leave_nobody_aside_if_each_finishes() {
+    let operate = |cluster: &mut Cluster, _: &[usize]| {
+        let is_overridden = override_each_side(cluster) > 0;
+        cluster.until("it serves", |cluster| !is_overridden || cluster.leader().is_some());
+        is_overridden
+    };
+    partition_five(operate, |_| ());
+}
+
+/// Follows the manual: overrides again if that is asked for, and gives an empty disk to a server that stands aside.
+fn recover_by_hand(cluster: &mut Cluster) {
+    for _ in 0..5 {
+        cluster.run_ms(10_000);
+        match (0..5).find(|&number| cluster.status(number).waiting == Some(Waiting::Diverged)) {
+            Some(number) => cluster.start_with(number, MemoryDisk::blank()),
+            None => _ = cluster.override_among(&[0, 1, 2, 3, 4]),
+        }
+    }
+}
+
+/// Those who are named as stopped are stopped for that moment, or only cut off.
+#[test]
+fn overrides_among_five_lose_nothing_that_was_confirmed_however_they_are_interrupted() {
+    for is_truthful in [true, false] {
+        let operate = |cluster: &mut Cluster, apart: &[usize]| {
+            cluster.checks_only_leaders = true;
+            let stopped = if is_truthful { apart } else { &[] };
+            stopped.iter().for_each(|&number| cluster.crash(number));
+            let is_overridden = override_each_side(cluster) > 0;
+            stopped.iter().for_each(|&number| cluster.start(number));
+            is_overridden
+        };
+        partition_five(operate, recover_by_hand);
+    }
+}
+
+/// A copy that was chosen has taken its whole log for committed. If the next override passes it over, it stands aside.
+#[test]
+#[should_panic(expected = "applied another number")]
+fn interrupted_overrides_among_five_leave_nobody_aside() {
+    partition_five(|cluster, _| override_each_side(cluster) > 0, |_| ());
 }
 
 /// The leader runs only for a moment in each 100 ms, which is two ticks.

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, ServerId, ShardId, decode, encode};
 use deputy_replica::{
-    Action, Choice, Config, Job, Limits, LogWrite, Machine, Mark, MemoryDisk, Order, Override, Position,
-    Refusal, Replica, Role, Servers, Status, Survey,
+    Action, Choice, Config, Job, Limits, LogWrite, Machine, Mark, MemoryDisk, Override, Refusal, Replica,
+    Role, Status,
 };
 
 use crate::ledger::Ledger;
+use crate::operator::Operator;
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -60,29 +61,10 @@ pub(crate) struct Cluster {
     pub is_always_marked: bool,
     /// Whether the store takes a deletion or a write, and so can record a cold start.
     pub records_eras: bool,
+    /// Whether only leaders that serve are held to the history. Others may apply the end of a log that is then passed over.
+    pub checks_only_leaders: bool,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     serial: u64,
-}
-
-/// The servers that an operator reaches.
-struct Reached<'a>(&'a mut Cluster, &'a [usize]);
-
-impl Servers for Reached<'_> {
-    type Error = Refusal;
-
-    fn survey(&mut self) -> Survey {
-        let status =
-            |number| (ServerId(number as u32), self.1.contains(&number).then(|| self.0.status(number)));
-        (0..self.0.servers.len()).map(status).collect()
-    }
-
-    fn record(&mut self, _: ServerId, known: Mark, kept: Position) -> Result<Mark, Refusal> {
-        Ok(*self.0.store.insert(self.0.store.unwrap().join(known).after_override(kept)))
-    }
-
-    fn order(&mut self, server: ServerId, order: Order) -> Result<bool, Refusal> {
-        Ok(self.0.replica(server.0 as usize).obey(order))
-    }
 }
 
 impl Cluster {
@@ -132,6 +114,7 @@ impl Cluster {
             store: Some(Mark::default()),
             is_always_marked: false,
             records_eras: true,
+            checks_only_leaders: false,
             in_flight: BTreeMap::new(),
             serial: 0,
         };
@@ -182,7 +165,7 @@ impl Cluster {
         numbers: &[usize],
         asked: &Override,
     ) -> Result<Option<Choice>, Refusal> {
-        asked.run(&mut Reached(self, numbers))
+        asked.run(&mut Operator::new(self, numbers))
     }
 
     /// The same, with all others named as stopped, whether they are or not.
@@ -373,6 +356,9 @@ impl Cluster {
             return has_more;
         }
         self.confirmed.extend(std::iter::from_fn(|| replica.machine_mut().poll_output()));
+        if self.checks_only_leaders && !replica.is_leading() {
+            return has_more;
+        }
         let numbers = &replica.machine().numbers;
         for (at, value) in numbers.iter().enumerate().skip(*checked) {
             match self.history.get(at) {

@@ -10,14 +10,14 @@ use crate::ledger::Ledger;
 
 type Disks = Vec<(usize, MemoryDisk<Ledger>)>;
 
-fn back_up(cluster: &mut Cluster, numbers: &[usize]) -> Disks {
+pub(crate) fn back_up(cluster: &mut Cluster, numbers: &[usize]) -> Disks {
     cluster.save(10);
     cluster.settle();
     numbers.iter().map(|&number| (number, cluster.servers[number].disk.clone())).collect()
 }
 
 /// Only the servers that have these `disks` run afterwards.
-fn restore(cluster: &mut Cluster, disks: &Disks) {
+pub(crate) fn restore(cluster: &mut Cluster, disks: &Disks) {
     (0..cluster.servers.len()).for_each(|number| cluster.crash(number));
     disks.iter().for_each(|(number, disk)| cluster.start_with(*number, disk.clone()));
     cluster.run_ms(5000);
@@ -546,4 +546,16 @@ fn a_cold_start_serves_only_once_the_store_has_recorded_its_era() {
     cluster.records_eras = true;
     cluster.save(10);
     assert_eq!(era(&mut cluster), cluster.store.unwrap().begun);
+}
+
+#[test]
+fn a_cold_start_that_waits_for_a_server_needs_no_store_when_that_returns() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(2);
+    let current = back_up(&mut cluster, &[0, 1]);
+    restore(&mut cluster, &current);
+    let stored = cluster.store.take().unwrap();
+    cluster.start(2);
+    cluster.save(10);
+    assert!((1..=stored.begun).contains(&era(&mut cluster)));
 }

@@ -12,6 +12,7 @@ mod garbage;
 mod ledger;
 mod moving;
 mod old_members;
+mod operator;
 mod overriding;
 mod recovery;
 mod replacing;

@@ -1,15 +1,22 @@
 //! An override where the best log is older than the membership, or is not a voter's.
 
-use deputy_replica::MemoryDisk;
+use deputy_replica::{MemoryDisk, Override};
 
 use crate::cluster::{Cluster, ids};
 use crate::eras::move_to;
+use crate::operator::Operator;
 
-/// Every server answers.
-fn override_once_they_wait(cluster: &mut Cluster) {
+const ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+/// Does what `deputy override` does, with a pause after each server. All answer, and these are fenced `first`.
+fn override_in_turn(cluster: &mut Cluster, first: &[usize], pause_ms: u64) {
     cluster.run_ms(5000);
     assert_eq!(cluster.leader(), None);
-    cluster.override_all(&Vec::from_iter(0..cluster.servers.len()));
+    let others = (0..cluster.servers.len()).filter(|number| !first.contains(number));
+    let numbers = Vec::from_iter(first.iter().copied().chain(others));
+    let mut operator = Operator::new(cluster, &numbers);
+    operator.pause_ms = pause_ms;
+    Override::default().run(&mut operator).unwrap();
 }
 
 /// The shard has the first `kept` numbers, and ends up whole on `placement`.
@@ -35,8 +42,8 @@ fn save_everywhere(cluster: &mut Cluster) -> usize {
 
 #[test]
 fn the_log_of_a_server_that_had_lost_its_vote_is_not_passed_over() {
-    for variant in 0..8 {
-        let [has_backup, keeps_running, has_heard] = [1, 2, 4].map(|bit| variant & bit != 0);
+    for (order, variant) in ORDERS.into_iter().flat_map(|order| (0..16).map(move |it| (order, it))) {
+        let [has_backup, keeps_running, has_heard, is_slow] = [1, 2, 4, 8].map(|bit| variant & bit != 0);
         let mut cluster = Cluster::of(4);
         save_everywhere(&mut cluster);
         let backup = if has_backup { cluster.servers[2].disk.clone() } else { MemoryDisk::blank() };
@@ -60,7 +67,7 @@ fn the_log_of_a_server_that_had_lost_its_vote_is_not_passed_over() {
         }
         cluster.cut.clear();
         cluster.history.truncate(kept);
-        override_once_they_wait(&mut cluster);
+        override_in_turn(&mut cluster, &order, if is_slow { 2000 } else { 0 });
         assert_goes_on(&mut cluster, kept, &[0, 1, 2]);
     }
 }
@@ -81,9 +88,9 @@ fn restore_from_before_a_move(seed: u64, restored: usize) -> (Cluster, usize) {
 
 #[test]
 fn a_backup_from_before_a_move_goes_on_with_the_servers_that_it_led_to() {
-    for seed in 0..6 {
-        let (mut cluster, kept) = restore_from_before_a_move(seed, 0);
-        override_once_they_wait(&mut cluster);
+    for (order, pause_ms) in ORDERS.into_iter().flat_map(|order| [(order, 0), (order, 2000)]) {
+        let (mut cluster, kept) = restore_from_before_a_move(0, 0);
+        override_in_turn(&mut cluster, &order.map(|at| [0, 4, 5][at]), pause_ms);
         assert_goes_on(&mut cluster, kept, &[0, 4, 5]);
     }
 }
@@ -92,12 +99,12 @@ fn a_backup_from_before_a_move_goes_on_with_the_servers_that_it_led_to() {
 fn a_backup_from_before_a_move_goes_on_whoever_restarts_during_the_override() {
     for seed in 0..60 {
         let (mut cluster, kept) = restore_from_before_a_move(seed, 0);
-        override_once_they_wait(&mut cluster);
+        override_in_turn(&mut cluster, &[0, 4, 5], 0);
         cluster.run_ms(seed / 3 * 25);
         cluster.start([0, 4, 5][seed as usize % 3]);
         cluster.run_ms(5000);
         if cluster.leader().is_none() {
-            override_once_they_wait(&mut cluster);
+            override_in_turn(&mut cluster, &[0, 4, 5], 0);
         }
         assert_goes_on(&mut cluster, kept, &[0, 4, 5]);
     }
@@ -106,8 +113,8 @@ fn a_backup_from_before_a_move_goes_on_whoever_restarts_during_the_override() {
 /// Most of the servers that the backups name take part, so those could go on by themselves.
 #[test]
 fn a_blank_newcomer_is_not_left_waiting() {
-    for seed in 0..6 {
-        let mut cluster = Cluster::seeded(4, seed);
+    for order in ORDERS {
+        let mut cluster = Cluster::of(4);
         let kept = save_everywhere(&mut cluster);
         let backups = [0, 1].map(|number| cluster.servers[number].disk.clone());
         move_to(&mut cluster, &[0, 1, 3]);
@@ -116,7 +123,7 @@ fn a_blank_newcomer_is_not_left_waiting() {
         backups.into_iter().enumerate().for_each(|(number, disk)| cluster.start_with(number, disk));
         cluster.start_with(3, MemoryDisk::blank());
         cluster.history.truncate(kept);
-        override_once_they_wait(&mut cluster);
+        override_in_turn(&mut cluster, &order.map(|at| [0, 1, 3][at]), 0);
         assert_goes_on(&mut cluster, kept, &[0, 1, 3]);
     }
 }
@@ -131,6 +138,6 @@ fn a_server_that_has_left_keeps_its_backup_while_the_voters_have_less() {
 #[test]
 fn an_override_goes_on_with_the_backup_of_a_server_that_has_left() {
     let (mut cluster, kept) = restore_from_before_a_move(0, 1);
-    override_once_they_wait(&mut cluster);
+    override_in_turn(&mut cluster, &[0, 1, 4, 5], 5000);
     assert_goes_on(&mut cluster, kept, &[0, 4, 5]);
 }

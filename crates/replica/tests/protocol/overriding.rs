@@ -4,6 +4,8 @@ use deputy_proto::ServerId;
 use deputy_replica::{MemoryDisk, Order, Override, Position, Refusal, Waiting};
 
 use crate::cluster::{Cluster, ids};
+use crate::eras::{back_up, restore};
+use crate::operator::Operator;
 
 /// Server 0 has twenty numbers more than server 1 has, and server 2 is gone. Returns how many server 1 has.
 fn with_an_older_and_a_newer_copy(servers: usize) -> (Cluster, usize) {
@@ -119,4 +121,77 @@ fn after_an_override_with_three_of_five_a_change_is_still_saved_on_three_disks()
     assert!(cluster.confirmed.is_empty());
     cluster.servers[(leader + 1) % 3].is_log_stalled = false;
     cluster.until("it is confirmed", |cluster| cluster.confirmed.len() == 1);
+}
+
+/// The command dies after any number of its orders. A server then restarts, and the one that was stopped may return.
+#[test]
+fn an_override_that_is_broken_off_at_any_step_loses_nothing_and_can_be_given_again() {
+    let steps = (0..4).flat_map(|orders| [0, 5, 20, 100, 400].map(|millis| (orders, millis)));
+    for ((orders, millis), variant) in steps.flat_map(|step| (0..4).map(move |variant| (step, variant))) {
+        let (mut cluster, _) = with_an_older_and_a_newer_copy(3);
+        let mut operator = Operator::new(&mut cluster, &[0, 1]);
+        operator.orders_left = orders;
+        without_2(None).run(&mut operator).unwrap();
+        cluster.run_ms(millis);
+        cluster.start(variant % 2);
+        (variant >= 2).then(|| cluster.start(2));
+        cluster.run_ms(10_000);
+        if cluster.leader().is_none() {
+            cluster.override_all(&Vec::from_iter(0..2 + variant / 2));
+        }
+        cluster.save(10);
+        cluster.start(2);
+        cluster.settle();
+    }
+}
+
+/// Each has read the store before the other's write, and has fenced and chosen before the other goes on.
+#[test]
+fn of_two_overrides_at_once_from_different_copies_only_one_goes_on() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    cluster.settle();
+    cluster.crash(2);
+    (0..2).for_each(|number| cluster.start(number));
+    cluster.run_ms(5000);
+    let (stored, surveyed) = (cluster.store.unwrap(), [0, 1]);
+    let mut operator = Operator::new(&mut cluster, &surveyed);
+    operator.readings = ids(&surveyed).into_iter().map(|server| (server, stored)).collect();
+    operator.orders_left = 0;
+    (0..2).for_each(|from| drop(without_2(Some(from)).run(&mut operator).unwrap()));
+    let (fences, rest): (Vec<_>, Vec<_>) =
+        operator.held.into_iter().partition(|(_, order)| matches!(order, Order::Fence(_)));
+    let mut obey = |(server, order): (ServerId, Order)| cluster.replica(server.0 as usize).obey(order);
+    fences.into_iter().for_each(|fence| _ = obey(fence));
+    assert_eq!(rest.into_iter().map(obey).filter(|is_taken| *is_taken).count(), 1);
+    cluster.save(10);
+    cluster.settle();
+}
+
+/// Server 0 runs on with the short history of an earlier override. The chosen copy is the long one that this gave up.
+#[test]
+fn an_override_from_another_history_sends_no_checkpoint_over_the_disk_that_it_passes_over() {
+    for millis in (0..500).step_by(50) {
+        let mut cluster = Cluster::of(4);
+        let old = back_up(&mut cluster, &[0, 2]);
+        cluster.save(3000);
+        cluster.settle();
+        let long = cluster.history.clone();
+        restore(&mut cluster, &old);
+        cluster.go_on_with(&[0, 2]);
+        cluster.save(10);
+        cluster.settle();
+        cluster.write_marks();
+        cluster.crash(2);
+        [1, 3].into_iter().for_each(|number| cluster.start(number));
+        (0..2).for_each(|number| cluster.give_up(number));
+        cluster.run_ms(10_000 + millis);
+        let numbers = cluster.replica(0).machine().numbers.clone();
+        cluster.try_override(&[0, 1, 3], &without_2(Some(1))).unwrap();
+        (cluster.history, cluster.servers[1].given_up_after) = (long, None);
+        cluster.save(10);
+        cluster.run_ms(5000);
+        assert_eq!(cluster.status(0).waiting, Some(Waiting::Diverged));
+        assert_eq!(cluster.replica(0).machine().numbers, numbers);
+    }
 }
