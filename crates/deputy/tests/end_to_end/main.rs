@@ -31,6 +31,7 @@ mod operator;
 mod order;
 mod ordinary_user;
 mod others_work;
+mod overrides;
 mod page_cache;
 mod patience;
 mod permissions;

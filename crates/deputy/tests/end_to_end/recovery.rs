@@ -348,6 +348,23 @@ fn a_cold_start_waits_while_the_store_can_only_be_read() {
     bash(root, "mkdir mnt0/d/new; sync -f mnt0");
 }
 
+/// Whatever room a deletion makes, another user of the store has taken by the next start.
+#[test]
+#[should_panic(expected = "known issue: a store that takes not even an empty object")]
+fn a_cold_start_serves_beside_a_store_that_takes_no_object_once_the_tickets_are_spent() {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    let _small = Cover::new(root.join("store"), "nr_inodes=200");
+    succeed(cluster.up_command().args(["--mounts", "0", "--shards", "1"]));
+    eventually("there are tickets", || store_of(&cluster).tickets().unwrap().end > 8);
+    cluster.kill(&cluster.servers());
+    store_of(&cluster).delete_tickets_below(store_of(&cluster).tickets().unwrap().end - 1).unwrap();
+    bash(root, "find store -name '*#*' -delete; ! touch store/filler{1..200} 2>/dev/null");
+    let output = cluster.up_command().output().unwrap();
+    let waits = String::from_utf8_lossy(&output.stderr).contains("must record that in the object store");
+    assert!(!waits, "known issue: a store that takes not even an empty object");
+}
+
 #[test]
 fn a_cluster_that_lost_every_disk_is_not_formed_anew() {
     let cluster = TestCluster::up("--mounts 0");

@@ -49,7 +49,7 @@ fn is_shared(object: &Path) -> bool {
     is_in(object, "shared") && !is_census(object) && !object.to_str().unwrap().contains('#')
 }
 
-fn shared_bytes(cluster: &TestCluster) -> u64 {
+pub(crate) fn shared_bytes(cluster: &TestCluster) -> u64 {
     objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum()
 }
 

@@ -1,10 +1,10 @@
 //! An operator gives up the end of the log.
 
 use deputy_proto::{
-    Ino, Instant, Moment, PackId, Query, QueryId, Record, Reply, Request, Seen, Seq, SessionId, ShardId,
-    Timestamp, TxnId,
+    Ino, Instant, Kind, Moment, PackId, Query, QueryId, Record, Reply, Request, Seen, Seq, SessionId,
+    ShardId, Timestamp, TxnId,
 };
-use deputy_shard::Shard;
+use deputy_shard::{Repair, Shard};
 
 use crate::rig::{Rig, SECOND, config};
 
@@ -150,4 +150,29 @@ fn a_client_is_told_if_the_shard_has_lost_a_batch_that_it_had_prepared() {
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::GivenUp { .. })), is_lost);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::Welcome { era: 1, .. })), !is_lost);
     }
+}
+
+/// `fsck` decides from an earlier moment, so a repair may name anything by the time that it is applied.
+#[test]
+fn a_repair_replaces_no_inode_and_takes_no_number_that_may_yet_be_used() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    let (file, granted) = (rig.create(client, "file"), rig.numbers(client));
+    let repair = |rig: &mut Rig, ino| {
+        let attr = |rig: &Rig| rig.shard.snapshot().namespace().get(ino).map(|inode| format!("{inode:?}"));
+        let before = attr(rig);
+        rig.shard.repair(Repair::Blank { ino, kind: Kind::File, names: 1, parent: Ino::ROOT });
+        rig.shard.repair(Repair::Forward { dir: ino, home: ShardId(1) });
+        rig.commit();
+        assert_eq!(rig.shard.snapshot().namespace().forward(ino), None);
+        attr(rig) != before
+    };
+    let ungranted = Ino(granted.end.0 + 1000);
+    assert_eq!([Ino::ROOT, file, granted.start, ungranted].map(|ino| repair(&mut rig, ino)), [false; 4]);
+
+    rig.shard = Shard::restore(config(5 * SECOND), rig.shard.snapshot());
+    rig.shard.lead(Instant::default(), 1);
+    rig.join();
+    assert!(repair(&mut rig, ungranted), "the new era has skipped it");
 }

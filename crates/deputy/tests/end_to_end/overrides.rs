@@ -1,0 +1,194 @@
+//! Server 2 is stopped, the others are restored from a backup, and the operator overrides. What is saved afterwards stays.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use deputy_admin::Admin;
+use deputy_cluster::Cluster;
+use deputy_local::Node::Server;
+use deputy_local::reserve_ports;
+use deputy_proto::ServerId;
+
+use crate::harness::{TestCluster, bash, eventually, list, loss, succeed};
+use crate::shared_packs::shared_bytes;
+
+fn start(cluster: &TestCluster, servers: &[u32]) {
+    for &id in servers {
+        let mut server = cluster.command(&format!("server --id {id} --checkpoint-bytes 20000"));
+        server.arg("--data").arg(cluster.layout.disk(id));
+        cluster.start(Server(id), server);
+    }
+}
+
+fn await_status(cluster: &TestCluster, words: &str) {
+    let status = || cluster.command("status").output().unwrap().stdout;
+    eventually(words, || String::from_utf8_lossy(&status()).contains(words));
+}
+
+fn back_up(cluster: &TestCluster) {
+    cluster.pause(&[Server(0), Server(1)]);
+    bash(cluster.layout.root(), "mkdir backup; cp -a server-0 server-1 backup");
+    cluster.resume(&[Server(0), Server(1)]);
+}
+
+/// Returns when mount 0 saves again, whatever it has lost.
+fn restore_and_override(cluster: &TestCluster, stopped: &str) {
+    cluster.kill(&[Server(0), Server(1)]);
+    bash(cluster.layout.root(), "rm -r server-0 server-1; cp -a backup/* .");
+    start(cluster, &[0, 1]);
+    await_status(cluster, "must hear from server");
+    eventually("every shard serves", || {
+        _ = cluster.command(&format!("override --stopped {stopped} --accept-data-loss")).output();
+        cluster.status()["available"] == true
+    });
+    eventually("the mount saves again", || {
+        loss(&cluster.mount(0)).arg("--accept").output().unwrap();
+        bash(&cluster.mount(0), "touch . */. && sync -f . && echo saved || true").contains("saved")
+    });
+}
+
+/// Runs `add-server` or `replace-server`, and starts the newcomer `id`.
+fn admit(cluster: &TestCluster, command: &str, id: u32) {
+    let address = reserve_ports(cluster.layout.root(), 1).unwrap()[0];
+    scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&format!("{command} --address {address}"))));
+        eventually("the newcomer is described", || {
+            cluster.description().server_ids().iter().any(|it| it.0 == id)
+        });
+        start(cluster, &[id]);
+    });
+}
+
+/// Each file in `d` has 100,000 bytes, and begins with its name. Returns their inode numbers.
+fn save(cluster: &TestCluster, mount: u32, prefix: &str) -> BTreeSet<String> {
+    let script = format!(
+        "mkdir -p d; cd d; for f in {prefix}{{1..3}}; do (echo $f; head -c 100000 /dev/urandom) > $f; done
+         sync -f .; stat -c %i {prefix}*"
+    );
+    bash(&cluster.mount(mount), &script).lines().map(String::from).collect()
+}
+
+#[test]
+fn two_overrides_from_one_backup_repeat_no_number_and_no_mount_reads_an_earlier_pack() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let mut numbers = save(&cluster, 0, "early");
+    cluster.kill(&[Server(2)]);
+    back_up(&cluster);
+    for prefix in ["given-up", "first", "second"] {
+        if prefix != "given-up" {
+            restore_and_override(&cluster, "2");
+            eventually("mount 1 is back", || {
+                list(&cluster.mount(1).join("d")) == ["early1", "early2", "early3"]
+            });
+        }
+        assert!(save(&cluster, 0, prefix).into_iter().all(|number| numbers.insert(number)), "{prefix}");
+        bash(cluster.layout.root(), "diff -r mnt0/d mnt1/d");
+    }
+    succeed(&mut cluster.command("fsck"));
+}
+
+/// Its membership has the higher version, and the new history is longer than its own and trimmed.
+#[test]
+fn a_server_that_was_passed_over_keeps_its_disk_and_can_be_replaced() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    save(&cluster, 0, "early");
+    back_up(&cluster);
+    for _ in 0..2 {
+        cluster.kill(&[Server(2)]);
+        await_status(&cluster, "server 2 has no vote");
+        cluster.revive();
+        eventually("it has its vote again", || cluster.status()["healthy"] == true);
+    }
+    save(&cluster, 0, "given-up");
+    eventually("server 2 has applied it", || cluster.status()["shards"][0]["replicas"][2]["lag"] == 0);
+    let end_of_its_log = || {
+        let mut statuses = Admin::new(&cluster.description()).unwrap().cluster_status();
+        statuses.servers.remove(&ServerId(2)).unwrap().unwrap().shards[0].replica.last()
+    };
+    let given_up = end_of_its_log();
+    cluster.kill(&[Server(2)]);
+    restore_and_override(&cluster, "2");
+    bash(&cluster.mount(0), "for n in {1..400}; do head -c 5000 /dev/urandom > d/new$n; sync -f .; done");
+    eventually("there is a checkpoint", || cluster.layout.disk(0).join("checkpoints/0").exists());
+    sleep(Duration::from_secs(6));
+
+    start(&cluster, &[2]);
+    await_status(&cluster, "gone on without");
+    sleep(Duration::from_secs(3));
+    let kept = end_of_its_log();
+    assert!(kept.term == given_up.term && kept >= given_up, "{kept:?} {given_up:?}");
+    cluster.kill(&[Server(2)]);
+    admit(&cluster, "replace-server 2", 3);
+    assert_eq!(list(&cluster.mount(1).join("d")).len(), 403);
+}
+
+/// In their history, some shard has left both of the restored servers.
+#[test]
+fn servers_that_were_passed_over_have_no_shard_erased_when_they_return() {
+    let cluster = TestCluster::up("--mounts 2 --shards 8");
+    bash(
+        cluster.layout.root(),
+        "mkdir mnt1/d{1..40}; sync -f mnt1; for d in mnt0/*; do touch $d/early; done; sync -f mnt0",
+    );
+    back_up(&cluster);
+    (3..5).for_each(|id| admit(&cluster, "add-server", id));
+    cluster.kill(&[2, 3, 4].map(Server));
+    restore_and_override(&cluster, "2,3,4");
+    bash(&cluster.mount(0), "for d in *; do touch $d/after; done; sync -f .");
+    start(&cluster, &[2, 3, 4]);
+    sleep(Duration::from_secs(12));
+    assert_eq!(cluster.status()["available"], true);
+    assert!((1..=40).all(|n| list(&cluster.mount(1).join(format!("d{n}"))) == ["after", "early"]));
+}
+
+/// The backup has every change that a program made. It knows neither that the pack has holes, nor its new name.
+#[test]
+fn no_file_points_into_the_holes_of_a_shared_pack_whose_compaction_an_override_gave_up() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1 --no-start");
+    let hasty = Cluster { shared_pack_grace: Duration::from_secs(6), ..cluster.description() };
+    hasty.save(&cluster.layout.cluster_file()).unwrap();
+    cluster.revive();
+    let (root, source) = (cluster.layout.root(), cluster.scratch().join("tree"));
+    fs::create_dir(&source).unwrap();
+    bash(&source, "for n in {0..7}; do head -c 100000 /dev/urandom > $n; done");
+    let job = |name| bash(root, &format!("cp -r {} mnt0/{name}; sync -f mnt0; sleep 1", source.display()));
+    job("a");
+    job("b");
+    eventually("the tree is shared", || shared_bytes(&cluster) >= 800_000);
+    job("c");
+    bash(&cluster.mount(0), "rm -r a b c/[1-7]; sync -f .");
+    back_up(&cluster);
+    assert!(shared_bytes(&cluster) >= 800_000);
+    eventually("the pack is compacted", || shared_bytes(&cluster) < 400_000);
+    cluster.kill(&[Server(2)]);
+    restore_and_override(&cluster, "2");
+
+    sleep(Duration::from_secs(3));
+    job("new");
+    succeed(&mut cluster.command("fsck"));
+    job("newer");
+    // Long enough for the collector to delete what it takes for garbage.
+    sleep(3 * hasty.shared_pack_grace);
+    let compare = "cmp 0 $MOUNT/c/0; diff -r . $MOUNT/new; diff -r . $MOUNT/newer";
+    bash(&source, &format!("MOUNT={}; {compare}", cluster.mount(1).display()));
+    succeed(&mut cluster.command("fsck"));
+}
+
+/// No disk is restored here.
+#[test]
+fn a_voter_and_a_server_without_a_vote_go_on_when_the_other_voter_is_gone() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    save(&cluster, 0, "early");
+    cluster.kill(&[Server(2)]);
+    await_status(&cluster, "server 2 has no vote");
+    sleep(Duration::from_secs(1));
+    cluster.kill(&[Server(1)]);
+    start(&cluster, &[2]);
+    await_status(&cluster, "must hear from server 1");
+    succeed(&mut cluster.command("override --stopped 1 --accept-data-loss"));
+    admit(&cluster, "replace-server 1", 3);
+    save(&cluster, 0, "after");
+    assert_eq!(list(&cluster.mount(1).join("d")).len(), 6);
+}
