@@ -317,4 +317,52 @@ mod tests {
             assert_eq!((health.healthy, health.available), (is_healthy, true));
         }
     }
+
+    /// Its replica of shard 0 has these digests, each with its mark, newest first.
+    fn server_with(id: ServerId, digests: &[(u64, u64)]) -> deputy_admin::ServerStatus {
+        let shard = deputy_admin::ShardStatus {
+            replica: deputy_replica::Status { role: Role::Follower, ..Default::default() },
+            core: None,
+            full: false,
+            digests: digests.iter().map(|&(mark, it)| (deputy_shard::AuditId(mark), it)).collect(),
+        };
+        let (version, uptime, cpu, roster, client_traffic, peer_traffic) = Default::default();
+        let [resident_bytes, connections, buffered_bytes, refusals, dropped_peer_messages] = [0; 5];
+        deputy_admin::ServerStatus {
+            id,
+            version,
+            uptime,
+            cpu,
+            resident_bytes,
+            room: None,
+            connections,
+            buffered_bytes,
+            refusals,
+            client_traffic,
+            peer_traffic,
+            dropped_peer_messages,
+            store_failure: None,
+            roster,
+            shards: vec![shard],
+        }
+    }
+
+    #[test]
+    fn replicas_differ_only_if_they_did_at_the_latest_mark_that_both_have() {
+        let cases: [(&[_], _); 4] = [
+            (&[(2, 21), (1, 10)], true),
+            (&[(2, 20), (1, 11)], false),
+            (&[(1, 10)], false),
+            (&[(3, 30)], false),
+        ];
+        for (digests, differ) in cases {
+            let servers = [server_with(ServerId(0), &[(2, 20), (1, 10)]), server_with(ServerId(1), digests)];
+            let statuses = ClusterStatus { servers: servers.map(|it| (it.id, Ok(it))).into() };
+            let mut health = Health::without_problems(ClusterId::default());
+            health.assess_shard(ShardId(0), &statuses);
+            let is_said =
+                health.problems.iter().any(|it| it.what == "the replicas on servers 0 and 1 differ");
+            assert_eq!(is_said, differ, "{digests:?}");
+        }
+    }
 }
