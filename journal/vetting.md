@@ -38,7 +38,17 @@ Foreseen: a client's *next* transaction may be prepared already, and look like a
 - If the coordinator goes down between its commit and its note, the participant's stream waits for it. The client's word used to end that.
 - While a shard has waited 0.4 s for another, it answers no pings, so that holders who wait for it are not blamed.
 
+**Other names waited too,** which [they must not](../docs/SEMANTICS.md#after-a-failure). The client took such a batch for ready once it was sent or committed, so every later handback followed it, and stood in line at the leader.
+With the coordinator, a participant or an ancestor's shard down, no name of that mount on that shard could be had. `other_names_do_not_wait_for_…` has the three cases.
+
+The cure is the rule for batches that may bounce: a near client counts one as ready only when it is saved, and the leader lets pass a handback that follows nothing in the line.
+A recall for the changed names themselves takes one more commit for that. A mount that is 0.25 s away would pay a round trip, so it takes the risk, as it does with bounces.
+
+A participant then has nothing in line to show that a decision is overdue. It could not tell before either, if the holder was waiting on a third shard. So it asks the coordinators of its prepared batches a question five times a second, and a silent one excuses the holder.
+The age of the prepared batch would not do: it would excuse a mount that alone is cut off.
+
 **What is left.** A liar can keep others' climbs starting again, which is a stall. A vote that was delayed past its own abort could commit a transaction in a session that did not exist at that abort.
 The coordinator keeps only votes for live sessions, so that takes a note which is overtaken by two commits and a greeting, and no client controls those links.
+A test shows it. Keeping aborts for sessions that may yet begin would close it, but a liar could then fill the outbox for good, and skipping those ids would let it use them up.
 
 **Tests.** `shard: liars::*`. The fuzzer now forges whole transactions, and expects a sound tree unless a *shard* has lied.

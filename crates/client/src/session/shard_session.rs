@@ -417,9 +417,9 @@ impl Session {
     pub(super) fn confirm(&mut self, rt: &mut Runtime, through: Seq) {
         if through > self.stream.saved() {
             self.space = None;
-            let buffered_bytes = self.stream.buffered_bytes();
+            let (buffered_bytes, was_ready) = (self.stream.buffered_bytes(), self.stream.is_ready(through));
             rt.counters_mut().saved_changes += self.stream.confirm(through);
-            if self.stream.buffered_bytes() < buffered_bytes {
+            if self.stream.buffered_bytes() < buffered_bytes || !was_ready {
                 rt.waiters_mut().wake(Wait::Ready);
             }
             rt.waiters_mut().wake_saved(self.shard, through);

@@ -4,7 +4,7 @@
 //!
 //! 1. Each participant's batch is sent, and its shard keeps it *prepared*.
 //! 2. The coordinator's batch is held until they all are. Its being saved commits the transaction.
-//! 3. Only then is a participant's batch ready, so that later batches and handbacks may follow it.
+//! 3. Only then may later batches follow a participant's. Handbacks may once it is ready.
 //!
 //! Its calls have been answered, so nothing aborts it but the end of one of its sessions. That is a loss, and takes with
 //! it all that follows in the other streams. Those sessions save what they still can, and say goodbye.

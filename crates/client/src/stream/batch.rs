@@ -75,9 +75,11 @@ pub(super) struct SealedBatch {
     /// Present if it has bytes.
     pub(super) delivery: Option<Box<Delivery>>,
     pub(super) summary: Summary,
-    /// Handbacks may follow it though it could bounce.
+    /// Handbacks may follow it though it could bounce, or wait for another shard.
     pub(super) is_trusted: bool,
     pub(super) needs_vetting: bool,
+    /// When it was sealed, if its shard may need another's word to apply it: a vote, a finding or a decision.
+    pub(super) spans_shards_since: Option<Instant>,
 }
 
 impl OpenBatch {
@@ -211,6 +213,8 @@ impl OpenBatch {
         let written_at = first_written_at.unwrap_or(rt.now());
         let delivery =
             (pack.len() > 0).then(|| Box::new(Delivery::begin(rt, own, pack, written_at, &records, ways)));
+        let needs_vetting = Record::need_vetting(&records);
+        let spans_shards = needs_vetting || matches!(records.last(), Some(Record::Prepare { .. }));
         SealedBatch {
             records: encoded.into(),
             count: records.len(),
@@ -218,7 +222,8 @@ impl OpenBatch {
             delivery,
             summary,
             is_trusted: false,
-            needs_vetting: Record::need_vetting(&records),
+            needs_vetting,
+            spans_shards_since: spans_shards.then(|| rt.now()),
         }
     }
 

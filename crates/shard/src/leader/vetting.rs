@@ -3,22 +3,24 @@
 //!
 //! - A coordinator's batch waits for each participant's vote. All their `parts` must make whole changes.
 //! - A batch that moves a directory waits for a `climb` to the root, which must not come back to that directory.
-//! - Whatever follows a prepared batch waits for its coordinator's decision.
+//! - Whatever follows a prepared batch waits for its coordinator's decision. `coordinators` finds out which of those are down.
 //!
-//! The `examiner` sees to the first two. What a session sends meanwhile waits behind, in one of the `lines`.
+//! The `examiner` sees to the first two. What follows such a batch waits behind it, in one of the `lines`.
 //! Nothing here is logged: a new leader is sent those batches again.
 
 mod climb;
+mod coordinators;
 mod examiner;
 mod lines;
 mod parts;
 mod survey;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{EvictionReason, Instant, Note, Progress, Refusal, Reply, SessionId, ShardId};
 
+use self::coordinators::Coordinators;
 use self::examiner::{Context, Examiner, Flaw};
 use self::lines::Lines;
 use super::Leader;
@@ -32,6 +34,7 @@ const OVERDUE: Duration = Duration::from_millis(400);
 pub(super) struct Vetting {
     lines: Lines,
     examiner: Examiner,
+    coordinators: Coordinators,
 }
 
 impl Vetting {
@@ -52,7 +55,7 @@ impl Vetting {
 
     /// A holder can't know that its answer is waiting here for another shard.
     pub(super) fn explain(&self, now: Instant, id: SessionId, progress: Progress, state: &State) -> Progress {
-        match self.awaited_by(id, state) {
+        match self.awaited_by(now, id, state) {
             Some((shard, since)) if progress == Progress::Answering => {
                 Progress::AwaitingShard { shard, age: now.since(since) }
             }
@@ -63,14 +66,15 @@ impl Vetting {
     /// The sessions for which another shard's word is overdue.
     pub(super) fn held_up(&self, now: Instant, state: &State) -> impl Iterator<Item = SessionId> {
         let is_overdue = move |(_, since)| now.since(since) >= OVERDUE;
-        self.lines
-            .sessions()
+        let preparers = coordinators::undecided(state).map(|(session, _)| session);
+        BTreeSet::from_iter(preparers.chain(self.lines.sessions()))
             .into_iter()
-            .filter(move |&id| self.awaited_by(id, state).is_some_and(is_overdue))
+            .filter(move |&id| self.awaited_by(now, id, state).is_some_and(is_overdue))
     }
 
-    fn awaited_by(&self, session: SessionId, state: &State) -> Option<(ShardId, Instant)> {
-        self.examiner.awaited_by(session).or_else(|| self.lines.awaited_by(session, state))
+    fn awaited_by(&self, now: Instant, session: SessionId, state: &State) -> Option<(ShardId, Instant)> {
+        let silent = || self.coordinators.awaited_by(session, state).filter(|it| now.since(it.1) >= OVERDUE);
+        self.examiner.awaited_by(session).or_else(|| self.lines.awaited_by(session, state)).or_else(silent)
     }
 }
 
@@ -101,6 +105,7 @@ impl Leader {
 
     pub(super) fn repeat_questions(&mut self, state: &State, out: &mut VecDeque<Output>) {
         self.vetting.examiner.repeat(self.liveness.now(), out);
+        self.vetting.coordinators.ask(self.liveness.now(), state, out);
         // A holder gains time only by its renewals, and does not know that it should hurry those.
         for session in self.vetting.held_up(self.liveness.now(), state) {
             if state.recalls().to(session).next().is_some() {
@@ -117,13 +122,16 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let examiner = &mut self.vetting.examiner;
+        let Vetting { examiner, coordinators, .. } = &mut self.vetting;
         let session = match note {
             Note::Question { id, question } => {
                 examiner.on_question((from, id), question, self.pipeline.proposed());
                 return self.log_verdicts();
             }
-            Note::Finding { id, finding } => examiner.on_finding(id, finding),
+            Note::Finding { id, finding } => {
+                coordinators.on_heard(from);
+                examiner.on_finding(id, finding)
+            }
             Note::Prepared { txn, vote } => examiner.on_vote(from, txn, vote, state),
             _ => None,
         };
@@ -145,7 +153,7 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         for session in sessions {
-            let Vetting { lines, examiner } = &mut self.vetting;
+            let Vetting { lines, examiner, .. } = &mut self.vetting;
             let cx = &mut Context { now: self.liveness.now(), state, out };
             if let Err(flaw) = lines.advance(session, examiner, (&mut self.intake, &self.pipeline), cx) {
                 self.refuse_batch(session, flaw, out);

@@ -57,6 +57,11 @@ impl PreparedTable {
         self.all.values().map(Arc::as_ref)
     }
 
+    /// Each session that has one, and its transaction.
+    pub(crate) fn sessions(&self) -> impl Iterator<Item = (SessionId, TxnId)> {
+        self.by_session.iter().map(|(&session, &txn)| (session, txn))
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }

@@ -343,3 +343,43 @@ fn a_commit_goes_through_though_its_vote_and_first_questions_are_lost() {
     pair.wait(5);
     assert_eq!((pair.has_entry(a[0], "d"), pair.evictions()), (false, [0, 0]));
 }
+
+/// The coordinator keeps no abort for a session that does not exist, and a client can guess the next one's number.
+#[test]
+#[should_panic(expected = "known issue: a vote outlives its abort")]
+fn a_late_vote_commits_nothing_in_a_session_that_began_after_its_abort() {
+    let (mut pair, a, removal) = pair_and_removal();
+    let session = deputy_proto::SessionId(pair.0[0].session(1).0 + 1);
+    let txn = TxnId { coordinator: ShardId(0), session, batch: Seq(1) };
+    let records = [pair.parts(1, &removal), vec![Record::Prepare { txn }]].concat();
+    pair.0[1].stream(0, records);
+    let late = pair.0[1].notes_on_their_way.replace(Vec::new());
+    pair.0[1].leave(0);
+    pair.wait(10);
+    assert_eq!(pair.0[1].shard.leftovers().prepared, 0);
+
+    let liar = pair.0[0].join();
+    pair.0[0].stream(0, vec![Record::Release { ino: a[0], span: deputy_proto::Span::Whole }]);
+    pair.0[0].ask(liar, a[0], Intent::Whole(Mode::Write));
+    pair.0[1].notes_on_their_way = late;
+    pair.pass_notes();
+    pair.commit(liar, 0, &removal);
+    assert!(pair.has_entry(a[0], "d"), "known issue: a vote outlives its abort");
+}
+
+/// A holder on a third shard may be waiting for that batch, and would be blamed.
+#[test]
+fn a_participant_answers_no_ping_while_its_coordinator_is_down() {
+    let (mut pair, _, removal) = pair_and_removal();
+    pair.prepare(0, 1, &removal);
+    let answers = |rig: &mut Rig| {
+        rig.shard.on_note(rig.now, ShardId(0), Note::Ping);
+        rig.commit();
+        let notes = rig.notes_on_their_way.replace(Vec::new()).unwrap();
+        notes.iter().any(|(_, note)| matches!(note, Note::Serving { .. }))
+    };
+    pair.wait(20);
+    assert!(answers(&mut pair.0[1]));
+    pair.0[1].wait(SECOND, &[]);
+    assert!(!answers(&mut pair.0[1]));
+}

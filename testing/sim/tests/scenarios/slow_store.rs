@@ -220,7 +220,8 @@ fn a_mount_that_always_has_a_slow_upload_gets_a_rename_across_shards_through() {
 
 #[test]
 fn a_directory_that_has_moved_to_another_shard_is_found_while_the_store_is_away() {
-    for moment in every_moment() {
+    // Without any notes, a move does not get as far as its commit.
+    for (moment, may_commit) in every_moment().flat_map(|it| [(it, false), (it, true)]) {
         let (mut world, a, b) = cluster_with(sharded(2), |_| ());
         remote_dir(&mut world, (a, b));
         let (log, _) =
@@ -237,7 +238,11 @@ fn a_directory_that_has_moved_to_another_shard_is_found_while_the_store_is_away(
         });
         world.run_for(secs(5));
         world.set_store_stalled(true);
-        world.set_notes_lost(true);
+        if may_commit {
+            world.lose_decisions_for(a)
+        } else {
+            world.set_notes_lost(true)
+        }
         // The first entry moves a directory, if its hash says so. The write gets ahead of the outcome.
         for dir in dirs {
             world.spawn(a, async move |fs| fs.make(place(dir, "first"), NewInode::File).await);

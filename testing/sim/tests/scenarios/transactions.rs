@@ -1,7 +1,7 @@
 //! Changes that span shards are answered at once, share their commits, and are saved or lost whole.
 
 use deputy_client::NewInode;
-use deputy_proto::{Ino, ServerId};
+use deputy_proto::{Ino, Note, Place, ServerId};
 use deputy_shard::Headroom;
 use deputy_sim::{millis, place};
 
@@ -415,4 +415,79 @@ fn nor_on_a_promise_from_before_the_coordinators_cold_start() {
         assert_eq!((syncfs(&mut world, a), moved(&mut world, b)), expected);
         world.audit();
     }
+}
+
+/// The first client's last change is waiting at one shard for the other, which is down. Of the `names`, it has changed the first,
+/// and merely holds the second.
+fn assert_only_changed_names_wait(world: &mut World, (a, b): (ClientId, ClientId), names: [Place; 2]) {
+    let [changed, other] = names.map(|name| world.spawn(b, async move |fs| fs.lookup(name).await));
+    let is_in_time = world.run_until(secs(2), |_| other.is_done());
+    world.run_for(secs(20));
+    assert!(!changed.is_done());
+    world.heal();
+    world.join(changed).and(world.join(other)).unwrap();
+    assert_eq!((syncfs(world, a), evictions(world)), (Ok(()), 0));
+    world.audit();
+    assert!(is_in_time, "another name had to wait");
+}
+
+/// Moves a file from `d` to `far`, and stops the shard that sends the first note that `is_lost`.
+fn a_shard_goes_down_as_it_sends(is_lost: fn(&Note) -> bool, down: ShardId, round_trip: Duration) {
+    let (mut world, a, b) = two_trees(Settings::default().latency);
+    // So it need not ask the first shard where that is.
+    ls(&mut world, b, "far");
+    let [near, far] = must(&mut world, a, async |fs| {
+        fs.touch("far/other").await.and(fs.rename("d/n1", "d/x").await).and(fs.syncfs().await)?;
+        Ok([fs.stat("d").await?.ino, fs.stat("far").await?.ino])
+    });
+    if !round_trip.is_zero() {
+        world.set_distance(a, round_trip);
+        world.run_for(secs(10));
+    }
+    world.lose_notes(is_lost);
+    must(&mut world, a, async |fs| fs.rename("d/n0", "far/n0").await);
+    let names = match down {
+        ShardId(0) => [place(far, "n0"), place(far, "other")],
+        _ => {
+            must(&mut world, a, async |fs| fs.touch("d/later").await);
+            [place(near, "later"), place(near, "n2")]
+        }
+    };
+    world.run_for(millis(50) + 3 * round_trip);
+    SERVERS[usize::from(down.0)].into_iter().for_each(|server| world.pause(server));
+    assert_only_changed_names_wait(&mut world, (a, b), names);
+}
+
+#[test]
+fn other_names_do_not_wait_for_a_coordinator_that_goes_down_just_after_its_commit() {
+    a_shard_goes_down_as_it_sends(|note| matches!(note, Note::Decided { .. }), ShardId(0), Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "another name had to wait")]
+fn other_names_of_a_distant_mount_do_not_wait_for_a_coordinator_that_goes_down() {
+    a_shard_goes_down_as_it_sends(|note| matches!(note, Note::Decided { .. }), ShardId(0), millis(400));
+}
+
+#[test]
+fn other_names_do_not_wait_for_a_participant_that_goes_down_just_before_its_vote() {
+    a_shard_goes_down_as_it_sends(
+        |note| matches!(note, Note::Prepared { .. } | Note::Finding { .. }),
+        ShardId(1),
+        Duration::ZERO,
+    );
+}
+
+#[test]
+fn other_names_do_not_wait_for_a_shard_that_is_down_above_a_moved_directory() {
+    let (mut world, a, b) = two_trees(Settings::default().latency);
+    let [near, inner] = must(&mut world, a, async |fs| {
+        let inner = fs.mkdir("d/inner").await?;
+        fs.mkdir("d/sub").await.and(fs.rename("d/inner", "far/inner").await).and(fs.syncfs().await)?;
+        Ok([fs.stat("d").await?.ino, inner])
+    });
+    SERVERS[1].into_iter().for_each(|server| world.pause(server));
+    must(&mut world, a, async |fs| fs.rename("d/sub", "far/inner/sub").await);
+    world.run_for(millis(50));
+    assert_only_changed_names_wait(&mut world, (a, b), [place(inner, "sub"), place(near, "n2")]);
 }

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_proto::{Ancestry, Finding, Ino, Question, ShardId, TxnId, Vote};
+use deputy_proto::{Ancestry, Finding, Ino, Question, ShardId, TxnId, Vote, probe};
 
 use super::survey::MAX_DIRS;
 
@@ -46,7 +46,10 @@ type Links = BTreeMap<Ino, Vec<(Ino, Ground)>>;
 impl Climb {
     pub(super) fn learn(&mut self, question: &Question, finding: &Finding) {
         match (question, finding) {
-            (&Question::HasBegun(txn), &Finding::HasBegun(it)) => drop(self.has_begun.insert(txn, it)),
+            (&Question::HasBegun(txn), &Finding::HasBegun(it)) => {
+                probe::reached("met a prepared move in a climb");
+                self.has_begun.insert(txn, it);
+            }
             (_, Finding::Above(dirs)) => self.dirs.extend(dirs.iter().cloned()),
             _ => {}
         }

@@ -288,7 +288,6 @@ impl Examiner {
                 Finding::Above(self.survey(asker, state).above(dirs).into())
             }
             Question::HasBegun(txn) => {
-                probe::reached("met a prepared move in a climb");
                 let may_be_over = state.sessions().get(txn.session).is_none_or(|it| it.saved() >= txn.batch);
                 Finding::HasBegun(may_be_over || self.climbing().any(|(it, _)| it == txn))
             }

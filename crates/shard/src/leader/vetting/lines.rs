@@ -1,4 +1,5 @@
 //! The batches and handbacks that wait for another shard, and those of the same session behind them.
+//! A handback that follows none of those passes them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,6 +28,7 @@ struct Line {
     /// Empty only if a batch has been refused. The session is then about to end.
     commands: VecDeque<Command>,
     bytes: usize,
+    handbacks: usize,
     /// Since when the first command has been the first.
     since: Instant,
     /// After so many entries, all that was ahead of it has been applied.
@@ -41,7 +43,7 @@ impl Lines {
     #[inline]
     pub(super) fn must_wait(&self, session: SessionId, command: &Command, state: &State) -> bool {
         matches!(command, Command::Vetted { .. })
-            || self.all.contains_key(&session)
+            || self.all.get(&session).is_some_and(|line| !line.lets_pass(command))
             || undecided_before(command, &self.committing, state).is_some()
     }
 
@@ -56,6 +58,7 @@ impl Lines {
         }
         let line = self.all.entry(session).or_insert_with(|| Line { since: now, ..Line::default() });
         (line.bytes, self.bytes) = (line.bytes + command.weight(), self.bytes + command.weight());
+        line.handbacks += usize::from(command.batch().is_none());
         line.commands.push_back(command);
         true
     }
@@ -117,6 +120,7 @@ impl Lines {
             examiner.cancel(session);
             let first = line.commands.pop_front().expect("just seen");
             (line.bytes, self.bytes) = (line.bytes - first.weight(), self.bytes - first.weight());
+            line.handbacks -= usize::from(first.batch().is_none());
             (line.since, line.alone_after) = (cx.now, None);
             intake.push(match first {
                 // Applying says what is wrong with it, and takes no plain batch that needs vetting.
@@ -133,6 +137,12 @@ impl Lines {
 }
 
 impl Line {
+    fn lets_pass(&self, command: &Command) -> bool {
+        let Command::Handback { handback, .. } = command else { return false };
+        let first = self.commands.front().and_then(Command::batch);
+        self.handbacks == 0 && first.is_some_and(|(_, batch)| handback.after < batch.seq)
+    }
+
     /// Whether nothing of the session's is on its way to being applied.
     fn is_alone(&mut self, session: SessionId, intake: &Intake, pipeline: &Pipeline) -> bool {
         if self.alone_after.is_none() && !intake.has_any_from(session) {
