@@ -61,3 +61,12 @@ It saved 4,314 and 4,307 changes a second, of the 4,500 that were offered. Listi
 | A shared pack | No log entry | One command |
 
 Mounts need the right to list the bucket.
+
+## What a second look found
+
+- **Retries piled up.** A store can keep a write and still answer with an error, as behind a gateway that times out. Each retry then left a whole pack, two a second for each upload, and no collector may touch those
+  before the batch is saved. Once they had filled the store, it never would be. A writer now deletes its own failed retry, which nobody relies on. That costs a deletion for each failure. Backing off further would only have slowed
+  the growth, and the recovery too.
+- **Tickets were counted from a listing alone,** and Garage lists deleted objects until each node has heard. Two cold starts from one backup could then spend the same ticket. The lowest is now read too, for one request more in each reading.
+
+A store that lost 27% of its receipts, let those tries land late or vanish, deleted late and listed deleted keys lost none of 362 synced files. That was one run, across an upgrade from format 6, seven pauses, four kills and an override.

@@ -8,7 +8,7 @@
 //!
 //! - A batch or a log entry names a pack only once the store has confirmed a try of it to that writer.
 //! - A try of a live pack is deleted only by a writer with a confirmed try of its own that *outranks* it, and has all that
-//!   files need of it.
+//!   files need of it; or by its own writer, if that has given it up unconfirmed.
 //!
 //! So the highest confirmed try with a live block is never deleted, whoever else is writing, deleting or crashing. None of
 //! that rests on a log, so it holds after an override too.

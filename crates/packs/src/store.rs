@@ -25,6 +25,8 @@ const MAX_FILE_THREADS: usize = 128;
 /// A thread keeps the memory that it has read packs into until it ends. They take calls in turn, so as many live on
 /// as there are calls in this time.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
+/// It bounds how many deletions of failed tries can be under way.
+const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -168,7 +170,18 @@ impl Objects {
         self.name_in_error(written.map(|()| key))
     }
 
-    /// The same for an object that the collector may delete before it is in place, which is no failure.
+    /// Deletes, if it can, the caller's own try that has failed, on which nobody relies. A store may keep every write and confirm
+    /// none, and retries would then fill it. A first try stays, since it spares readers a listing.
+    pub(crate) fn discard(self: &Arc<Objects>, key: Key) {
+        if !key.is_first() {
+            let objects = self.clone();
+            tokio::spawn(
+                async move { tokio::time::timeout(DISCARD_PATIENCE, objects.delete_keys(&[key])).await },
+            );
+        }
+    }
+
+    /// Like `put`, for an object that the collector may delete before it is in place, which is no failure.
     pub(crate) async fn put_garbage(&self, new: NewKey, bytes: Bytes) -> Result<(), StoreError> {
         let Backend::Directory(directory) = &self.backend else {
             return self.put(new, vec![bytes]).await.map(drop);

@@ -1,5 +1,7 @@
 //! One try at writing a client's pack.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::StoreError;
@@ -28,9 +30,14 @@ impl Encoded {
         Encoded { key, layout, object }
     }
 
-    pub(crate) async fn put(objects: &Objects, new: NewKey, parts: &Parts) -> Result<Encoded, StoreError> {
+    pub(crate) async fn put(
+        objects: &Arc<Objects>,
+        new: NewKey,
+        parts: &Parts,
+    ) -> Result<Encoded, StoreError> {
         let encoded = Encoded::new(objects, new.key(), parts);
-        objects.put(new, encoded.object.clone()).await.and(Ok(encoded))
+        objects.put(new, encoded.object.clone()).await.inspect_err(|_| objects.discard(encoded.key))?;
+        Ok(encoded)
     }
 
     /// Looks once whether the store has just these `parts` under `key`.

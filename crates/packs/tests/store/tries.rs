@@ -48,6 +48,18 @@ fn losing_receipts(site: &Site, count: u32) -> Store {
     })
 }
 
+/// The same, for a writer that may delete nothing.
+fn losing_receipts_and_deleting_nothing(site: &Site, count: u32) -> Store {
+    let puts = AtomicU32::new(0);
+    behind(site, move |request, service| match request {
+        _ if is_deletion(request) => reply("403 Forbidden", ""),
+        _ if is_put(request) && puts.fetch_add(1, SeqCst) < count => {
+            (service(), reply("503 Slow Down", "")).1
+        }
+        _ => service(),
+    })
+}
+
 fn spare_tries_go_once_their_batch_is_applied_and_not_before(site: Site) {
     site.write(pack(1), LEN);
     (0..2).for_each(|_| site.write_again(pack(1), LEN));
@@ -135,7 +147,7 @@ fn the_test_store_notices_a_second_write_to_a_key() {
 #[test]
 fn an_upload_whose_receipts_are_lost_rests_on_none_of_those_tries() {
     let site = Site::garage_cluster(3);
-    let writer = Packs::new(losing_receipts(&site, 3), DEFAULT_CACHE_BYTES);
+    let writer = Packs::new(losing_receipts_and_deleting_nothing(&site, 3), DEFAULT_CACHE_BYTES);
     wait(start_upload(&writer, pack(1), LEN));
     let mut puts = site.garage.as_ref().unwrap().requests();
     puts.retain(|(method, key)| method == "PUT" && key.starts_with(&site.name(pack(1))));
@@ -146,6 +158,30 @@ fn an_upload_whose_receipts_are_lost_rests_on_none_of_those_tries() {
     upload_again(&writer, pack(1), LEN);
     puts[..3].iter().for_each(|(_, key)| site.drop_object(key));
     assert_eq!(read(&site.client(), pack(1), 0, LEN), Ok(()));
+}
+
+/// No collector may touch them before the batch is saved, and a store that they had filled would never let it be.
+#[test]
+fn an_upload_that_fails_again_and_again_does_not_fill_the_store() {
+    let site = Site::garage();
+    wait(start_upload(&Packs::new(losing_receipts(&site, 7), DEFAULT_CACHE_BYTES), pack(1), LEN));
+    eventually(|| site.tries(pack(1)).len() == 2);
+    site.drop_object(&site.name(pack(1)));
+    assert_eq!(read(&site.client(), pack(1), 0, LEN), Ok(()));
+}
+
+#[test]
+fn shelving_that_fails_again_and_again_does_not_fill_the_store() {
+    let site = Site::garage();
+    let (pack, store) = (pack(1).resident(), losing_receipts(&site, 4));
+    for number in 0..=4 {
+        let (done, is_durable) = std::sync::mpsc::channel();
+        let part = Resident { pack, offset: 0, bytes: contents(pack, 0, 1000) };
+        store.shelve(pack, false, vec![part], move |it| done.send(it).unwrap());
+        assert_eq!(wait(is_durable), number == 4);
+    }
+    eventually(|| site.tries(pack).len() == 1);
+    assert_eq!(read(&site.client(), pack, 0, 1000), Ok(()));
 }
 
 #[test]
@@ -191,12 +227,7 @@ fn a_rewrite_that_is_not_confirmed_deletes_no_other_try() {
 fn a_try_that_was_left_by_a_crash_is_not_relied_on() {
     let site = Site::garage_cluster(3);
     site.write(pack(1), MIB);
-    let dying = behind(&site, |request, service| match request {
-        _ if is_deletion(request) => reply("403 Forbidden", ""),
-        _ if is_put(request) => (service(), reply("503 Slow Down", "")).1,
-        _ => service(),
-    });
-    assert!(!collect(dying, &using(10)));
+    assert!(!collect(losing_receipts_and_deleting_nothing(&site, u32::MAX), &using(10)));
     let [_, unconfirmed] = &site.tries(pack(1))[..] else { panic!("there should be two") };
     assert!(collect(site.store(), &using(10)));
     site.drop_object(unconfirmed);
@@ -219,6 +250,20 @@ fn a_try_that_is_listed_though_it_has_been_deleted_causes_no_rewrite() {
     let rewritten = site.tries(pack(1));
     assert!(collect(store, &using(LEN)));
     assert_eq!((rewritten.len(), site.tries(pack(1))), (1, rewritten));
+}
+
+/// A second cold start would spend it again, and use the ids of the first.
+#[test]
+fn a_ticket_that_is_listed_though_it_has_been_deleted_stays_spent() {
+    let (site, stale) = (Site::garage(), Mutex::new(None));
+    [0, 1, 2, 2, 3].into_iter().for_each(|number| site.store().add_ticket(number).unwrap());
+    let store = behind(&site, move |request, service| match request.contains("list-type") {
+        true => stale.lock().unwrap().get_or_insert_with(service).clone(),
+        false => service(),
+    });
+    assert_eq!(store.tickets(), Ok(0..4));
+    store.delete_tickets_below(2).unwrap();
+    assert_eq!(store.tickets(), Ok(2..4));
 }
 
 #[test]
