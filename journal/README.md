@@ -111,6 +111,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Callers outside the mount's PID namespace](bug-callers-without-an-id.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
+- [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
 - [W6: `close` succeeded on a write that the mount knew was lost](bug-close-succeeds-on-a-lost-write.md)
 - [The kernel copies from old pages](bug-copies-from-old-pages.md)

@@ -20,7 +20,7 @@ We took the first, with a little of the second:
 2. Programs and large libraries are cached, and keep other mounts' writers out. Each `mmap` of a direct descriptor drops all of the file's pages.
 3. A page that is filled or written back through `O_RDWR` reserves the file.
 4. A write-back leaves out what was written since its page was filled.
-5. A page is filled only once the kernel has the true size. A smaller one will do if no descriptor can store.
+5. A page is filled only once the kernel has the true size. A smaller one will do if it [covers the bytes](bug-chmod-zeroes-a-page.md), and no descriptor can store.
 
 ## What the prototype had wrong
 

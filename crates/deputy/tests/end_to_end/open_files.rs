@@ -514,3 +514,48 @@ fn with_a_lost_file(use_it: impl FnOnce(&File)) {
     assert!(crate::harness::syncfs(&cluster.mount(0)).is_err());
     use_it(&file);
 }
+
+/// It keeps its pages through an eviction, as a program does, and a read within its size sends no request.
+#[test]
+#[should_panic(expected = "known issue: old bytes from a library")]
+fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_bytes() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
+    write_library(&here, 128 << 10);
+    syncfs(&cluster.mount(0)).unwrap();
+    let library = File::open(&here).unwrap();
+    let read = || {
+        let mut byte = [1];
+        library.read_exact_at(&mut byte, 100).map(|()| byte)
+    };
+    assert_eq!(read().unwrap(), [0]);
+    bash(&cluster.mount(0), "chmod 755 library; sync -f .");
+    cluster.pause(&[Node::Mount(0)]);
+    eventually("it can be written", || File::options().write(true).open(&there).is_ok());
+    let writer = File::options().write(true).open(&there).unwrap();
+    writer.write_all_at(b"x", 100).and_then(|()| writer.sync_all()).unwrap();
+    cluster.resume(&[Node::Mount(0)]);
+    eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
+    fs::write(cluster.mount(0).join("other"), "").unwrap();
+    assert_ne!(read().ok(), Some([0]), "known issue: old bytes from a library");
+}
+
+/// The pages are filled through a reader, which reserves nothing.
+#[test]
+fn another_mounts_write_to_one_page_is_no_harm_to_a_store_to_another() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let [here, there] = shared_file(&cluster);
+    let writer = File::options().write(true).open(&there).unwrap();
+    for round in 1..=20 {
+        let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+        let mapping = Mapping::new(&open_both_ways(&here), ProtFlags::READ | ProtFlags::WRITE).unwrap();
+        assert_eq!(view.load(2), round - 1);
+        writer.write_all_at(&[round], PAGE as u64).unwrap();
+        mapping.store(2, round);
+        mapping.sync().unwrap();
+        let bytes = fs::read(&there).unwrap();
+        assert_eq!([bytes[2], bytes[PAGE]], [round; 2]);
+        drop((view, mapping));
+        await_closes(&cluster, 0);
+    }
+}

@@ -81,3 +81,28 @@ fn a_read_at_a_growing_end_gets_no_zeros() {
             .for_each(|mut log| std::io::Write::write_all(&mut log, &[b'x'; 20]).unwrap());
     });
 }
+
+/// The kernel zeroes its pages from the size that it had, whichever attributes are being set.
+#[test]
+fn sendfile_gets_no_zeros_while_its_mount_changes_the_mode_and_another_appends() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("log"));
+    fs::write(&here, "x").unwrap();
+    let (log, mut appender) = (File::open(here).unwrap(), File::options().append(true).open(there).unwrap());
+    let use_it = |thread| {
+        if thread == 0 {
+            return rustix::fs::fchmod(&log, 0o644.into()).unwrap();
+        }
+        let copy = File::from(rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        let mut bytes = [1; 4096];
+        match rustix::fs::sendfile(&copy, &log, Some(&mut 0), bytes.len()) {
+            Ok(len) => copy.read_exact_at(&mut bytes[..len], 0).unwrap(),
+            // It has raced a change of the size.
+            Err(errno) => assert_eq!(errno, Errno::IO),
+        }
+        assert!(!bytes.contains(&0));
+    };
+    crate::harness::under_load(4, use_it, || {
+        (0..150).for_each(|_| std::io::Write::write_all(&mut appender, b"xxxxxxx").unwrap());
+    });
+}

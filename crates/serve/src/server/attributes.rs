@@ -108,9 +108,11 @@ impl<H: Host> Server<H> {
             stat.inspect_err(|_| self.changed(origin, ino))?
         };
         Box::pin(self.let_readers_pass(ino)).await;
+        let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat.attr.size))).await;
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
             cache.setattr(node, &stat);
+            cache.may_zero(known);
             attr_reply(&stat)
         };
         Ok(self.reply(origin, say).await)

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deputy_client::op;
-use deputy_kernel_cache::{Fence, Hold, NodeId, Settle, Ticket, Tid};
+use deputy_kernel_cache::{Fence, Hold, NodeId, Reply, Settle, Ticket, Tid};
 use deputy_proto::Ino;
 use futures_channel::oneshot;
 use futures_util::future::{Either, maybe_done, select};
@@ -140,12 +140,18 @@ impl<H: Host> Server<H> {
         node: NodeId,
         is_setattr: bool,
     ) -> Result<Cacheable<AttrReply>> {
+        let known = if is_setattr { self.size_for_setattr(node, None).await } else { None };
         let stat = match self.inspect_cache(|cache| cache.settling_to(node)) {
             Some(stat) => stat,
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
         self.before_new_size(stat.ino).await;
-        let reply = self.reply(origin, |cache| cache.own(node, stat, is_setattr)).await;
+        let say = |cache: &mut Reply<'_>| {
+            let stat = cache.own(node, stat, is_setattr);
+            is_setattr.then(|| cache.may_zero(known));
+            stat
+        };
+        let reply = self.reply(origin, say).await;
         Ok(reply.map(|stat| attr_reply(&stat)))
     }
 }

@@ -44,7 +44,7 @@ impl<H: Host> Server<H> {
         let read = || async {
             let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
             self.purges.lock().note_bytes(ino, origin.id);
-            self.await_size(origin, ino, end).await.map(|()| pieces)
+            self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
         };
         let pieces = self.between_purges(origin, (ino, pages), reserves, read).await?;
         let got = total_length(&pieces);
@@ -54,8 +54,9 @@ impl<H: Host> Server<H> {
         Ok(pieces)
     }
 
-    /// For pages up to `end`. A failure unlocks them for whoever they hold up. The kernel asks several times before a `SIGBUS`.
-    async fn await_size(&self, origin: Origin, ino: Ino, end: u64) -> Result<()> {
+    /// For pages up to `end`, with bytes up to `filled`. A failure unlocks them for whoever they hold up. The kernel asks several
+    /// times before a `SIGBUS`.
+    async fn await_size(&self, origin: Origin, ino: Ino, filled: u64, end: u64) -> Result<()> {
         let (node, thread) = (NodeId::of(ino), origin.request.thread);
         let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
         let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
@@ -73,8 +74,9 @@ impl<H: Host> Server<H> {
                 true => self.host.cached_size(node).await?,
                 false => stat.attr.size,
             };
-            // A size that is too small only hides bytes, unless it crops stores.
-            let is_wrong = known > stat.attr.size || known < stat.attr.size && self.storers.has(ino);
+            // One that is too small must cover the bytes, which a setattr would zero, and any stores, which it would crop.
+            let is_wrong =
+                known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
             let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
             if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {
@@ -111,12 +113,28 @@ impl<H: Host> Server<H> {
     /// A `stat` would not do for a `larger` size: newer kernels first wait for the last page, which a fill may have locked.
     pub(super) async fn bring_size_for_pages(&self, node: NodeId, larger: Option<NonZeroU64>) {
         if let Some(size) = larger {
-            self.cache.lock().doubt_size(node, size.get());
-            self.host.raise_size(node, size).await;
-            // It may have come after a truncation.
-            self.cache.lock().doubt_size(node, size.get());
+            self.raise_size(node, size).await;
         }
         let _ = self.host.own_stat(node).await;
+    }
+
+    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages. That is raised to `least` first,
+    /// or the caller would wait to zero the last page, whose fill would have to be refused.
+    pub(super) async fn size_for_setattr(&self, node: NodeId, least: Option<u64>) -> Option<u64> {
+        if !self.inspect_cache(|cache| cache.may_have_pages(cache.ino(node))) {
+            return None;
+        }
+        let known = self.host.cached_size(node).await.ok()?;
+        let Some(size) = least.filter(|&it| it > known).and_then(NonZeroU64::new) else { return Some(known) };
+        self.raise_size(node, size).await;
+        self.host.cached_size(node).await.ok()
+    }
+
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        self.cache.lock().doubt_size(node, size.get());
+        self.host.raise_size(node, size).await;
+        // It may have come after a truncation.
+        self.cache.lock().doubt_size(node, size.get());
     }
 
     /// Before a change that may make the file reach `end`. A later fill would wait too, but might be in the cutter's way.

@@ -152,8 +152,9 @@ impl Thread {
             bytes.resize(inode.attr().size as usize, 0);
         }
         let write_ends = inode.writes.borrow().0[returned..].to_vec();
+        let has_stores = inode.page.has_stores.get();
         let (handle, ino, bytes) = (file.handle(), inode.ino, bytes.into());
-        self.relies_on(Sighting::Read(Read { handle, ino, bytes, write_ends, is_mapped }));
+        self.relies_on(Sighting::Read(Read { handle, ino, bytes, write_ends, is_mapped, has_stores }));
         Ok(())
     }
 

@@ -84,6 +84,7 @@ impl Thread {
                 bytes.resize(bytes.len().max(at as usize + 1), 0);
                 bytes[at as usize] = byte;
                 inode.page.dirtier.set(Some(file.handle()));
+                inode.page.has_stores.set(true);
                 break;
             }
         }
@@ -115,6 +116,7 @@ impl Thread {
         }
         let sent = machine.vfs.attr_version();
         inode.page.is_in_doubt.set(false);
+        inode.page.has_stores.set(false);
         let bytes = self.fuse_fill(inode.ino, file.handle(), file.can_write()).await?;
         let is_stable = !self.is_overtaken(inode, Some(sent)) && !inode.attributes.borrow().is_size_unstable;
         if is_stable && (bytes.len() as u64) < inode.attr().size {

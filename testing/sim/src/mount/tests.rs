@@ -542,3 +542,61 @@ fn a_store_outlives_a_write_to_its_page_at_the_old_end_and_one_that_fails_has_no
         }
     }
 }
+
+/// Within the size that the kernel has. A cut shortens the model's page. As for the oracle, a purge that is late excuses it.
+fn assert_no_zeros(machine: &Machine, file: &super::files::File) {
+    if machine.purges.borrow().iter().any(|&(_, is_late)| is_late) {
+        return;
+    }
+    let (page, size) = (file.inode().page.bytes.borrow(), file.inode().attr().size);
+    assert!(page.as_ref().is_none_or(|bytes| bytes.len() as u64 >= size), "{page:?} of {size} bytes");
+}
+
+/// One thread of the mount keeps changing a file's mode and two keep using its page, while another client appends.
+fn change_the_mode_beside_appends(seed: u64) {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let file = Rc::new(thread.open(&path(&root, "f"), Opening(libc::O_RDONLY)).await?);
+        let threads = [true, false, false].map(|changes_mode| {
+            let (machine, file) = (Rc::clone(&machine), Rc::clone(&file));
+            let mut thread = Thread::new(Rc::clone(&machine), Odds { delayed: 4, ..Odds::default() });
+            let (sender, receiver) = futures_channel::oneshot::channel();
+            Rc::clone(&machine).scheduler.spawn(Side::Kernel, async move {
+                let end = machine.scheduler.now() + secs(10);
+                while machine.scheduler.now() < end {
+                    next_call(&mut thread);
+                    let set = SetAttr { perm: Some(0o666), ..SetAttr::default() };
+                    _ = match changes_mode {
+                        true => thread.set_attr(file.inode(), None, set).await,
+                        false => thread.splice(&file).await.map(|()| assert_no_zeros(&machine, &file)),
+                    };
+                    machine.output(Output::Leave(thread.id));
+                    machine.scheduler.sleep(millis(5)).await;
+                }
+                _ = sender.send(());
+            });
+            receiver
+        });
+        for ended in threads {
+            ended.await.unwrap();
+        }
+        Ok(())
+    };
+    let mut race = Race::with_seed(seed, async |fs| fs.put("f", "0;").await, program);
+    let append = async |fs: Fs| {
+        let file = fs.open(fs.stat("f").await?.ino).await?;
+        for _ in 0..30 {
+            fs.append(file, "B;").await?;
+            fs.sleep(millis(50)).await;
+        }
+        fs.close(file).await
+    };
+    race.world.run(race.other, append).unwrap();
+    assert_eq!(race.end().0, Ok(()));
+}
+
+/// The kernel zeroes its pages from the size that it had, whichever attributes are being set.
+#[test]
+fn a_chmod_that_brings_a_larger_size_puts_no_zeros_into_a_page() {
+    (0..60).for_each(change_the_mode_beside_appends);
+}

@@ -65,6 +65,8 @@ pub(crate) struct Read {
     pub write_ends: Vec<u64>,
     /// A mapping has zeros past the end.
     pub is_mapped: bool,
+    /// Its page has taken a store. That comes before a write which has yet to return, in whatever order they are recorded.
+    pub has_stores: bool,
 }
 
 /// The system calls in progress on all mounts.
@@ -199,7 +201,10 @@ impl Oracle {
                 (is_lax || (0..read.bytes.len()).all(explains))
                     && (contents(read.ino).any(|data| data.len() == read.bytes.len())
                         || read.ends_with_a_write())
-                    && contents(read.ino).any(|data| read.shows(data))
+                    && (contents(read.ino).any(|data| read.shows(data))
+                        || read.has_stores
+                            && !read.write_ends.is_empty()
+                            && (0..read.bytes.len()).all(explains))
             }
             Sighting::Stored { ino, at, byte } => {
                 contents(ino).any(|data| data.get(at as usize).is_none_or(|&it| it == byte))
