@@ -39,7 +39,13 @@ impl Thread {
     pub(super) async fn splice(&mut self, file: &File) -> Result<()> {
         let inode = file.inode();
         self.may_preempt().await;
-        let Some(bytes) = inode.page.bytes.borrow().clone() else { return self.fault(file).await.map(drop) };
+        let Some(mut bytes) = inode.page.bytes.borrow().clone() else {
+            return self.fault(file).await.map(drop);
+        };
+        if inode.page.has_stores.get() {
+            // As on ext4, a store past the end stays in its page.
+            bytes.truncate(inode.attr().size as usize);
+        }
         let is_late =
             self.machine.purges.borrow().iter().any(|&(it, is_late)| is_late && it.ino == inode.ino);
         if inode.page.is_at_rest() && !is_late {

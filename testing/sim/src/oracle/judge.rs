@@ -242,7 +242,9 @@ impl Oracle {
             let ended = evicted.filter(|at| at > stamp && pending.recorded.is_some_and(has_ended));
             let forfeited = self.account(*client).forfeited.get(&stat.ino.origin()).map(|&(at, ..)| at);
             let forfeited = forfeited.filter(|at| at > stamp && matches!(op.call, Call::Create { .. }));
-            self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited));
+            let has_made_it = pending.recorded.is_some()
+                && self.history.since(pending.moment).any(|tree| tree.get(stat.ino).is_none());
+            self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited), has_made_it);
             if pending.recorded.is_some() {
                 self.open_modes.backdate(*client, stat.ino, *stamp);
             }

@@ -115,13 +115,17 @@ impl OpenModes {
         handle: Handle,
         mode: OpenMode,
         (ended, forfeited): (Option<Stamp>, Option<Stamp>),
+        has_made_it: bool,
     ) {
         let mut opens = self.files.get(&ino).into_iter().flatten();
         let is_reserved = opens.any(|it| it.client == client && it.ended.is_none() && it.mode.reserves());
         let maps = mode.maps.filter(|_| mode.reserves() && is_reserved);
         let mut open = Open { client, handle, mode: OpenMode { maps, ..mode }, ended, suspended: None };
         forfeited.into_iter().for_each(|since| open.suspend(since, true));
-        if ended.is_none() && open.suspended.is_none() {
+        // Its maker had it open first, and may have waited for it to be saved while another client reserved it.
+        let is_overtaken =
+            has_made_it && self.files.get(&ino).into_iter().flatten().any(|it| it.mode.reserves());
+        if ended.is_none() && open.suspended.is_none() && !is_overtaken {
             self.check_allowed(client, ino, mode);
         }
         self.files.entry(ino).or_default().push(open);
