@@ -9,12 +9,24 @@ On 7.3, three threads that used `sendfile` beside a loop of `fchmod` and another
 
 ## Two holes
 
-1. Only replies to lookups and getattrs counted their thread as one that may cut the pages. Now a setattr's does too, and from byte 0 if the kernel's size is in doubt.
+1. Only replies to lookups and getattrs counted their thread as one that may cut the pages. Now a setattr's does too, and from the size that the kernel has, if that is in doubt.
 2. A page could be filled with more bytes than the kernel's size covered, if nothing could store to it. A setattr that came later zeroed those. Now the size is raised first. It need only cover the bytes that were read, so a growing file starves no fill.
 
-## A false alarm beside it
+| Tried, in turn, at loads of 70 to 200 | Calls | With zeros | `EIO` |
+|---|---|---|---|
+| Only the second cure | 1,497,000 | 9,095 | 0 |
+| Only the first, counting from byte 0 | 151,000 | 1 | 106 |
+| Both | 117,000 | 0 | 73 |
+| And the size is raised before a `chmod` is answered | 658,000 | 0 | 3 |
+| And the first counts from the kernel's own size | 1,783,000 | 0 | 1 |
+
+Counting from byte 0 also refused pages beside plain truncations. The price of the last row is one `statx` for each setattr of a file that has pages.
+
+## False alarms beside it
 
 Seed 451 had a mapping show a synced store, and lack a `write` to another byte that had been recorded before it but had not returned. That is a correct order. For a page that has taken stores while such a write is under way, the oracle now asks of each byte by itself that the file had it during the call.
+
+The oracle also took a store past the end of a file for a stale page, and a create that returned after another client had reserved its file for a second reservation.
 
 ## What is left
 
