@@ -133,7 +133,7 @@ fn with_a_small_disk() -> (TestCluster, Cover) {
 }
 
 pub(crate) fn with_a_disk_of(size: &str, options: &str) -> (TestCluster, Cover) {
-    let cluster = TestCluster::up(options);
+    let cluster = TestCluster::up(&format!("--servers 3 {options}"));
     let (disk, blank) = (cluster.layout.disk(SMALL), cluster.scratch().join("disk"));
     fs::rename(&disk, &blank).unwrap();
     let small = Cover::new(disk.clone(), &format!("size={size}"));
