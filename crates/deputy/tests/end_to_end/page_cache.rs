@@ -14,11 +14,15 @@ fn with_two_mounts(script: &str) -> String {
     bash(cluster.layout.root(), script)
 }
 
-#[test]
-fn shared_mappings_are_refused_only_before_linux_6_6() {
+pub(crate) fn has_shared_mappings() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let numbers = release.split(|it: char| !it.is_ascii_digit()).take(2).map(|it| it.parse::<u32>().unwrap());
-    let expected = if numbers.lt([6, 6]) { Err(Errno::NODEV) } else { Ok(b'x') };
+    numbers.ge([6, 6])
+}
+
+#[test]
+fn shared_mappings_are_refused_only_before_linux_6_6() {
+    let expected = if has_shared_mappings() { Ok(b'x') } else { Err(Errno::NODEV) };
     let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
     let path = cluster.mount(0).join("f");
     fs::write(&path, "x").unwrap();

@@ -19,6 +19,7 @@ use crate::harness::{
 use crate::loss::{cluster_with, lose, without_store};
 use crate::mapped_pages::control;
 use crate::open_files::{Mapping, open_both_ways};
+use crate::page_cache::has_shared_mappings;
 
 const MOUNT: Node = Node::Mount(0);
 const CALLERS: usize = 8;
@@ -168,7 +169,8 @@ fn calls_that_overlap_on_one_open_file_are_all_told_of_a_loss() {
     assert_all_fail_again_and_again(&files);
 }
 
-/// Prints what becomes of a shared mapping for writing, and then uses the file in the ways that must go on working.
+/// Prints what becomes of a shared mapping for writing, uses the file in the ways that must go on working, and
+/// prints what a shared mapping for reading shows.
 const MAPPER: &str = "
 import errno, mmap, os, sys
 file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
@@ -176,7 +178,8 @@ os.write(file, b'old')
 try: mmap.mmap(file, 3); print('mapped')
 except OSError as error: print(errno.errorcode[error.errno])
 assert os.pread(file, 3, 0) == mmap.mmap(file, 3, access=mmap.ACCESS_COPY)[:] == b'old'
-assert mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 3, access=mmap.ACCESS_READ)[:] == b'old'";
+try: print(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 3, access=mmap.ACCESS_READ)[:].decode())
+except OSError as error: print(errno.errorcode[error.errno])";
 
 #[test]
 fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
@@ -193,5 +196,7 @@ fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
     let printed = succeed(unshare.current_dir(cluster.layout.root()));
     let log = fs::read_to_string(cluster.layout.root().join("strict.log")).unwrap();
     let is_silent = log.contains("syncfs does not reach this mount");
-    assert_eq!(printed, if is_silent { "ENODEV\n" } else { "mapped\n" });
+    let for_writing = if is_silent { "ENODEV" } else { "mapped" };
+    let for_reading = if has_shared_mappings() { "old" } else { "ENODEV" };
+    assert_eq!(printed, format!("{for_writing}\n{for_reading}\n"));
 }
