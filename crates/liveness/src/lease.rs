@@ -78,6 +78,8 @@ pub(crate) struct Lease {
     held_up_at: Option<Instant>,
     /// What it said of itself in its last renewal.
     distance: Distance,
+    /// Whether its last hello said that it has been hearing no server.
+    is_out_of_touch: bool,
     standing: Standing,
 }
 
@@ -101,6 +103,7 @@ impl Lease {
             returned_at: None,
             held_up_at: None,
             distance: Distance::Near,
+            is_out_of_touch: false,
             standing: Standing::Good,
         }
     }
@@ -134,6 +137,14 @@ impl Lease {
 
     pub(crate) fn set_distance(&mut self, distance: Distance) {
         self.distance = distance;
+    }
+
+    pub(crate) fn set_out_of_touch(&mut self, is_out_of_touch: bool) {
+        self.is_out_of_touch = is_out_of_touch;
+    }
+
+    pub(crate) fn is_out_of_touch(&self) -> bool {
+        self.is_out_of_touch
     }
 
     pub(crate) fn distance(&self) -> Distance {

@@ -119,8 +119,14 @@ impl Liveness {
             Request::Hello { resume: None, in_touch_for, .. } => {
                 self.earshot.on_newcomer(self.clock.now(), in_touch_for)
             }
-            Request::Hello { .. } if shard.session_on(conn).is_none() => {
-                let holder = seeker(request).filter(|&it| shard.is_owned_by(it, who));
+            Request::Hello { resume: Some(session), .. }
+                if shard.session_on(conn).is_none() && shard.is_owned_by(session, who) =>
+            {
+                let holder = seeker(request);
+                self.leases
+                    .get_mut(&session)
+                    .into_iter()
+                    .for_each(|it| it.set_out_of_touch(holder.is_none()));
                 holder.into_iter().for_each(|holder| self.on_holder_back(holder, shard))
             }
             // A client renews only while it hears replies. Anything else may come from one that we can't reach.

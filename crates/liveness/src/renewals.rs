@@ -15,7 +15,11 @@ impl Liveness {
     /// The log has welcomed `session`, which may be new. Call before the shard moves it to `conn`. Returns its lease.
     pub fn on_greeted(&mut self, conn: ConnId, session: SessionId, shard: &impl ShardView) -> Duration {
         let now = self.clock.now();
-        if shard.session_on(conn) != Some(session) {
+        // A holder that has had more time already, and has since heard no server for seconds, may be deaf and greet for ever.
+        let has_had_more =
+            shard.recall_timer(session).is_some_and(|it| Some(it.since) > shard.first_asked(session));
+        let may_be_deaf = has_had_more && self.leases.get(&session).is_some_and(Lease::is_out_of_touch);
+        if shard.session_on(conn) != Some(session) && !may_be_deaf {
             self.timers.start(Timer::Regrouping(session), now);
         }
         if !self.leases.contains_key(&session) {
