@@ -24,6 +24,8 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("DEPUTY_COMMIT"), ")");
+
 const FIRST_STEPS: &str = "\
 To try it, as root:
   deputy up /tmp/demo --mounts 2
@@ -33,7 +35,7 @@ To try it, as root:
 
 /// A distributed POSIX file system that delegates directories to its clients
 #[derive(Parser)]
-#[command(name = "deputy", version, max_term_width = 110, after_help = FIRST_STEPS)]
+#[command(name = "deputy", version = VERSION, max_term_width = 110, after_help = FIRST_STEPS)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -24,6 +24,16 @@ fn loop_device(cluster: &TestCluster, k: u32) -> Option<(String, String)> {
 }
 
 #[test]
+fn the_version_names_the_commit() {
+    let version = succeed(std::process::Command::new(crate::harness::DEPUTY).arg("--version"));
+    let mut git = std::process::Command::new("git");
+    let head = git.args(["rev-parse", "--short=7", "HEAD"]).output().unwrap();
+    let commit = String::from_utf8(head.stdout).unwrap();
+    let commit = if head.status.success() { commit.trim() } else { "commit unknown" };
+    assert!(version.trim_end().ends_with(&format!("({commit})")), "{version}");
+}
+
+#[test]
 fn down_saves_what_is_pending_and_up_brings_it_back_with_the_same_settings() {
     let cluster = TestCluster::up("--servers 5 --shards 3 --mounts 2 --rtt-us 300");
     let description = fs::read(cluster.layout.cluster_file()).unwrap();
