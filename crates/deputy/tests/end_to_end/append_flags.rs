@@ -325,6 +325,21 @@ fn a_hidden_write_that_waives_o_append_goes_where_it_says_while_another_mount_ap
     assert_eq!(fs::read_to_string(&paths[1]).unwrap()[1..].trim_end_matches('.'), ";");
 }
 
+/// It begins at the size that the kernel has, so an append would make the same request.
+#[test]
+#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
+fn an_asynchronous_write_that_waives_o_append_at_an_appenders_old_end_goes_where_it_says() {
+    let script = "
+os.close(here)
+here = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+os.pwrite(there, b'B;', 2)
+print(write(here, b'1', 2, 0x20))";
+    let outputs = with_hidden_flags(script);
+    let is_unheeded = outputs == ["1 0;B;1"] || outputs == ["ENOTSUP 0;B;"];
+    assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
+    assert_eq!(outputs, ["1 0;1;"]);
+}
+
 /// None may pass for a write that waives `O_APPEND`. The long ones come in several parts.
 #[test]
 fn appends_whose_calls_are_hidden_all_stand() {

@@ -123,8 +123,13 @@ impl OpenModes {
         let mut open = Open { client, handle, mode: OpenMode { maps, ..mode }, ended, suspended: None };
         forfeited.into_iter().for_each(|since| open.suspend(since, true));
         // Its maker had it open first, and may have waited for it to be saved while another client reserved it.
-        let is_overtaken =
-            has_made_it && self.files.get(&ino).into_iter().flatten().any(|it| it.mode.reserves());
+        let is_overtaken = has_made_it
+            && self
+                .files
+                .get(&ino)
+                .into_iter()
+                .flatten()
+                .any(|it| it.client != client && it.ended.is_none() && it.mode.reserves());
         if ended.is_none() && open.suspended.is_none() && !is_overtaken {
             self.check_allowed(client, ino, mode);
         }
