@@ -12,6 +12,9 @@
 //!
 //! The rename has the directory's lock until then. So each lookup of the old name that was read before its answer is a
 //! revalidation, and is given the same node. That is no stale answer, since its caller came in before another mount could use the name.
+//!
+//! Steps 2 and 3 go by how threads look in `/proc`, which can mislead. So a later lookup that finds the name absent is given that
+//! node too, if its thread's stack shows a revalidation.
 
 use std::collections::BTreeMap;
 
@@ -125,6 +128,11 @@ impl Departures {
                 if renamers.is_empty() { Admission::Open } else { Admission::Shut(renamers) }
             }
         }
+    }
+
+    pub(crate) fn lately_left(&self, dentry: &Dentry) -> Option<(NodeId, Ino)> {
+        let all = self.answered.range((dentry.clone(), Instant::default())..);
+        all.take_while(|((from, _), _)| from == dentry).last().map(|(_, &dir)| dir)
     }
 
     pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {

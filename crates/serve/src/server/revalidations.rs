@@ -83,10 +83,16 @@ impl<H: Host> Server<H> {
         origin: Origin,
         dentry: &Dentry,
         read: Instant,
+        is_absent: bool,
     ) -> Result<Option<(NodeId, Stat)>> {
         let (node, ino) = loop {
             match self.inspect_cache(|cache| cache.old_name(dentry, read)) {
-                OldName::No => return Ok(None),
+                OldName::No => match self.inspect_cache(|cache| cache.lately_departed(dentry)) {
+                    Some(dir) if is_absent && self.host.is_revalidating(origin.request.thread).await => {
+                        break dir;
+                    }
+                    _ => return Ok(None),
+                },
                 OldName::Of(node, ino) => break (node, ino),
                 OldName::Unknown { rename, node, ino } => {
                     match self.call(origin, op::Departed { rename, place: self.place(dentry) }).await? {
