@@ -211,11 +211,6 @@ fn shelving_under_a_key_that_an_earlier_leader_has_used_is_caught() {
 }
 
 #[test]
-fn sharing_a_pack_that_the_store_never_confirmed_is_caught() {
-    assert_caught(Bug::ShareUnconfirmedPack, Promise::Saved);
-}
-
-#[test]
 fn a_collector_that_misses_an_extent_is_caught() {
     assert_caught(Bug::HideGainedExtents, Promise::Saved);
 }

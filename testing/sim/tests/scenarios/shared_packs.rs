@@ -275,9 +275,38 @@ fn a_lie_about_a_hash_costs_only_time() {
     assert!(times_reached("sim: a client lied about a hash") > 0);
 }
 
+/// The store stalls at each moment of the second job, so that a copy lands unconfirmed, and a new leader lists it.
+fn lose_the_receipt_of_a_copy() {
+    for (seed, moment) in (0..3).flat_map(|seed| (0..40).map(move |step| (seed, millis(1) / 2 * step))) {
+        let mut world = World::new(seed, Settings { shared_pack_grace: secs(180), ..sharded(1) });
+        let [a, b, c] = [(); 3].map(|()| world.add_client());
+        for (client, dir) in [(b, "second"), (c, "third"), (a, "first")] {
+            must(&mut world, client, async move |fs| fs.mkdir(dir).await.and(fs.syncfs().await));
+        }
+        must(&mut world, a, async |fs| unpack(&fs, "first").await.and(fs.syncfs().await));
+        start_unpacking(&mut world, b, "second");
+        world.run_for(moment);
+        world.set_store_stalled(true);
+        world.run_for(millis(100));
+        world.servers().into_iter().for_each(|server| world.crash(server));
+        world.set_store_stalled(false);
+        restart_servers(&mut world);
+        world.run_for(secs(10));
+        must(&mut world, c, async |fs| unpack(&fs, "third").await.and(fs.syncfs().await));
+        finish(world, [c, b], "third".into());
+    }
+}
+
+#[test]
+fn no_file_rests_on_a_shared_pack_that_the_store_never_confirmed() {
+    lose_the_receipt_of_a_copy();
+    assert!(times_reached("passed over a shared pack that was never confirmed") > 0);
+}
+
 #[test]
 fn each_planted_bug_is_caught() {
-    let cases: [(Bug, fn(), &str); 3] = [
+    let cases: [(Bug, fn(), &str); 4] = [
+        (Bug::ShareUnconfirmedPack, lose_the_receipt_of_a_copy, "Saved:"),
         (Bug::TrustOfferedHash, lie_before_every_question, "Fresh:"),
         (Bug::PointIntoRetiredPack, delay_batches_until_every_step, "Saved:"),
         (Bug::CollectBeforeAllRetire, delay_batches_until_every_step, "Saved:"),
