@@ -7,6 +7,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
+- [Stored formats](stored-formats.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)
 - [Verdicts on the admitted hangs, evictions and waits](wait-verdicts.md), and [what the judges see when a fix is taken out](fixes-taken-out.md)
 - Searches for new bugs: [the store and transactions](hunt-store.md), [limits, mappings and hung disks](hunt-limits.md), and [overrides and remounts](hunt-overrides-and-remounts.md)
@@ -164,6 +165,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
 - [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
+- [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
 - [A mount that lists a huge directory is evicted](bug-listing-is-one-reply.md)

@@ -53,3 +53,11 @@ A thread is let in only while other mounts can't have used the old name, so "fou
 still found the old name. That lookup now waits, and finds nothing. On real kernels, `kernel::a_rename_beside_lookups…` has a mount without `CAP_SYS_PTRACE`, and a long name.
 
 **Cost.** The wait behind a starved thread now applies to every rename of a directory before 7.3, and not only to a longer name. The kernel makes every change and every new name in that parent wait for the renamer in any case.
+
+## The rule alone was not enough
+
+On emulated 6.1 beside a busy host, `a_rename_between_directories_that_waits_to_be_saved_unmounts_nothing` failed in 6 runs of 35. A trace showed a lookup of the old name that was read just after the rename's answer, and found nothing.
+So a thread had passed for having filed its reply when it had not. One way is known: a guest charges a thread for time in which the host ran something else, and 1 ms counted as enough.
+But asking for 200 ms still left 3 failures in 31, so there is another, which is not traced.
+
+Those threads now need 50 ms. And the old defence is back, behind the rule: a lookup that finds the old name absent gets the same node if its stack shows a revalidation. A mount that can't read stacks has only the rule.

@@ -104,3 +104,25 @@ The host withheld 2 to 3% of the processors' time in af270e7's last two runs and
 Neither build had an eviction, a failed call or a wrong answer in the replay. The fastest farm with contents was again one of af270e7's.
 The farms, the replay and `tar` are about where 8729fed's were, and warm `du` and `grep -r` a tenth slower, but that was another machine.
 None of these times a lone small sync, where the second commit would show most.
+
+## Since 46539c7
+
+One key for each try, direct reads and writes, announced sizes, vetted transactions and true times, all together. Old and new in turn, three times each, on a quiet 32-core virtual machine, 0.5 ms from three replicas, with the directory store.
+The farm is `scripts/bench-case farm --sessions 4000 --seconds 20 --files 2000`, at 131f6f7. The rest is at b5c4dcb: `RUNS=1 scripts/bench-worker target/release/deputy job warm`, and loops of 100-byte appends and 1 MiB reads on two mounts.
+
+| | 46539c7 | Now |
+|---|---|---|
+| Farm with contents, saved a second | 394,000; 538,000; 509,000 | 463,000; 416,000; 481,000 |
+| Its `syncfs` p99, s | 2.5; 2.3; 2.6 | 2.9; 5.4; 3.8 |
+| Its blocking round trips for a change | 0.028 to 0.029 | 0.044 to 0.045 |
+| `tar x` and `syncfs` of 10,000 files, s | 5.3; 5.3; 4.9 | 6.1; 5.4; 6.0 |
+| `rm -rf` and `syncfs`, s | 1.1; 1.2; 1.2 | 1.6; 1.3; 1.4 |
+| Warm `grep -r`, s | 1.8 to 2.2 | 2.1 to 2.4 |
+| Warm `git status`, s | 0.74 to 0.93 | 0.72 to 0.90 |
+| An append, µs | 42; 28; 35 | 39; 38; 33 |
+| An append and `fsync`, ms | 2.6; 2.6; 2.5 | 2.5; 2.3; 2.5 |
+| An append while another mount has the file open, ms | 0.04; 0.05; 0.03 | 3.4; 3.1; 3.4 |
+| Reading 1 MiB, ms | 0.85; 0.80; 0.79 | 1.22; 1.19; 1.05 |
+| Reading it again, ms | 0.33; 0.31; 0.29 | 0.93; 1.01; 0.96 |
+
+The farm's extra round trips probably come from `syncfs` giving back its names in shared directories. That was not measured by itself.
