@@ -5,6 +5,7 @@
 
 mod ancestry;
 mod join;
+mod quotas;
 mod repairs;
 mod summary;
 mod tally;

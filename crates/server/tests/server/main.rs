@@ -9,4 +9,5 @@ mod hostile;
 mod marks;
 mod membership;
 mod roles;
+mod upgrades;
 mod wire;

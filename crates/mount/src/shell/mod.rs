@@ -1,0 +1,23 @@
+//! The shell around `deputy-filesystem`, which decides what each request is answered.
+
+mod descriptors;
+mod direct_reads;
+mod dispatch;
+mod edge;
+mod file_clock;
+mod host;
+mod leaving;
+mod mappable;
+mod overdue;
+mod read_ahead;
+mod read_call;
+mod reader;
+mod replies;
+mod system_call;
+mod tasks;
+mod workers;
+
+pub(crate) use dispatch::Adapter;
+pub(crate) use edge::before_removal_of_tree;
+pub(crate) use host::{Linux, Mount};
+pub(crate) use leaving::Departure;
