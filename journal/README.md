@@ -7,22 +7,18 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
-- [Stored formats](stored-formats.md), [rolling upgrades](rolling-upgrades.md), and [quick tests](quick-tests.md)
+- [Stored formats](stored-formats.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)
 - [Verdicts on the admitted hangs, evictions and waits](wait-verdicts.md), and [what the judges see when a fix is taken out](fixes-taken-out.md)
 - Searches for new bugs: [the store and transactions](hunt-store.md), [limits, mappings and hung disks](hunt-limits.md), and [overrides and remounts](hunt-overrides-and-remounts.md)
 - [Judging waits and evictions](judging-waits.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
-- [What made the code hard to read for the first time](first-reading.md)
+- [What stopped an engineer new to the code](first-reading.md)
 - [What the benchmarks count](load-generator.md)
 - [The farm at full size](full-size.md): 4,000 processes on 200 machines, and 40,000 on paper
-- [Ten times the farm](ten-times-the-farm.md): what grows faster than the work
-- [The farm with contents on many machines](many-machines.md): what stopped it, in turn
 
 **The protocol**
 - [Only mappings use the page cache](only-mappings-use-pages.md)
-- [A job claims its directory](claims.md), so that its kernel can cache it
-- [Quotas](quotas.md): shards count, and clients refuse
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
 - [The verdict on the last entry](last-verdict.md)
@@ -38,8 +34,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A fixed patience, instead of one time limit for all failures](patience.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
 - [A silent reader keeps its session](silent-readers.md)
-- [Spreading directories over shards](spreading-over-shards.md), and [balancing by measured load](balancing.md)
-- [Adding shards](adding-shards.md)
+- [Spreading directories over shards](spreading-over-shards.md)
 - [Changes across shards, answered at once](changes-across-shards.md)
 - [Shards take no client's word for each other](vetting.md): votes, and a climb for cycles
 - [Order across shards](order-across-shards.md), and two faults in locks
@@ -47,19 +42,11 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)
 - [Taking the shard's leader apart](leader-parts.md), and what one core for each server still needs
-- [The farm through failures](failures-under-load.md): why dead workers made every election slow
-- [Pacing greetings](pacing-greetings.md): long searches for leaders share one rate
-- [Upkeep that follows the work](upkeep.md): quiet sessions, and why a lease is still each shard's
-- [The farm's speed](farm-speed.md), and [less work for a change](less-work-for-a-change.md)
-- [Why two farms are slower than at 46539c7](slower-farms.md)
-- [Figures of earlier builds](figures-of-earlier-builds.md)
-- [Fewer packets for a change](fewer-packets.md): riders, gathered replies, and the routes of notes
+- [The farm's speed](farm-speed.md)
 
 **Replication**
 - [A starting replica asks first](start-up-rule.md)
-- [An override goes on with one copy](one-copy-goes-on.md), and [mends stale parents](bug-stale-parents.md)
-- [Huge pages filled small servers](bug-huge-pages-fill-small-servers.md)
-- [A leader needs a mandate](mandate.md)
+- [An override goes on with one copy](one-copy-goes-on.md)
 - [Marks and tickets are written once](marks-are-written-once.md)
 - [A dead server loses its vote](dead-voters.md)
 - [A leader that no client reaches](unreachable-leader.md)
@@ -81,17 +68,13 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One key for each try](one-key-for-each-try.md): why no object is written twice, and which may be deleted
 - [Contents for the farm's load generator](farm-contents.md)
 - [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
-- [Stored once, however slow the store is](stored-once-on-a-slow-store.md): roll calls, one uploader for each chunk, and the index's partitions
 - [A store that is too slow](pacing.md): how writers are slowed, and syncs are not
-- [The store's trouble evicts nobody](relay.md): packs go through a server, and nobody is blamed
-- [Looking at the marker less often](s3-services.md): no `HEAD` after each `PUT`
 - [Small writes](small-writes.md): kept by the shard, so that they make no object and wait for no store
 - [Looking for bytes before uploading them](searching.md): the client's side, and where and when a batch ends
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
 - [`deputy run`, and `syncfs` on old kernels](jobs.md): a seccomp filter in place of the keeper
-- [Whole trees in one step](whole-trees.md): `unpack`, `clone` and `remove` inside the daemon
 - [Extended attributes and ACLs](xattrs.md)
 - [Letting the kernel cache](kernel-caches.md)
 - [The serving code as a core](serving-core.md)
@@ -99,17 +82,14 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
-- [A cache on the worker's disk](disk-cache.md), shared by its mounts and jobs
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
-- [Nameless files, exchanges and birth times](what-tools-expect.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
 - [Serving many programs, and asking less](serving-in-parallel.md)
-- [Why `tar` is slow under `deputy run`](tar-under-run.md)
 
 **Operating**
 - [fsck on a cluster that keeps moving](fsck.md)
-- [Running out of memory or disk](running-out-of-room.md), and [room for the whole farm](room-for-the-farm.md)
+- [Running out of memory or disk](running-out-of-room.md)
 - [`deputy up`](local-cluster.md)
 
 ## Bugs
@@ -122,11 +102,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
 - [Stores to a page that the mount had just appended were refused](bug-appended-page-counts-as-stale.md)
-- [Appends in a claim came in parts, and were covered after a kill](bug-appends-in-a-claim.md)
-- [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
-- [A job's listing did not show one moment](bug-listings-in-a-claim.md)
-- [A move across a claim's edge lost a saved file](bug-move-across-a-claims-edge.md)
-- [Another mount's rename detached a job's claim](bug-claim-is-detached.md)
 - [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)
@@ -137,7 +112,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Callers outside the mount's PID namespace](bug-callers-without-an-id.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
-- [The checker dropped its own lock](bug-checker-drops-its-own-lock.md)
 - [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
 - [W6: `close` succeeded on a write that the mount knew was lost](bug-close-succeeds-on-a-lost-write.md)
@@ -149,7 +123,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H5: one dead link between two servers left transactions in doubt](bug-dead-link-leaves-transactions-in-doubt.md)
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
-- [A direct read into a shared mapping is lost (nearly closed)](bug-direct-read-into-a-mapping.md)
+- [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
@@ -160,8 +134,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
-- [A batch that bounced twice could hang its stream](bug-second-bounce-hangs-a-stream.md)
-- [A mount that had just become far away was evicted](bug-sudden-distance-goes-unseen.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)
@@ -194,7 +166,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
 - [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
 - [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
-- [A name that was granted after a sync made its directory show the present](bug-late-name-unfinishes-a-directory.md)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
 - [A mount that lists a huge directory is evicted](bug-listing-is-one-reply.md)
@@ -217,10 +188,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W8: `EINTR` for any signal, and appends made twice](bug-needless-eintr.md)
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
-- [A write behind another mount's cut left the size from before both](bug-old-size-after-a-write.md)
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
-- [A late upload replaced a saved file after servers and store were restored](bug-late-upload-after-a-restore.md)
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
@@ -242,7 +211,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)
 - [A reader waited for a minute after a full store had room again](bug-reader-outwaits-a-full-store.md)
-- [A slow greeting left sessions behind](bug-slow-greeting-leaves-sessions.md)
 - [P10: a dead holder and several elections keep a reader waiting (open)](bug-reader-waits-through-elections.md)
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
 - [A directory that its own mount had removed gave `ESTALE`](bug-removed-directory-gives-estale.md)
@@ -289,7 +257,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [The test of unpacking failed one run in thirteen](bug-unpacking-test-counted-a-temporary-file.md)
 - [One unreadable marks object held up every cold start and override](bug-unreadable-marks.md)
 - [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
-- [Tests that failed now and then, or took long](bug-unsteady-tests.md)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [L8: a mount wrote under a lock that had moved on](bug-write-after-the-lock-has-moved.md)
 - [A write-back undid another mount's truncation](bug-write-back-undoes-a-cut.md)

@@ -1,12 +1,12 @@
 # A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)
 
-**How it showed.** Found while testing the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
+**How it showed.** Found by a tester of the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
 On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a far `pwrite` saved zeros over all 900.
 
 **Cause.** A fault reads the page with no getattr before it, so the page had 1,000 bytes while the kernel's size was 100. The kernel cuts a write-back at its size, and zeroes the page from there when a call raises that.
 The simulator's kernel has neither rule, and the checker always looks at the size first.
 
-**Fix.** If the file may be mapped for writing, and such a page is read while the kernel has the wrong size, write-backs leave out the zeros past the end (`filesystem/src/requests/last_page.rs`).
+**Fix.** If the file may be mapped for writing, and such a page is read while the kernel has the wrong size, write-backs leave out the zeros past the end (`serve/src/server/last_page.rs`).
 That lasts until those bytes are read again or written. So the other mount's bytes stand.
 
 **Tests.** `mapped_pages::a_store_below_the_old_end_leaves…` and `a_store_beside_a_writer…`.
@@ -18,7 +18,7 @@ And since the kernel has zeroed that part of the page, a mapping can show zeros 
 
 ## Attempts that failed
 
-**Holding the read until a `stat` of the mount's own had brought the size** saved that store too, and was undone. Testing found one new bug after another in it:
+**Holding the read until a `stat` of the mount's own had brought the size** saved that store too, and was undone. Testers found one new bug after another in it:
 
 - The reader of that very page counted as starved, for half a second each time. Now only a runnable one does.
 - No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed the size, so a write through io_uring was refused.

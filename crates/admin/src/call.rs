@@ -1,12 +1,12 @@
 //! The admin protocol. Each call is one frame, and is answered by one `Result<T, Declined>` with the `T` that
 //! the call names. Every call is safe to repeat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_fsck::{Entry, Summary, Violation};
-use deputy_net::{Roster, Version};
-use deputy_proto::{Ino, Mode, Name, Principal, ServerId, SessionId, ShardId, Span};
+use deputy_net::Roster;
+use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
 use deputy_replica::{Order, Position};
 use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
@@ -30,15 +30,6 @@ pub enum Call {
     Audit(Audit),
     /// `bool`: whether the object store took an object as large as a pack within this time. The server then deletes it.
     TestStore(Duration),
-    /// `()`. See [`Replica::make_empty_copy`](deputy_replica::Replica::make_empty_copy).
-    MakeEmptyCopy(ShardId, Vec<ServerId>),
-    /// [`Versions`]
-    Versions,
-    /// `()`, once its disk is marked with the format of this number, and it refuses callers that lack that. It declines while
-    /// such a client is connected.
-    RequireFormat(u16),
-    /// `bool`: whether this is the client's certificate with which the server moves directories and removes expired trees.
-    ActsAs(Principal),
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
@@ -63,25 +54,6 @@ pub enum LeaderCall {
     Mark(AuditId, Mark),
     /// `()`. Puts it in the log. Only a later audit shows that it has been applied.
     Repair(Repair),
-    /// `bool`: whether that has been applied, and the certificate's sessions have ended.
-    Revoke(Principal),
-    /// `()`. Has the first shard log new ones, if `first` is the next id. Only its status shows whether it has.
-    AddShards { first: ShardId, placements: Vec<Vec<ServerId>> },
-    /// `BTreeMap<Ino, u64>`: the inodes that the shard has of each tree with a quota or a stamp, by their tops.
-    TreeSizes,
-    /// `u16`: the number of the format that the shard is in.
-    Format,
-    /// `bool`: whether the shard is in the format of this number. Every server must [require](Call::RequireFormat) that.
-    Upgrade(u16),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Versions {
-    pub own: Version,
-    /// The number of the format that its callers must know.
-    pub required: u16,
-    /// The labels of the clients that are connected.
-    pub clients: BTreeMap<Version, BTreeSet<String>>,
 }
 
 /// Asks each server about the shards that it holds, as they were at the audit's second mark.
@@ -117,7 +89,6 @@ pub type ServerReport = BTreeMap<ShardId, Result<ReplicaReport, Declined>>;
 pub struct Holder {
     pub session: SessionId,
     pub label: String,
-    pub certificate: String,
     pub mode: Mode,
     pub span: Span,
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe;
-use deputy_proto::{Ino, Instant, Mode};
+use deputy_proto::{Ino, Instant};
 
 use crate::cache::{NameRight, Node};
 use crate::predict::Prefixes;
@@ -45,8 +45,7 @@ impl Reclaimer {
             for dir in wb.cache.split_dirs_due(now, now + NAMES_IDLE / 2) {
                 release_idle_names(wb, prefixes, dir);
             }
-            wb.cache.forget_finished(wb.rt);
-            wb.cache.retain_earlier_times(|shard, batch| batch > wb.sessions[shard].stream().saved());
+            wb.cache.forget_finished(now);
             release_idle_orphans(wb);
             shrink_cache(wb);
         }
@@ -59,8 +58,9 @@ pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
     let is_due = |node: &&Node| node.name_rights().len() % SPARE_NAMES == SPARE_NAMES - 1;
     let Some(node) = wb.cache.get(dir).filter(is_due) else { return };
     let (shard, rights) = (node.home(), node.name_rights());
-    let (mut in_use, mut spare): (Vec<_>, Vec<_>) =
-        (0..rights.len()).partition(|&it| has_file(node, &rights[it]));
+    let has_file =
+        |right: &NameRight| node.dir().is_some_and(|it| it.entries().within(right.range()).next().is_some());
+    let (mut in_use, mut spare): (Vec<_>, Vec<_>) = (0..rights.len()).partition(|&it| has_file(&rights[it]));
     let mut is_old = vec![false; rights.len()];
     for (indices, kept) in [(&mut in_use, NAMES_IN_USE), (&mut spare, SPARE_NAMES / 2)] {
         if let Some(excess) = indices.len().checked_sub(kept) {
@@ -79,10 +79,6 @@ pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
     wb.flush_if_full(shard);
 }
 
-fn has_file(dir: &Node, right: &NameRight) -> bool {
-    dir.dir().is_some_and(|it| it.entries().within(right.range()).next().is_some())
-}
-
 /// Whether a waiting call depends on it.
 fn is_referenced(rt: &Runtime, dir: Ino, right: &NameRight) -> bool {
     rt.waiters().has_waiter_on_names(dir, right.range())
@@ -98,23 +94,12 @@ fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
 fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
     let (now, node) = (wb.rt.now(), &wb.cache[dir]);
     let shard = node.home();
-    let is_in_use = |right: &NameRight| {
+    let is_idle = |right: &NameRight| {
         let unused_for = now.since(right.used_at());
         let is_used_elsewhere =
             || prefixes.last_use(right.range()).is_some_and(|at| now.since(at) < NAMES_IDLE);
-        unused_for < NAMES_IDLE || unused_for < PREFIX_IDLE && is_used_elsewhere()
-    };
-    // While this client goes on writing here, nobody gains by its anchor or the names of its removed files. They go back together.
-    let goes_on = node.name_rights().iter().any(|right| right.mode() == Mode::Write && is_in_use(right));
-    let can_wait = |right: &NameRight| {
-        let is_spare = || right.range().is_for_one_name() && !has_file(node, right);
-        goes_on
-            && now.since(right.used_at()) < PREFIX_IDLE
-            && if right.mode() == Mode::Write { is_spare() } else { right.range().start.is_empty() }
-    };
-    let is_idle = |right: &NameRight| {
-        !is_in_use(right)
-            && !can_wait(right)
+        unused_for >= NAMES_IDLE
+            && (unused_for >= PREFIX_IDLE || !is_used_elsewhere())
             && wb.stream(shard).is_ready(right.last_batch())
             && !is_referenced(wb.rt, dir, right)
     };
@@ -123,10 +108,7 @@ fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
         if may_release(wb, dir) {
             wb.release(dir);
         }
-    } else if idle.contains(&true) {
-        if goes_on {
-            wb.sessions[shard].expect_rider(wb.rt);
-        }
+    } else {
         let mut idle = idle.into_iter();
         wb.release_names(dir, |_, _| idle.next() == Some(true));
     }
@@ -166,7 +148,7 @@ fn shrink_cache(wb: &mut Writeback<'_>) {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Seq, Span};
+    use deputy_proto::{Mode, Seq, Span};
 
     use super::*;
     use crate::fixtures::*;
@@ -186,19 +168,5 @@ mod tests {
         assert_eq!([held_at(wb, 1000), held_at(wb, 2000)], [Some(2), Some(1)]);
         wb.rt.waiters_mut().remove(Ticket::default());
         assert_eq!(held_at(wb, 3000), None);
-    }
-
-    #[test]
-    fn an_idle_name_without_a_file_goes_back_with_the_last_in_its_directory() {
-        let mut rig = Rig::holding(dir_grant(Mode::Write, Span::Names(only("first")), &[]));
-        let (wb, mut reclaimer) = (&mut rig.writeback(), Reclaimer::default());
-        wb.rt.set_now(at(1500));
-        wb.cache.install(wb.rt, SHARD, Seq(0), dir_grant(Mode::Write, Span::Names(only("second")), &[]));
-        let held = [2500, 3500].map(|millis| {
-            wb.rt.set_now(at(millis));
-            reclaimer.on_timer(wb, &mut Prefixes::default());
-            wb.cache.get(DIR).map(|dir| dir.name_rights().len())
-        });
-        assert_eq!(held, [Some(2), None]);
     }
 }

@@ -9,17 +9,16 @@ use std::time::Duration;
 use std::{io, thread};
 
 use deputy_client::{
-    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes, Ticks,
+    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
-use crate::agent::{Agent, CallResult, Notice, Output, relay_key};
-use crate::clock::{now, tick};
+use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::clock::now;
 use crate::mailbox::Mailbox;
-use crate::waits::Waits;
 
 const CLIENT: ClientKey = ClientKey(0);
 /// Most calls hold the lock for less than a microsecond, and sleeping for it costs about as much as this many tries.
@@ -40,25 +39,15 @@ struct Shared {
     state: Mutex<State>,
     said_goodbye: Condvar,
     waker: Waker,
-    waits: Waits,
 }
 
 struct State {
     agent: Agent,
-    waiting: FxHashMap<CallId, Waiting>,
+    waiting: FxHashMap<CallId, Callback>,
     stakes: Stakes,
     on_stakes: Box<dyn FnMut(Stakes) + Send>,
     wake_up: WakeUp,
     leaving: bool,
-    /// Its last notices have been handled too. Leaving may be a loss, and the process may end right afterwards.
-    has_left: bool,
-    stamps_with_ticks: bool,
-}
-
-struct Waiting {
-    done: Callback,
-    since: Instant,
-    is_sync: bool,
 }
 
 /// When the driver's thread will next look at the core.
@@ -90,14 +79,11 @@ impl Driver {
             on_stakes: Box::new(on_stakes),
             wake_up: WakeUp::Soon,
             leaving: false,
-            has_left: false,
-            stamps_with_ticks: false,
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             said_goodbye: Condvar::new(),
             waker: dialer.waker(),
-            waits: Waits::default(),
         });
         let owner = Owner { shared: shared.clone() };
         thread::Builder::new().name("driver".into()).spawn(move || shared.run(dialer, &mailbox, notices))?;
@@ -127,12 +113,11 @@ impl Driver {
         call: Call,
         later: impl FnOnce() -> F,
     ) -> Option<CallResult> {
-        let is_sync = matches!(call, Call::Fsync { .. } | Call::SyncAll);
         self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some(outcome),
             None if state.wake_up == WakeUp::Never => Some(Err(FsError::Interrupted)),
             None => {
-                state.waiting.insert(id, Waiting { done: Box::new(later()), since: now.instant, is_sync });
+                state.waiting.insert(id, Box::new(later()));
                 None
             }
         })
@@ -173,25 +158,6 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
-    /// From now on: see [`Ticks`].
-    pub fn stamp_with_ticks(&self) {
-        self.0.shared.lock().stamps_with_ticks = true;
-    }
-
-    pub fn with_ticks<T: Default>(&self, input: impl FnOnce(&mut Ticks) -> T) -> T {
-        let mut output = T::default();
-        self.with_state(|state, _| state.agent.tell(|core| output = input(core.ticks())));
-        output
-    }
-
-    pub fn stakes(&self) -> Stakes {
-        self.0.shared.lock().stakes
-    }
-
-    pub fn waits(&self) -> Waits {
-        self.0.shared.waits.clone()
-    }
-
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }
@@ -203,13 +169,10 @@ impl Driver {
             state.agent.tell(|core| core.shut_down(now));
         });
         let shared = &self.0.shared;
-        shared.waker.wake();
-        let is_pending = |state: &mut State| !state.has_left;
+        let is_pending = |state: &mut State| !state.agent.core().is_shut_down();
         let wait = shared.said_goodbye.wait_timeout_while(shared.lock(), patience, is_pending);
         let confirmed = !wait.expect(UNPOISONED).1.timed_out();
         shared.stop();
-        let packs = shared.lock().agent.packs().clone();
-        packs.flush_disk_cache(patience);
         confirmed
     }
 
@@ -218,8 +181,7 @@ impl Driver {
         let shared = &self.0.shared;
         let mut state = shared.lock();
         // Read under the lock, so that the core never sees time go back.
-        let now = state.read_clocks();
-        let result = input(&mut state, now);
+        let result = input(&mut state, now());
         state.update_stakes();
         if let WakeUp::At(planned) = state.wake_up
             && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
@@ -262,21 +224,19 @@ impl Shared {
             if state.wake_up == WakeUp::Never {
                 let abandoned = std::mem::take(&mut state.waiting);
                 drop(state);
-                return abandoned.into_values().for_each(|it| (it.done)(Err(FsError::Interrupted)));
+                return abandoned.into_values().for_each(|done| done(Err(FsError::Interrupted)));
             }
             state.feed(&mut dialer, mailbox);
             state.update_stakes();
             while let Some(output) = state.agent.poll() {
                 if let Output::Done { id, .. } = &output {
-                    let Waiting { done, since, is_sync } =
-                        state.waiting.remove(id).expect("only a waiting call ends");
-                    let waits = if is_sync { &self.waits.syncs } else { &self.waits.calls };
-                    waits.observe(now().instant.since(since).as_secs_f64());
-                    callbacks.push(done);
+                    callbacks.push(state.waiting.remove(id).expect("only a waiting call ends"));
                 }
                 outputs.push(output);
             }
-            let is_shut_down = state.leaving && state.agent.core().is_shut_down();
+            if state.leaving {
+                self.said_goodbye.notify_all();
+            }
             let deadline = state.agent.core().deadline();
             state.wake_up = WakeUp::At(deadline.unwrap_or(Instant(u64::MAX)));
             drop(state);
@@ -285,17 +245,9 @@ impl Shared {
             for output in outputs.drain(..) {
                 match output {
                     Output::Send { server, shard, request } => dialer.send(CLIENT, server, shard, &request),
-                    Output::Relay { server, shard, request } => {
-                        dialer.send(relay_key(CLIENT), server, shard, &request)
-                    }
-                    Output::EndRelaying => dialer.hang_up(relay_key(CLIENT)),
                     Output::Done { outcome, .. } => callbacks.next().expect("one for each")(outcome),
                     Output::Notice(notice) => notices(notice),
                 }
-            }
-            if is_shut_down {
-                self.lock().has_left = true;
-                self.said_goodbye.notify_all();
             }
             let timeout = deadline.map(|deadline| deadline.since(now().instant));
             dialer.turn(timeout).expect("waiting on our own sockets cannot fail");
@@ -305,14 +257,6 @@ impl Shared {
 
 impl State {
     #[inline]
-    fn read_clocks(&mut self) -> Now {
-        if self.stamps_with_ticks {
-            self.agent.tell(|core| core.ticks().set(tick()));
-        }
-        now()
-    }
-
-    #[inline]
     fn update_stakes(&mut self) {
         let stakes = self.agent.core().stakes();
         if std::mem::replace(&mut self.stakes, stakes) != stakes {
@@ -321,27 +265,24 @@ impl State {
     }
 
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
-        let now = self.read_clocks();
+        let now = now();
         while let Some(event) = dialer.poll_event() {
-            match event {
+            self.agent.tell(|core| match event {
                 DialEvent::Reply { server, shard, reply, .. } => {
                     tracing::trace!(%shard, ?reply);
-                    self.agent.on_reply(now, server, shard, reply)
+                    core.on_reply(now, server, shard, reply)
                 }
-                DialEvent::Disconnected { client, .. } | DialEvent::Receiving { client, .. }
-                    if client != CLIENT => {}
                 DialEvent::Disconnected { server, reason, .. } => {
                     tracing::debug!(%server, %reason, "disconnected");
-                    self.agent.tell(|core| core.on_disconnect(now, server));
+                    core.on_disconnect(now, server);
                 }
-                DialEvent::Receiving { server, .. } => self.agent.tell(|core| core.on_receiving(now, server)),
-                DialEvent::Servers(servers) => self.agent.tell(|core| core.set_servers(servers)),
-            }
+                DialEvent::Receiving { server, .. } => core.on_receiving(now, server),
+                DialEvent::Servers(servers) => core.set_servers(servers),
+            });
         }
         while let Some((_, answer)) = mailbox.take() {
             self.agent.on_stored(now, answer);
         }
-        self.agent.report_store_trouble(now.instant);
         if self.agent.core().deadline().is_some_and(|due| due <= now.instant) {
             self.agent.tell(|core| core.on_timer(now));
         }

@@ -1,21 +1,20 @@
 //! Carries the object store's answers from its threads to the thread that drives the core.
 //!
-//! There are only a few answers for each hash job, upload or fetch in progress, so the core's limits bound the queue.
+//! There is one answer for each hash job, upload or fetch in progress, so the core's limits bound the queue.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use bytes::Bytes;
 use deputy_client::{CallId, Hashed};
 use deputy_net::{ClientKey, Waker};
-use deputy_packs::{ReadError, UploadNews, Voucher};
+use deputy_packs::ReadError;
 use deputy_proto::PackId;
 
 use crate::read::Attempt;
 
 pub(crate) enum Stored {
     Hashed(Hashed),
-    Upload { pack: PackId, number: u64, news: UploadNews },
-    Written(Voucher),
+    Uploaded(PackId),
     Fetched { id: CallId, attempt: Attempt, index: usize, result: Result<Bytes, ReadError> },
 }
 

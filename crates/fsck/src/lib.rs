@@ -5,7 +5,6 @@
 
 mod ancestry;
 mod join;
-mod quotas;
 mod repairs;
 mod summary;
 mod tally;

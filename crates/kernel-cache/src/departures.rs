@@ -13,15 +13,14 @@
 //! The rename has the directory's lock until then. So each lookup of the old name that was read before its answer is a
 //! revalidation, and is given the same node. That is no stale answer, since its caller came in before another mount could use the name.
 //!
-//! An exchange leaves no name free to show whether it has been made. So it shuts both parents from its start.
-//!
 //! Steps 2 and 3 go by how threads look in `/proc`, which can mislead. So a later lookup that finds the name absent is given that
-//! node too, if its thread's stack shows a revalidation. Before 6.14 that may come with the old parent and the new name.
+//! node too, if its thread's stack shows a revalidation.
 
 use std::collections::BTreeMap;
 
 use deputy_client::CallId;
 use deputy_proto::{Ino, Instant};
+use rustc_hash::FxHashMap;
 
 use crate::nodes::{Nodes, Occupants};
 use crate::recipients::{Recipient, Recipients};
@@ -31,12 +30,10 @@ use crate::request::{Dentry, NodeId, SILENCE};
 pub(crate) struct Departures {
     /// Whether the kernel needs any of this.
     pub(crate) are_needed: bool,
-    /// Those that are not known to be filed. Each has its old parent locked, so only the halves of an exchange share one.
-    latest: Vec<Departure>,
+    /// By old parent, the latest.
+    latest: FxHashMap<NodeId, Departure>,
     /// By old name and the time of the answer, for lookups that are slow to end.
     answered: BTreeMap<(Dentry, Instant), (NodeId, Ino)>,
-    /// By each name that a late revalidation may come with, the latest.
-    left: BTreeMap<Dentry, (NodeId, Ino, Instant)>,
 }
 
 #[derive(Clone)]
@@ -49,7 +46,6 @@ struct Departure {
 #[derive(Clone, Copy)]
 enum Stage {
     Asked(CallId),
-    Exchanging,
     Shut,
     Answered,
 }
@@ -75,91 +71,58 @@ pub enum OldName {
         node: NodeId,
         ino: Ino,
     },
-    /// It is one name of an exchange whose outcome is not known yet.
-    Exchanging,
     /// It revalidates the dentry of this directory.
     Of(NodeId, Ino),
 }
 
 impl Departures {
-    /// Without a `rename`, it is half of an exchange.
-    pub(crate) fn begin(&mut self, nodes: &Nodes, rename: Option<CallId>, source: &Occupants, from: &Dentry) {
+    pub(crate) fn begin(&mut self, nodes: &Nodes, rename: CallId, source: &Occupants, from: &Dentry) {
         let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
-            let departure = Departure {
-                from: from.clone(),
-                dir: (node, ino),
-                stage: rename.map_or(Stage::Exchanging, Stage::Asked),
-            };
-            self.latest.push(departure);
+            let departure = Departure { from: from.clone(), dir: (node, ino), stage: Stage::Asked(rename) };
+            self.latest.insert(from.parent, departure);
         }
-    }
-
-    /// A rename has the lock of `dir`, so the earlier ones there have been filed.
-    pub(crate) fn lock(&mut self, dir: NodeId) {
-        self.latest.retain(|it| it.from.parent != dir);
     }
 
     pub(crate) fn fail(&mut self, from: &Dentry) {
-        self.latest.retain(|it| it.from != *from);
+        self.latest.remove(&from.parent);
     }
 
     /// The rename is about to be answered.
-    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
-        self.refill(to);
-        if let Some(departure @ Departure { stage: Stage::Shut, .. }) =
-            self.latest.iter_mut().find(|it| it.from == *from)
-        {
+    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry) {
+        if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
             departure.stage = Stage::Answered;
             self.answered.insert((from.clone(), now), departure.dir);
-            let (node, ino) = departure.dir;
-            let torn = Dentry { parent: from.parent, name: to.name.clone() };
-            self.left.extend(
-                [from.clone(), torn].into_iter().filter(|it| it != to).map(|it| (it, (node, ino, now))),
-            );
         }
-    }
-
-    /// The kernel has a dentry under that name again. If another mount takes the name away, a revalidation must say so.
-    pub(crate) fn refill(&mut self, dentry: &Dentry) {
-        self.left.remove(dentry);
     }
 
     /// The kernel has moved the dentry at `from`.
     pub(crate) fn filed(&mut self, from: &Dentry) {
-        self.latest.retain(|it| it.from != *from || !matches!(it.stage, Stage::Answered));
+        let is_over = |it: &Departure| it.from == *from && matches!(it.stage, Stage::Answered);
+        if self.latest.get(&from.parent).is_some_and(is_over) {
+            self.latest.remove(&from.parent);
+        }
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.answered.retain(|&(_, answered), _| now.since(answered) < SILENCE);
-        self.left.retain(|_, &mut (.., answered)| now.since(answered) < SILENCE);
     }
 
-    pub(crate) fn shut(
-        &mut self,
-        recipients: &Recipients,
-        from: &Dentry,
-        moved: Ino,
-    ) -> Option<Vec<Recipient>> {
-        let departure = self.latest.iter_mut().find(|it| it.from == *from)?;
-        // Another mount had put something else under that name, so the dentry is stale and must go.
-        if departure.dir.1 != moved {
-            self.fail(from);
-            return None;
-        }
-        matches!(departure.stage, Stage::Asked(_) | Stage::Exchanging).then(|| {
+    pub(crate) fn shut(&mut self, recipients: &Recipients, from: &Dentry) -> Option<Vec<Recipient>> {
+        let departure = self.latest.get_mut(&from.parent)?;
+        matches!(departure.stage, Stage::Asked(_)).then(|| {
             departure.stage = Stage::Shut;
             recipients.searching(from.parent)
         })
     }
 
     pub(crate) fn admission(&self, recipients: &Recipients, dir: NodeId) -> Admission {
-        let Some(Departure { from, stage, .. }) = self.latest.iter().find(|it| it.from.parent == dir) else {
+        let Some(Departure { from, stage, .. }) = self.latest.get(&dir) else {
             return Admission::Open;
         };
         match *stage {
             Stage::Asked(rename) => Admission::Unknown { rename, from: from.clone() },
-            Stage::Exchanging | Stage::Shut => Admission::Shut(Vec::new()),
+            Stage::Shut => Admission::Shut(Vec::new()),
             Stage::Answered => {
                 let renamers = recipients.renaming(from);
                 if renamers.is_empty() { Admission::Open } else { Admission::Shut(renamers) }
@@ -168,7 +131,8 @@ impl Departures {
     }
 
     pub(crate) fn lately_left(&self, dentry: &Dentry) -> Option<(NodeId, Ino)> {
-        self.left.get(dentry).map(|&(node, ino, _)| (node, ino))
+        let all = self.answered.range((dentry.clone(), Instant::default())..);
+        all.take_while(|((from, _), _)| from == dentry).last().map(|(_, &dir)| dir)
     }
 
     pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {
@@ -177,12 +141,11 @@ impl Departures {
         if let Some((_, &(node, ino))) = later.find(|&(&(_, answered), _)| read < answered) {
             return OldName::Of(node, ino);
         }
-        match latest.iter().find(|departure| departure.from == *dentry) {
+        match latest.get(&dentry.parent).filter(|departure| departure.from == *dentry) {
             Some(&Departure { stage: Stage::Asked(rename), dir: (node, ino), .. }) => {
                 OldName::Unknown { rename, node, ino }
             }
             Some(&Departure { stage: Stage::Shut, dir: (node, ino), .. }) => OldName::Of(node, ino),
-            Some(Departure { stage: Stage::Exchanging, .. }) => OldName::Exchanging,
             _ => OldName::No,
         }
     }

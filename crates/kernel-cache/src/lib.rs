@@ -33,10 +33,8 @@ mod reply;
 mod request;
 mod settle;
 mod sizes;
-mod walks;
 
 pub use cache::{KernelCache, Rename, Rmdir};
-pub use cycles::Cycle;
 pub use departures::{Admission, OldName};
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;

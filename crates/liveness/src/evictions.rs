@@ -1,16 +1,16 @@
 //! Gives holders more time, or has them evicted, on what the `watchdog` and `holdups` make of the evidence.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deputy_proto::{
-    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Progress, RecallTimer, SessionId, probe,
+    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Progress, RecallTimer, Reply, SessionId,
+    ShardId,
 };
 
 use crate::Liveness;
 use crate::holdups::Extension;
 use crate::lease::Lease;
-use crate::output::Output;
+use crate::output::{Output, StoreTest};
 use crate::timer::Timer;
 use crate::view::ShardView;
 use crate::watchdog::{self, Finding, Watchdog};
@@ -27,16 +27,14 @@ impl Liveness {
         report: (Progress, Distance),
         shard: &impl ShardView,
     ) {
-        let Some(logged) = shard.recall_timer(session) else { return };
+        let Some(logged) = shard.recall_timer(session) else { return self.holdups.forget(session) };
         if let (Progress::Uploading { .. } | Progress::AwaitingShard { .. }, Some(lease)) =
             (report.0, self.leases.get_mut(&session))
         {
             lease.on_held_up(self.clock.now());
         }
-        if let (Progress::Uploading { age }, Some(asked)) = (report.0, shard.first_asked(session)) {
-            self.holdups.note_wait_for_store(self.clock.read_at(), age.min(self.clock.now().since(asked)));
-        }
-        let gain = self.holdups.weigh(&self.clock, report, logged, &mut self.timers, &mut self.outputs);
+        let gain =
+            self.holdups.weigh(&self.clock, session, report, logged, &mut self.timers, &mut self.outputs);
         if let Some(Extension { timer, reprieve }) = gain {
             self.timers.set(Timer::Reprieve(session), reprieve);
             self.outputs.extend((logged.max(timer) != logged).then_some(Output::Extend { session, timer }));
@@ -58,6 +56,13 @@ impl Liveness {
         self.outputs.push_back(Output::Extend { session: holder, timer: RecallTimer { since, ..timer } });
     }
 
+    /// Ends an [`Output::TestStore`].
+    pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
+        for (session, older_than) in self.holdups.on_store_tested(now, test, has_passed) {
+            self.outputs.push_back(Output::Tell { session, reply: Reply::Overtaken { older_than } });
+        }
+    }
+
     /// Call before the shard forgets which session was on `conn`.
     pub fn on_disconnect(&mut self, conn: ConnId, shard: &impl ShardView) {
         let patience = self.config.patience();
@@ -71,11 +76,7 @@ impl Liveness {
             let span = if is_far_holder { patience * 3 / 2 } else { patience };
             self.timers.set(Timer::Regrouping(session), self.clock.now() + span);
         }
-        if let Some(session) = shard.session_on(conn).filter(|&it| self.roll.is_quiet(it)) {
-            self.expect(session);
-        }
         self.audience.on_disconnect(conn);
-        self.earshot.on_disconnect(conn);
     }
 
     /// A recall or its answer may be held up on the way. That does not help a holder that has long been silent or late.
@@ -98,31 +99,6 @@ impl Liveness {
         }
     }
 
-    /// This server is too slow to lead, so a holder's silence may be its own fault. It leaves verdicts to its successor, if that comes soon.
-    pub fn on_relieved(&mut self) {
-        self.timers.start(Timer::Relieved, self.clock.now());
-    }
-
-    /// Most of the shard's servers were down until the lease clock was `at` this time.
-    pub fn on_cold_start(&mut self, at: Instant) {
-        self.timers.start(Timer::ColdStart, at);
-    }
-
-    /// After a cold start, every client greets every shard at once. If they are a crowd, that is a *storm*: recalls and answers
-    /// are held up where no queue here shows it, even those of clients that are back. So no holder uses up its patience.
-    /// That is logged, since the lead is likely to move on.
-    pub(crate) fn extend_through_storm(&mut self, shard: &impl ShardView) {
-        let now = self.clock.now();
-        if self.audience.has_crowd() && self.timers.is_running(Timer::ColdStart, now) {
-            self.timers.start(Timer::Storm, now);
-        }
-        if self.timers.is_running(Timer::Storm, now) && !self.timers.is_running(Timer::StormPause, now) {
-            self.timers.start(Timer::StormPause, now);
-            let timer = RecallTimer::starting(now, self.config.patience());
-            self.outputs.extend(shard.holders().map(|session| Output::Extend { session, timer }));
-        }
-    }
-
     /// Whether the holder of a wanted lock should be asked to show that it is alive. Says yes only every so often for one session.
     pub fn may_inquire_after(&mut self, session: SessionId) -> bool {
         let (now, pause) = (self.clock.now(), Timer::InquiryPause(session));
@@ -140,10 +116,7 @@ impl Liveness {
 
     /// The same, but not on an operator's word.
     pub fn evict_for(&mut self, session: SessionId, reason: EvictionReason) -> bool {
-        let Some(lease) = self.leases.get_mut(&session) else { return false };
-        lease.doom(reason);
-        self.doomed.insert(session);
-        true
+        self.leases.get_mut(&session).map(|lease| lease.doom(reason)).is_some()
     }
 
     /// Ends an [`Output::Forfeit`].
@@ -156,13 +129,9 @@ impl Liveness {
     pub fn on_gave_up(&mut self, session: SessionId, mount: MountKey) {
         let (now, patience) = (self.clock.now(), self.config.patience());
         if self.leases.get(&session).is_some_and(|lease| now.since(lease.renewed_at()) >= patience) {
-            self.tell_shards(&Note::GaveUp { mount });
+            let others = (0..self.config.shards).map(ShardId).filter(|&to| to != self.config.shard);
+            self.outputs.extend(others.map(|to| Output::Note { to, note: Note::GaveUp { mount } }));
         }
-    }
-
-    pub(crate) fn on_given_up_elsewhere(&mut self, mount: MountKey) {
-        self.on_silent_elsewhere(Some(mount));
-        self.timers.start(Timer::GivenUp(mount), self.clock.now());
     }
 
     /// Whether the session has let a patience pass already, here or on another shard.
@@ -183,23 +152,8 @@ impl Liveness {
         }
     }
 
-    /// Has an overdue session judged when its silence alone may be too long, and every so often after that.
-    pub(crate) fn await_abandonment(&mut self, session: SessionId) {
-        let (timer, Some(lease)) = (Timer::Abandoned(session), self.leases.get(&session)) else { return };
-        let soonest = lease.heard_at() + self.config.reconnect_window.min(watchdog::SHORT_WINDOW);
-        let now = self.clock.now();
-        self.timers.set(timer, if soonest > now { soonest } else { now + self.timers.span(timer) });
-    }
-
-    /// Has those of `sessions` evicted whose time is up. Each tick does so for all that have a recall.
+    /// Has those of `sessions` evicted whose time is up. Each tick does so for all.
     pub fn judge(&mut self, sessions: impl IntoIterator<Item = SessionId>, shard: &impl ShardView) {
-        let sessions = BTreeSet::from_iter(sessions);
-        for &session in &sessions {
-            if self.roll.is_quiet(session) && shard.recall_timer(session).is_some() {
-                probe::reached("recalled from a quiet session");
-                self.expect(session);
-            }
-        }
         let watchdog = Watchdog {
             config: &self.config,
             now: self.clock.now(),
@@ -217,7 +171,7 @@ impl Liveness {
                 None => {}
             }
         }
-        if needs_witness && !self.earshot.is_lull(self.clock.now()) {
+        if needs_witness && self.hears_clients() {
             self.outputs.push_back(Output::Hail);
         }
     }

@@ -1,29 +1,28 @@
 //! What a holder gains by saying why it has not answered a recall.
 //!
 //! Each renewal reports the holder's [`Progress`]. Its patience runs from the last sign of progress. Waiting for the object
-//! store is always as good as progress: a holder that alone lacks it sends its bytes through a server. So is waiting for another shard,
-//! while that is down for this server too, and any report from far away, where all that this server finds quick takes seconds.
+//! store or another shard is as good as progress while that is down for this server too. So is any report from far away, where
+//! all that this server finds quick takes seconds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant, Progress, RecallTimer, ShardId, probe};
+use deputy_proto::{Distance, Instant, Progress, RecallTimer, SessionId, ShardId, probe};
 
 use crate::config::{Config, LAPS_PER_PATIENCE};
 use crate::lease::LeaseClock;
-use crate::output::Output;
+use crate::output::{Output, StoreTest};
 use crate::peer_watch::{self, PeerWatch};
+use crate::store_watch::{Blame, StoreWatch};
 use crate::timer::TimerTable;
 
 /// A shard that serves us may be out of its clients' reach. They wait this long before they say so, and it changes its leader.
 const STRANDING: Duration = Duration::from_secs(1);
-/// An upload that keeps a recall waiting for this long shows that the store is down.
-const STALLED_UPLOAD: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Holdups {
     config: Config,
-    /// By the real clock.
-    store_down_until: Instant,
+    /// It goes by the real clock, as the ages of uploads do.
+    store: StoreWatch,
     peers: PeerWatch,
 }
 
@@ -46,34 +45,30 @@ impl Holdups {
     pub(crate) fn new(config: Config) -> Holdups {
         Holdups {
             config,
-            store_down_until: Instant::default(),
+            store: StoreWatch::new(2 * config.patience()),
             peers: PeerWatch::new(config.shard, config.shards),
         }
-    }
-
-    pub(crate) fn set_shards(&mut self, shards: u16) {
-        self.peers.shards = shards;
     }
 
     /// Weighs the report of a holder whose oldest recall has this `timer`. It may have another shard pinged.
     pub(crate) fn weigh(
         &mut self,
         clock: &LeaseClock,
+        holder: SessionId,
         (progress, distance): (Progress, Distance),
         timer: RecallTimer,
         timers: &mut TimerTable,
         out: &mut VecDeque<Output>,
     ) -> Option<Extension> {
         let (now, patience) = (clock.now(), self.config.patience());
+        self.forget(holder);
         // Nothing that a working client does by itself takes a whole recall timeout.
         let working =
             RecallTimer { deadline: (now + patience).min(timer.since + self.config.recall_timeout), ..timer };
         let (service, age) = match progress {
             Progress::Done => return None,
             Progress::Answering => return Some(Extension { timer: working, reprieve: working.deadline }),
-            // To give it up would not take those pages from its programs.
-            Progress::Purging => (Service::Up, Duration::ZERO),
-            Progress::Uploading { age } => (Service::Down, age),
+            Progress::Uploading { age, bytes } => (self.test_store(clock.read_at(), holder, age, bytes), age),
             Progress::AwaitingShard { shard, age } => {
                 // It gets as many laps through that shard's queues as it would through ours.
                 let queueing = self.peers.wait_at(shard).saturating_mul(LAPS_PER_PATIENCE);
@@ -102,6 +97,15 @@ impl Holdups {
         Some(Extension { timer, reprieve })
     }
 
+    fn test_store(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) -> Service {
+        self.store.note_upload(now, holder, age, bytes);
+        match self.store.blame(now, holder) {
+            Some(Blame::StoreIsSlow) => Service::Down,
+            Some(Blame::Undecided) => Service::Unknown,
+            Some(Blame::Overtaken) | None => Service::Up,
+        }
+    }
+
     fn test_shard(
         &mut self,
         now: Instant,
@@ -117,14 +121,27 @@ impl Holdups {
         }
     }
 
-    pub(crate) fn note_wait_for_store(&mut self, now: Instant, wait: Duration) {
-        if wait >= STALLED_UPLOAD {
-            self.store_down_until = now + self.config.longest_renewal_gap();
-        }
+    /// `holder` is waiting for nothing.
+    pub(crate) fn forget(&mut self, holder: SessionId) {
+        self.store.forget(holder);
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant, out: &mut VecDeque<Output>) {
+        out.extend(self.store.tick(now).map(Output::TestStore));
     }
 
     pub(crate) fn is_store_down(&self, now: Instant) -> bool {
-        now < self.store_down_until
+        self.store.is_down(now)
+    }
+
+    /// Returns the holders that should send their uploads again, each with the age from which it should.
+    pub(crate) fn on_store_tested(
+        &mut self,
+        now: Instant,
+        test: StoreTest,
+        has_passed: bool,
+    ) -> Vec<(SessionId, Duration)> {
+        self.store.on_tested(now, test, has_passed)
     }
 
     pub(crate) fn on_peer_serving(

@@ -8,8 +8,8 @@ pub enum Output {
         conn: ConnId,
         reply: Reply,
     },
-    /// A reply that a session has not asked for. It is dropped if that is not connected.
-    Say {
+    /// A reply for a session, which is dropped if that is not connected.
+    Tell {
         session: SessionId,
         reply: Reply,
     },
@@ -20,6 +20,8 @@ pub enum Output {
         to: ShardId,
         note: Note,
     },
+    /// Write an object to the store and delete it, then call [`on_store_tested`](crate::Liveness::on_store_tested).
+    TestStore(StoreTest),
     /// Prove that this replica still leads, by something that begins after now. Then call [`renew`](crate::Liveness::renew).
     /// Only a session's latest matters.
     Prove {
@@ -30,10 +32,6 @@ pub enum Output {
     Extend {
         session: SessionId,
         timer: RecallTimer,
-    },
-    /// It has missed a renewal.
-    Overdue {
-        session: SessionId,
     },
     /// Its lease has ended. Log that it loses its read rights, then call [`on_forfeited`](crate::Liveness::on_forfeited).
     Forfeit {
@@ -53,6 +51,12 @@ pub struct Renewal {
     /// By the client's clock.
     pub sent: Instant,
     pub distance: Distance,
-    /// Its proof may wait for the next heartbeats.
-    pub is_routine: bool,
+}
+
+/// One write to the object store, to see whether it works. Several may be under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreTest {
+    pub bytes: u32,
+    /// By the real clock.
+    pub(crate) began: Instant,
 }

@@ -21,7 +21,7 @@ use crate::kernel::{
 use crate::loss::ledger::Ledger;
 use crate::new_servers;
 use crate::options::Options;
-use crate::shell::{Adapter, Departure, Linux, Mount};
+use crate::serve::{Adapter, Departure, Linux, Mount};
 use crate::task::Task;
 use crate::view::View;
 
@@ -30,10 +30,8 @@ pub(crate) struct Setting {
     pub(crate) view: View,
     pub(crate) label: String,
     pub(crate) restrictions: Restrictions,
-    /// Whether only a job's processes can reach it, if this is one of them. It is the same for all services of a process.
+    /// Whether only a job's processes can reach it, if this is one of them.
     pub(crate) is_secluded: bool,
-    /// Whether programs will reach only a tree that it has claimed.
-    pub(crate) is_claimed: bool,
     pub(crate) can_accept_losses: bool,
     /// Called at each new loss, and when one can be accepted that could not be before. It must not wait.
     pub(crate) on_loss: Box<dyn Fn() + Send + Sync>,
@@ -56,8 +54,6 @@ pub(crate) struct Service {
     pub(crate) ledger: &'static Ledger,
     pub(crate) connection: Connection,
     pub(crate) packs: Packs,
-    /// As its sessions have it.
-    pub(crate) label: String,
     pub(crate) transport: Transport,
     /// Whether every change is saved before it is answered.
     pub(crate) synchronous: bool,
@@ -81,11 +77,9 @@ impl Service {
         let setting: &'static Setting = Box::leak(Box::new(setting));
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
-        static CHOICE: OnceLock<Choice> = OnceLock::new();
-        let &Choice { transport, ref deafness } =
-            CHOICE.get_or_init(|| choose_transport(setting.is_secluded));
+        let Choice { transport, deafness } = choose_transport(setting.is_secluded);
         let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
-        let caveat = deafness.as_ref().map(|why| {
+        let caveat = deafness.map(|why| {
             format!(
                 "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
                  before Linux 6.18 only the jobs of `deputy run` delegate ({why})"
@@ -93,31 +87,20 @@ impl Service {
         });
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
-        // A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
-        static PACKS: OnceLock<Packs> = OnceLock::new();
-        let (store, cache_bytes) = (Store::open(cluster)?, (options.cache_mib as usize) << 20);
-        let packs = PACKS
-            .get_or_init(|| {
-                let packs = Packs::with_disk_cache(store, cache_bytes, options.disk_cache());
-                packs.watch_store();
-                packs
-            })
-            .clone();
+        let packs = Packs::new(Store::open(cluster)?, (options.cache_mib as usize) << 20);
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
-        let credentials = credentials(options, cluster)?;
-        let label = full_label(&setting.label, &credentials);
         let driver = Driver::start(
-            configure(options, cluster, label.clone(), synchronous),
-            dialer(options, cluster, &credentials)?,
+            configure(options, cluster, &setting.label, synchronous),
+            dialer(options, cluster)?,
             packs.clone(),
             move |notice| heed(slot, setting, ledger, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
-        let host = Linux::new(driver, slot, path, allows_stores, setting.is_claimed)?;
+        let host = Linux::new(driver, slot, path, allows_stores)?;
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
-        let adapter = Adapter { fs: mount, departure, has_xattrs: options.xattrs };
+        let adapter = Adapter { server: mount, departure, has_xattrs: options.xattrs };
         let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
@@ -127,7 +110,7 @@ impl Service {
             options: options.made_absolute()?,
             can_accept_losses: setting.can_accept_losses,
         };
-        control::serve(connection.device(), mount, ledger, profile)?;
+        control::serve(connection.device(), mount.host().driver.clone(), ledger, profile)?;
         if !options.no_follow
             && let Err(error) = mount.host().placement.start(mount.host().device().as_fd())
         {
@@ -136,10 +119,7 @@ impl Service {
         thread::Builder::new().name("session".into()).spawn(move || on_end(session.run()))?;
         let proof = mount.host().own_calls().prove(connection.root());
         proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
-        if setting.is_claimed {
-            mount.host().own_calls().keep_anchor(connection.root())?;
-        }
-        Ok(Service { mount, departure, ledger, connection, packs, label, transport, synchronous, caveat })
+        Ok(Service { mount, departure, ledger, connection, packs, transport, synchronous, caveat })
     }
 }
 
@@ -156,17 +136,13 @@ pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restricti
     format!("cluster={},subdir=/{subdir}{given}", cluster.id)
 }
 
-fn full_label(label: &str, credentials: &Credentials) -> String {
-    let suffix = credentials.name().map(|name| name.suffix()).unwrap_or_default();
-    label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES - suffix.len())].to_owned() + &suffix
-}
-
-fn configure(options: &Options, cluster: &Cluster, label: String, synchronous: bool) -> Config {
+fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: bool) -> Config {
+    let label = &label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES)];
     let config = Config {
         synchronous,
         has_kernel: true,
         max_resident_bytes: cluster.small_write_bytes,
-        ..Config::new(cluster.shards, cluster.server_ids(), label)
+        ..Config::new(cluster.shards, cluster.server_ids(), label.to_owned())
     };
     match options.hold_records.map(u32::from) {
         Some(held) => Config {
@@ -179,16 +155,12 @@ fn configure(options: &Options, cluster: &Cluster, label: String, synchronous: b
     }
 }
 
-fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
+fn dialer(options: &Options, cluster: &Cluster) -> Result<Dialer> {
     let path = options.credentials.clone().unwrap_or(cluster.client_credentials());
     let credentials = Credentials::load(&path)?;
     let role = credentials.role();
     ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
-    Ok(credentials)
-}
-
-fn dialer(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Dialer> {
-    let mut dialer = Dialer::new(credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;
+    let mut dialer = Dialer::new(&credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;
     dialer.follow(new_servers::watch(options.cluster.clone(), cluster)?);
     Ok(dialer)
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, time};
 
-use deputy_proto::{CertificateName, Principal};
+use deputy_proto::Principal;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
@@ -16,7 +16,7 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::role::{Role, identify, name_in};
+use crate::role::{Role, identify};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialError {
@@ -41,7 +41,6 @@ pub struct Credentials {
     pem: Arc<str>,
     role: Role,
     principal: Principal,
-    name: Option<CertificateName>,
     pub(crate) dialling: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -65,10 +64,6 @@ impl Credentials {
         self.principal
     }
 
-    pub fn name(&self) -> Option<&CertificateName> {
-        self.name.as_ref()
-    }
-
     pub(crate) fn from_pem(pem: String) -> Result<Credentials, CredentialError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
         let certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
@@ -76,7 +71,6 @@ impl Credentials {
             .map_err(|_| CredentialError::Shape("expected the node's certificate, then the authority's"))?;
         let (role, principal) =
             identify(&own).ok_or(CredentialError::Shape("the certificate names no role"))?;
-        let name = name_in(&own);
 
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -106,7 +100,7 @@ impl Credentials {
         accepting.send_tls13_tickets = 0;
 
         let (dialling, accepting) = (Arc::new(dialling), Arc::new(accepting));
-        Ok(Credentials { pem: pem.into(), role, principal, name, dialling, accepting })
+        Ok(Credentials { pem: pem.into(), role, principal, dialling, accepting })
     }
 }
 

@@ -19,7 +19,6 @@ mod metrics;
 mod retransmission;
 mod role;
 mod route_watch;
-mod version;
 
 pub use addresses::{Addresses, Roster, resolve};
 pub use authority::Authority;
@@ -34,4 +33,3 @@ pub use message::{ToClient, ToServer};
 pub use metrics::serve_metrics;
 pub use role::Role;
 pub use route_watch::{RouteWatch, Sighting};
-pub use version::Version;

@@ -41,7 +41,7 @@ fn serve_on(
 }
 
 fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
-    assert_eq!(link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?.0, Purpose::Sessions);
+    assert_eq!(link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?, Purpose::Sessions);
     link.send(&GreetingReply::new(Ok(())))
 }
 

@@ -10,13 +10,13 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, ShardId, Stamp};
+use deputy_proto::{PackId, ShardId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker, pack_named, stamp};
+use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker, pack_named};
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
 
@@ -106,18 +106,6 @@ impl Directory {
         dir.map_or_else(|| Ok(Listing::default()), |dir| list(&dir, shard))
     }
 
-    pub(crate) fn stamps(&self, packs: &[PackId]) -> io::Result<Vec<Option<Stamp>>> {
-        let Some(dir) = self.open_shard(&self.open()?, PackId::SHARED)? else {
-            return Ok(vec![None; packs.len()]);
-        };
-        let of = |&pack: &PackId| {
-            let stat = unless_missing(statat(&dir, Key::first(pack).name(), AtFlags::empty()))?;
-            Ok(stat
-                .map(|it| stamp(&(it.st_size, it.st_mtime, it.st_mtime_nsec, it.st_ctime, it.st_ctime_nsec))))
-        };
-        packs.iter().map(of).collect()
-    }
-
     /// So few names take one call to read, which shows one moment.
     pub(crate) fn later_tries(&self, pack: PackId) -> io::Result<Vec<Key>> {
         let Some(dir) = self.open_shard(&self.open()?, pack.shard)? else { return Ok(Vec::new()) };
@@ -135,11 +123,7 @@ impl Directory {
             names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId).chain([PackId::SHARED])
         {
             let Some(dir) = self.open_shard(&root, shard)? else { continue };
-            if list(&dir, shard)?
-                .objects
-                .iter()
-                .any(|(key, _)| !crate::key::is_for_a_test(&key.pack.to_string()))
-            {
+            if !list(&dir, shard)?.objects.is_empty() {
                 return Ok(true);
             }
         }

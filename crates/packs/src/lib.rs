@@ -3,9 +3,7 @@
 //! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`], and the one with the
 //! index of hashes a [`Sharer`]. All reach the directory or bucket through a [`Store`].
 
-mod access;
 mod answers;
-mod assembly;
 mod backend;
 mod blocks;
 mod bucket;
@@ -13,7 +11,6 @@ mod cache;
 mod census;
 mod collector;
 mod directory;
-mod disk_cache;
 mod exchange;
 mod fetch;
 pub mod format;
@@ -25,8 +22,6 @@ mod marks;
 mod noticeboard;
 mod packs;
 mod parts;
-pub mod relay;
-mod requests;
 mod retry;
 mod rewrite;
 mod round;
@@ -40,20 +35,16 @@ mod tester;
 mod tickets;
 mod tries;
 mod upload;
-mod voucher;
 mod whole;
 
-pub use assembly::ReadError;
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;
-pub use disk_cache::DiskCacheSettings;
 pub use key::{Key, TryId};
 pub use listing::{Listing, Stored, TempFile};
 pub use marks::{MarksName, MarksObject, MarksWriter};
 pub use noticeboard::Noticeboard;
-pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, UploadNews, Uploader};
-pub use requests::requests_made;
+pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use round::{Reach, Round, Settled, SettledPacks, ShardSnapshot, Shelves, Source, delete_dead_packs};
 pub use scrub::{Condition, Depth, Fault};
 pub use sharer::Sharer;
@@ -61,4 +52,3 @@ pub use store::{Store, StoreError, StoreSize};
 pub use sweep::Sweeper;
 pub use tally::Tally;
 pub use tester::StoreTester;
-pub use voucher::Voucher;

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
-use deputy_proto::{PackId, ShardId, Stamp};
+use deputy_proto::{PackId, ShardId};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::access;
 use crate::backend::Slice;
 use crate::bucket::Bucket;
 use crate::directory::Directory;
@@ -19,7 +18,6 @@ use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
-use crate::voucher::Voucher;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -41,10 +39,6 @@ pub struct StoreError {
 impl StoreError {
     fn new(store: impl Display, why: impl Display) -> StoreError {
         StoreError { store: store.to_string().into(), why: why.to_string().into() }
-    }
-
-    pub fn why(&self) -> &str {
-        &self.why
     }
 }
 
@@ -75,8 +69,8 @@ impl Store {
             }
             deputy_cluster::Store::S3 { endpoint, region, bucket } => {
                 let name = format!("{}/{bucket}", endpoint.as_deref().unwrap_or("s3:/"));
-                let bucket = access::configure(cluster, endpoint, region, bucket)
-                    .and_then(|access| Bucket::new(access, &id))
+                let keys = cluster.store_keys().map_err(|error| StoreError::new(&name, error))?;
+                let bucket = Bucket::new(endpoint, region, bucket, keys, &id)
                     .map_err(|error| StoreError::new(&name, error))?;
                 (name, Backend::Bucket(bucket))
             }
@@ -96,22 +90,6 @@ impl Store {
     /// Whether the store answers, and is this cluster's. Blocks.
     pub fn probe(&self) -> Result<(), StoreError> {
         self.runtime().block_on(self.objects.in_time(self.objects.probe()))?
-    }
-
-    /// Calls `begin` in the background after a `pause`, and then probes. Only if that succeeds, it calls what `begin` has returned.
-    pub fn probe_after<F: FnOnce() + Send>(
-        &self,
-        pause: Duration,
-        begin: impl FnOnce() -> F + Send + 'static,
-    ) {
-        let objects = self.objects.clone();
-        self.runtime().spawn(async move {
-            tokio::time::sleep(pause).await;
-            let on_seen = begin();
-            if objects.in_time(objects.probe()).await.flatten().is_ok() {
-                on_seen();
-            }
-        });
     }
 
     /// Whether any client of this cluster has a pack in the store. Blocks.
@@ -162,7 +140,7 @@ impl Drop for Threads {
 pub(crate) struct Objects {
     backend: Backend,
     name: String,
-    pub(crate) cluster: String,
+    cluster: String,
 }
 
 enum Backend {
@@ -184,20 +162,10 @@ impl Objects {
 
     /// On success the object is durable. On failure it may be there all the same, now or later, and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        self.put_with(new, parts, drop).await
-    }
-
-    /// The same, but it may `ask` for a look at the marker once the bytes are written.
-    pub(crate) async fn put_with(
-        &self,
-        new: NewKey,
-        parts: Vec<Bytes>,
-        ask: impl FnOnce(Voucher),
-    ) -> Result<Key, StoreError> {
         let key = new.key();
         let written = match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await,
-            Backend::Bucket(bucket) => bucket.put(key, parts, ask).await,
+            Backend::Bucket(bucket) => bucket.put(key, parts).await,
         };
         self.name_in_error(written.map(|()| key))
     }
@@ -256,14 +224,6 @@ impl Objects {
         })
     }
 
-    /// What a listing shows of the first try of each of these shared `packs`, which must be in order.
-    pub(crate) async fn stamps(&self, packs: Vec<PackId>) -> Result<Vec<Option<Stamp>>, StoreError> {
-        self.name_in_error(match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.stamps(&packs)).await,
-            Backend::Bucket(bucket) => bucket.stamps(&packs).await,
-        })
-    }
-
     /// Deletes the objects and temporary files with these `names`.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
         self.name_in_error(match &self.backend {
@@ -303,7 +263,6 @@ async fn in_thread<T: Send + 'static>(
     operation: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let directory = directory.clone();
-    crate::requests::count();
     tokio::task::spawn_blocking(move || operation(&directory)).await?
 }
 

@@ -21,6 +21,7 @@ pub struct Sweeper {
     store: Store,
     board: Arc<Noticeboard>,
     shard: ShardId,
+    shards: u16,
     tally: Tally,
     /// Packs that were mostly dead last round. Only these are compacted: the rest of a tree that is being
     /// removed will be gone by the next round, and rewriting it would be wasted.
@@ -32,10 +33,11 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn new(store: Store, shard: ShardId) -> Sweeper {
+    /// For `shard`, which is one of `shards`.
+    pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
         let (tally, sparse, damaged, garbage) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, shard, tally, sparse, damaged, garbage }
+        Sweeper { store, board, shard, shards, tally, sparse, damaged, garbage }
     }
 
     /// In place of one that no other collector sees.
@@ -55,7 +57,7 @@ impl Sweeper {
 
     /// Every round must have the same `source`, unless its snapshots are all whole.
     pub fn sweep_within(&mut self, reach: Reach, source: &mut impl Source) -> Result<Round, StoreError> {
-        let (mut round, shard) = (Round::default(), self.shard);
+        let (mut round, shard) = (Round::default(), (self.shard, self.shards));
         self.tally.revisit(self.sparse.iter().copied());
         let mut shelves = StoreAndBoard { store: &self.store, board: &self.board };
         let settled = delete_dead_packs(shard, &mut shelves, (source, &mut self.tally), reach, &mut round)?;

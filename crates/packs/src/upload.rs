@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deputy_proto::PackId;
 
 use crate::StoreError;
 use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::Layout;
 use crate::key::{Key, NewKey};
 use crate::parts::Parts;
-use crate::store::{Objects, Store};
-use crate::voucher::Voucher;
+use crate::store::Objects;
 
 /// A whole pack, as it is stored under one key.
 pub(crate) struct Encoded {
@@ -22,7 +20,7 @@ pub(crate) struct Encoded {
 }
 
 impl Encoded {
-    pub(crate) fn new(objects: &Objects, key: Key, parts: &Parts) -> Encoded {
+    fn new(objects: &Objects, key: Key, parts: &Parts) -> Encoded {
         let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
         let (layout, seed, mut contents) = (Layout::whole(len), objects.checksum_seed(key), parts.reader());
         let ids = (0..layout.block_count().div_ceil(SEGMENT_BLOCKS))
@@ -36,13 +34,9 @@ impl Encoded {
         objects: &Arc<Objects>,
         new: NewKey,
         parts: &Parts,
-        ask: impl FnOnce(Voucher),
     ) -> Result<Encoded, StoreError> {
         let encoded = Encoded::new(objects, new.key(), parts);
-        objects
-            .put_with(new, encoded.object.clone(), ask)
-            .await
-            .inspect_err(|_| objects.discard(encoded.key))?;
+        objects.put(new, encoded.object.clone()).await.inspect_err(|_| objects.discard(encoded.key))?;
         Ok(encoded)
     }
 
@@ -58,17 +52,5 @@ impl Encoded {
         let (seed, pack) = (objects.checksum_seed(self.key), self.key.pack);
         let stored = (0..).map(|index| SegmentId { pack, index }).zip(self.object.into_iter().skip(1));
         stored.map(|(id, stored)| (id, Segment::decode(seed, id, &self.layout, stored))).collect()
-    }
-}
-
-impl Store {
-    /// Makes one later try at a client's `pack`, in the background, and tells `done` whether that is durable.
-    pub fn write_relayed(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce(bool) + Send + 'static) {
-        let objects = self.objects.clone();
-        self.runtime().spawn(async move {
-            let is_durable =
-                Encoded::put(&objects, NewKey::later(pack, &[]), &Parts::new(parts), drop).await.is_ok();
-            done(is_durable);
-        });
     }
 }

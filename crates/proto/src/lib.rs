@@ -1,17 +1,14 @@
 //! The vocabulary of Deputy: ids, the records that clients stream, and the messages around them.
 //!
-//! Encodings are positional. A change to a message, or to what is stored, needs a new [`Format`].
+//! Encodings are positional. A change to a message needs a new [`VERSION`], and one to what is stored a new [`Format`].
 
 mod acl;
 mod attr;
-mod certificate;
-mod claim;
 mod codec;
 mod entries;
 mod eviction;
 mod extents;
 mod format;
-mod growth;
 mod hash;
 mod ids;
 mod leaf;
@@ -23,27 +20,23 @@ mod name;
 mod open_mode;
 mod parts;
 pub mod probe;
-mod quota;
 mod record;
-mod relay;
 mod resident;
 mod right;
 mod sharing;
 mod time;
 mod vetting;
-mod volume;
 mod xattrs;
 
 pub use acl::Acl;
-pub use attr::{Attr, Birth, Kind, Settings, Target};
-pub use certificate::CertificateName;
-pub use claim::{Claim, Expiry};
-pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, decode, decode_next, encode, encode_into};
+pub use attr::{Attr, Kind, Settings, Target};
+pub use codec::{
+    DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
+};
 pub use entries::Entries;
 pub use eviction::{EvictionReason, RecallTimer};
 pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
 pub use format::{Format, UnknownFormat};
-pub use growth::{Inheritance, MAX_SHARDS, ShardCount};
 pub use hash::stable_hash;
 pub use ids::{
     ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId,
@@ -52,30 +45,26 @@ pub use ids::{
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;
 pub use message::{
-    Answer, Attendance, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH,
-    MAX_QUERIES, MountKey, Note, Opening, Progress, Query, RANGE_SIZE, ROUTINE_WAIT, Refusal, Reply, Request,
-    Seen, Space, Usage,
+    Answer, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES,
+    MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Seen, Space, Usage,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use parts::{Bulk, PART_BYTES, Part, Parts};
-pub use quota::{Account, Amount, Charge, Location, MAX_ACCOUNTS, MAX_NESTED_QUOTAS, Quota};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Portion, Record, Removal};
-pub use relay::{RELAY_PART_BYTES, RelayAnswer, RelayId, RelayOffer, RelayPart, StoreTrouble};
 pub use resident::{
     BLOCK_BYTES, FULL_RESIDENT_PACK, MAX_RESIDENT_BYTES, MAX_RESIDENT_READ, PackRange,
     RESIDENT_PACK_OPEN_FOR, Residence, Resident,
 };
 pub use right::{
-    Body, CHANGING_FOR, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS,
-    MAX_RELOCATED_ENTRIES, Recall, RecallKind, Span,
+    Body, CHANGING_FOR, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS, Recall,
+    RecallKind, Span,
 };
 pub use sharing::{
-    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, RollCall, Stamp,
-    Stock, Whereabouts, partition_of, partitions,
+    Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, Inspection, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock,
+    Whereabouts,
 };
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
-pub use volume::Volume;
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

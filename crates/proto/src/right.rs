@@ -18,14 +18,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Birth, Charge, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq,
-    Volume, Xattrs,
+    Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq, Xattrs,
 };
 
 /// A directory with no more entries than this is [taken](Intent::Lookup) together with them.
 pub const MAX_ENTRIES_TAKEN: usize = 16;
-/// The most entries that a directory takes with it to another shard. They go in one record.
-pub const MAX_RELOCATED_ENTRIES: usize = 8192;
 /// The most rights on names that a session is granted. It may make as many more by itself, out of those that it has.
 pub const MAX_NAME_RIGHTS: usize = 1 << 16;
 /// How long a client takes a directory to be [changing](crate::Glimpse::is_changing) before it asks again.
@@ -78,9 +75,6 @@ pub enum Intent {
     /// Have every client show a directory's true times from now on, unless somebody still writes names there.
     /// The answer is [`Answer::Finished`](crate::Answer::Finished).
     Finish,
-    /// Hold a whole directory for writing, in order to relocate it. No program needs that, so no holder is given a deadline.
-    /// The answer may be [`Answer::CalledOff`](crate::Answer::CalledOff).
-    Move,
 }
 
 /// A right, with the state that it covers.
@@ -99,11 +93,6 @@ pub struct Grant {
     pub is_watched: bool,
     /// Whether it may have a name in a directory of another shard.
     pub is_remote: bool,
-    /// Whether another session may have it open or locked.
-    pub is_in_use: bool,
-    pub volume: Option<Volume>,
-    pub charge: Charge,
-    pub birth: Birth,
 }
 
 /// A right to write free names, which a leader has given from memory and logs only afterwards.

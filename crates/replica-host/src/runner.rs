@@ -44,7 +44,6 @@ impl<M: Machine> Runner<M> {
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
                 self.publish(replica.status());
-                self.inbox.set_beat(replica.machine().beat());
             }
             let deadline = if has_more { Instant::default() } else { replica.deadline() };
             let deadline = self.origin + deadline.since(Instant::default());
@@ -128,7 +127,7 @@ impl<M: Machine> Runner<M> {
             && old.waiting.as_ref().map(discriminant) != Some(discriminant(waiting))
         {
             match waiting {
-                Waiting::Stopped { .. } | Waiting::Diverged => {
+                Waiting::Stopped { .. } | Waiting::Diverged | Waiting::Doubt => {
                     tracing::error!(%shard, "{waiting}")
                 }
                 _ => tracing::info!(%shard, "waiting: {waiting}"),

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Format, Instant, ServerId};
+use deputy_proto::{Instant, ServerId};
 use deputy_shard::Reachability;
 
 /// A deterministic state machine with a leader's side that makes up its entries.
@@ -22,10 +22,6 @@ pub trait Machine: Send + Sized + 'static {
     /// How large the state is, in any unit that a checkpoint's bytes are roughly proportional to.
     fn size(&self) -> u64 {
         0
-    }
-    /// Builds that know this format can read its chunks.
-    fn format_of(_snapshot: &Self::Snapshot) -> Format {
-        Format::OLDEST_WRITTEN
     }
     fn to_chunks(snapshot: &Self::Snapshot) -> impl Iterator<Item = Vec<u8>>;
     fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Self::Snapshot, String>;
@@ -49,10 +45,6 @@ pub trait Machine: Send + Sized + 'static {
     fn era_reached(&self) -> u64 {
         0
     }
-    /// Whether its shard is one that is added to a running cluster, and so is [founded](crate::Replica::found).
-    fn is_added(&self) -> bool {
-        false
-    }
     /// This replica does not lead. It believes that `leader` does, or is about to.
     fn follow(&mut self, leader: Option<ServerId>);
     fn tick(&mut self, now: Instant);
@@ -62,7 +54,13 @@ pub trait Machine: Send + Sized + 'static {
     /// So does a panic, after which an empty machine takes this one's place.
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>>;
 
-    /// A digest, if it has refused something that no later entry has checked. It leads only if another replica has the same.
+    /// Whether it may have dropped something that an earlier leader confirmed. A later entry will show.
+    /// Until then it is not saved, and not told to lead.
+    fn is_in_doubt(&self) -> bool {
+        false
+    }
+
+    /// A lesser doubt: a digest that ends it if another replica has the same. Until then it is not told to lead.
     fn unchecked_refusal(&self) -> Option<u64> {
         None
     }
@@ -72,8 +70,6 @@ pub trait Machine: Send + Sized + 'static {
         true
     }
 
-    /// Heartbeats are about to leave, so a confirmation would cost nothing.
-    fn on_heartbeat(&mut self) {}
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
     /// If so, [`on_confirmed`](Self::on_confirmed) or [`follow`](Self::follow) comes in due course.
     fn begin_confirmation(&mut self, _now: Instant) -> bool {
@@ -86,7 +82,7 @@ pub trait Machine: Send + Sized + 'static {
         0
     }
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
-    fn is_out_of_reach(&mut self, _now: Instant, _stranded: usize) -> bool {
+    fn is_out_of_reach(&self, _now: Instant, _stranded: usize) -> bool {
         false
     }
     /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this
@@ -106,10 +102,6 @@ pub trait Machine: Send + Sized + 'static {
     fn on_input(&mut self, now: Instant, input: Self::Input);
     /// Requests are reaching it this long after they reached the server.
     fn set_queue_wait(&mut self, _wait: Duration) {}
-    /// It does least work if it is given input only this often.
-    fn beat(&self) -> Duration {
-        Duration::ZERO
-    }
     /// Whether requests should wait.
     fn is_full(&self) -> bool;
     fn poll_output(&mut self) -> Option<Self::Output>;

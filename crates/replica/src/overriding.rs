@@ -33,6 +33,8 @@ pub trait Servers {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
+    /// Lead though [in doubt](Waiting::Doubt).
+    WaiveDoubt,
     /// Take no more part in any history before the era of this mark.
     Fence(Mark),
     /// Begin that era as the only voter, if the log still ends at `last`.
@@ -79,8 +81,6 @@ pub struct Override {
     pub from: Option<ServerId>,
     /// No other server may be silent.
     pub stopped: Vec<ServerId>,
-    /// How many the shard should have, if that is known. Its placement has one more while a replica is being replaced.
-    pub replicas: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,8 +95,8 @@ pub struct Choice {
 }
 
 impl Override {
-    /// What [`run`](Self::run) would go on with.
-    pub fn plan(&self, survey: &Survey) -> Result<Choice, Refusal> {
+    /// What [`run`](Self::run) would go on with. `None` if it would only waive a doubt.
+    pub fn plan(&self, survey: &Survey) -> Result<Option<Choice>, Refusal> {
         let reasons = answers(survey).filter_map(|(_, status)| status.waiting.as_ref());
         let reasons = Vec::from_iter(reasons.filter(|reason| reason.can_be_overridden()));
         // Where there is a leader, a replica that waits will catch up by itself.
@@ -106,13 +106,19 @@ impl Override {
         if reasons.is_empty() || answers(survey).any(|(_, status)| is_led(status)) {
             return Err(Refusal::NotWaiting);
         }
-        self.choose(survey)
+        let is_doubt = reasons.iter().all(|reason| **reason == Waiting::Doubt);
+        (!is_doubt).then(|| self.choose(survey)).transpose()
     }
 
     /// Returns once the new era has begun, which is before the shard serves.
-    pub fn run<S: Servers>(&self, servers: &mut S) -> Result<Choice, S::Error> {
+    pub fn run<S: Servers>(&self, servers: &mut S) -> Result<Option<Choice>, S::Error> {
         let survey = servers.survey();
-        let mut choice = self.plan(&survey)?;
+        let Some(mut choice) = self.plan(&survey)? else {
+            for (server, _) in answers(&survey) {
+                servers.order(server, Order::WaiveDoubt)?;
+            }
+            return Ok(None);
+        };
         // Two servers could each give the same mark to one of two overrides at once. So all ask the same.
         let recorder = answers(&survey).next().map_or(choice.from, |(server, _)| server);
         let mark = loop {
@@ -127,22 +133,10 @@ impl Override {
         };
         let order = Order::GoOn { mark, last: choice.last, placement: choice.placement.clone() };
         if servers.order(choice.from, order)? {
-            Ok(choice)
+            Ok(Some(choice))
         } else {
             Err(Refusal::Changed(choice.from).into())
         }
-    }
-
-    /// For a shard that does not serve long after [`run`](Self::run). The chosen server may have crashed before its disk had the
-    /// order. Then this runs again, with that very copy and no other. Returns whether it has.
-    pub fn finish<S: Servers>(&self, servers: &mut S, choice: &Choice) -> Result<bool, S::Error> {
-        let (survey, same) = (servers.survey(), Override { from: Some(choice.from), ..self.clone() });
-        let is_due = answers(&survey).any(|(_, it)| it.waiting == Some(Waiting::Unfinished))
-            && matches!(same.plan(&survey), Ok(it) if it.last == choice.last);
-        if is_due {
-            same.run(servers)?;
-        }
-        Ok(is_due)
     }
 
     fn choose(&self, survey: &Survey) -> Result<Choice, Refusal> {
@@ -171,9 +165,7 @@ impl Override {
         let mut able = Vec::from_iter(able.map(|(server, _)| server));
         able.sort_by_key(|server| (*server != from, !members.contains(*server)));
         let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
-        let placement =
-            self.replicas.and_then(|it| members.placement.get(..it)).unwrap_or(&members.placement);
-        Ok(Choice { from, last, placement: with_a_majority(placement, able)?, known })
+        Ok(Choice { from, last, placement: with_a_majority(&members.placement, able)?, known })
     }
 
     /// Any server may hold a later history, since all the disks that answer may be too old to know of it.

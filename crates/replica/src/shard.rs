@@ -3,10 +3,8 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{
-    Chunk, Format, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId, Stamp,
-};
-use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
+use deputy_proto::{Chunk, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
+use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
 
@@ -17,11 +15,11 @@ pub enum ShardInput {
     Disconnect(ConnId),
     SlowRoute(ConnId),
     Backlog(ConnId),
-    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<Stamp> },
+    StoreTested { test: StoreTest, has_passed: bool },
+    Listed { pack: PackId, list: Option<Vec<Chunk>> },
     SharedPacks(Vec<PackId>),
     Checked { pack: PackId, health: Health },
-    Called { number: u64, stamps: Option<Vec<Option<Stamp>>> },
-    Timed { number: u64 },
+    Inspected { number: u64, health: Health },
     Shelved { pack: PackId, is_durable: bool },
 }
 
@@ -45,10 +43,6 @@ impl Machine for Shard {
 
     fn size(&self) -> u64 {
         self.namespace().usage().tree_bytes + self.resident_bytes()
-    }
-
-    fn format_of(snapshot: &Snapshot) -> Format {
-        snapshot.format().max(Format::OLDEST_WRITTEN)
     }
 
     fn to_chunks(snapshot: &Snapshot) -> impl Iterator<Item = Vec<u8>> {
@@ -75,10 +69,6 @@ impl Machine for Shard {
         Shard::longest_lease(self)
     }
 
-    fn is_added(&self) -> bool {
-        Shard::is_added(self)
-    }
-
     fn era_reached(&self) -> u64 {
         Shard::era_reached(self)
     }
@@ -99,16 +89,16 @@ impl Machine for Shard {
         Ok(Shard::apply(self, now, entry)?)
     }
 
+    fn is_in_doubt(&self) -> bool {
+        Shard::is_in_doubt(self)
+    }
+
     fn unchecked_refusal(&self) -> Option<u64> {
         Shard::unchecked_refusal(self)
     }
 
     fn has_checked(&self, snapshot: &Snapshot) -> bool {
         Shard::has_checked(self, snapshot)
-    }
-
-    fn on_heartbeat(&mut self) {
-        Shard::on_heartbeat(self);
     }
 
     fn begin_confirmation(&mut self, now: Instant) -> bool {
@@ -123,7 +113,7 @@ impl Machine for Shard {
         Shard::stranded_clients(self)
     }
 
-    fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
+    fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
         Shard::is_out_of_reach(self, now, stranded)
     }
 
@@ -148,11 +138,11 @@ impl Machine for Shard {
                     self.relay(from, note);
                 }
             }
-            ShardInput::Listed { pack, list, stamp } => self.on_listed(pack, list, stamp),
+            ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
+            ShardInput::Listed { pack, list } => self.on_listed(pack, list),
             ShardInput::SharedPacks(packs) => self.on_shared_packs(packs),
             ShardInput::Checked { pack, health } => self.on_checked(pack, health),
-            ShardInput::Called { number, stamps } => self.on_called(number, stamps),
-            ShardInput::Timed { number } => self.on_timed(number),
+            ShardInput::Inspected { number, health } => self.on_inspected(number, health),
             ShardInput::Shelved { pack, is_durable } => self.on_shelved(pack, is_durable),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
@@ -162,10 +152,6 @@ impl Machine for Shard {
 
     fn set_queue_wait(&mut self, wait: Duration) {
         Shard::set_queue_wait(self, wait);
-    }
-
-    fn beat(&self) -> Duration {
-        Shard::beat(self)
     }
 
     fn is_full(&self) -> bool {

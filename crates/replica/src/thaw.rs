@@ -1,6 +1,5 @@
 //! A replica that was frozen may have slept through the notice of an override. So it reads the store before it leads on.
 //!
-//! Its [mandate](crate::mandate) is not enough where servers that were frozen with it could renew that.
 //! The wait is short, since the shard must also go on while the store is away.
 
 use std::time::Duration;

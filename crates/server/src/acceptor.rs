@@ -7,9 +7,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{
-    Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch, Version,
-};
+use deputy_net::{Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch};
 use deputy_proto::Refusal;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
@@ -112,7 +110,7 @@ impl Acceptor {
     fn attend(&mut self, slot: usize) {
         let address = self.callers[slot].link.remote_address();
         let outcome = match self.callers[slot].listen(&mut self.scratch) {
-            Ok(Some((purpose, version))) => self.admit(slot, purpose, version),
+            Ok(Some(purpose)) => self.admit(slot, purpose),
             other => other.map(drop),
         };
         let outcome = match outcome {
@@ -132,15 +130,12 @@ impl Acceptor {
     }
 
     /// The one place where a role is checked against what its holder wants to do.
-    fn admit(&mut self, slot: usize, purpose: Purpose, version: Version) -> Result<(), LinkError> {
+    fn admit(&mut self, slot: usize, purpose: Purpose) -> Result<(), LinkError> {
         let shared = self.shared.clone();
-        shared.formats.check(version.format)?;
         match (purpose, self.callers[slot].link.peer()) {
             (Purpose::Sessions, Some((Role::Client, who))) => {
                 let reservation = shared.budget.reserve()?;
-                let registration =
-                    shared.formats.register(version, self.callers[slot].link.remote_address())?;
-                shared.mailboxes.admit(self.welcome(slot)?, who, reservation, registration);
+                shared.mailboxes.admit(self.welcome(slot)?, who, reservation);
             }
             (Purpose::Peer, Some((Role::Server(peer), _))) if shared.membership.is_peer(peer) => {
                 let permit = shared.thread_limit.acquire(Role::Server(peer))?;
@@ -176,7 +171,7 @@ impl Acceptor {
 
 impl Caller {
     /// What the caller wants, once it has said.
-    fn listen(&mut self, scratch: &mut Scratch) -> Result<Option<(Purpose, Version)>, LinkError> {
+    fn listen(&mut self, scratch: &mut Scratch) -> Result<Option<Purpose>, LinkError> {
         loop {
             if !self.refused
                 && let Some(frame) = self.link.next_frame(MAX_GREETING_BYTES)?

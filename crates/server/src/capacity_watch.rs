@@ -2,28 +2,26 @@
 
 use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deputy_replica::{Role, Status};
 use tracing::warn;
 
-use crate::capacity::{Report, Trimmer};
+use crate::capacity::Trimmer;
+use crate::peers::PeerFrame;
 use crate::settings::Settings;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(50);
-/// The other servers are told this often, unless there is news.
-const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 
-/// This has a thread to itself, since a disk may hang. So it also saves the roster and the format, which may have to wait for room.
+/// This has a thread to itself, since a disk may hang. So it also saves the roster, which may have to wait for room.
 pub(crate) fn measure(shared: &Shared, data: &Path) {
     let mut was_saved = true;
     while !shared.is_stopping() {
         thread::sleep(MEASURING_INTERVAL);
         shared.capacity.reserve(data);
         shared.capacity.measure(data);
-        shared.formats.follow(shared.shards.iter());
         let outcome = shared.membership.save();
         if let (true, Err(error)) = (std::mem::replace(&mut was_saved, outcome.is_ok()), outcome) {
             warn!("{error:#}; it is in use, and will be saved when it can be");
@@ -34,19 +32,14 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
 /// Tells the other servers and the replicas how much room there is.
 pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let mut trimmer = Trimmer::new(settings.release_free_memory);
-    let mut told: Option<(Report, Instant)> = None;
     while !shared.is_stopping() {
         let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
         let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
         let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
         shared.capacity.on_report(shared.id, report);
         // Until its trees are loaded, what it said before its restart is nearer the truth.
-        let is_loaded = replicas.iter().all(|replica| replica.role != Role::Loading);
-        if is_loaded
-            && told.is_none_or(|(last, at)| report.is_news_after(&last) || at.elapsed() >= REPEAT_INTERVAL)
-        {
-            told = Some((report, Instant::now()));
-            shared.peers.report(report);
+        if replicas.iter().all(|replica| replica.role != Role::Loading) {
+            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Capacity(report))).collect());
         }
         shared
             .shards

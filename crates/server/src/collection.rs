@@ -1,51 +1,22 @@
 //! Joins a shard's replica to the collector of its packs.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use deputy_packs::{Collector, ShardSnapshot, Source, Sweeper};
+use deputy_packs::{ShardSnapshot, Source};
 use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
 
-use crate::marks::Marks;
-use crate::replicas::Replicas;
-use crate::shared::Shared;
-
 /// How often to ask for a survey that waits for a commit.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// One for each shard that this server has led.
-#[derive(Default)]
-pub(crate) struct Collectors(BTreeMap<ShardId, Collector>);
-
-impl Collectors {
-    pub(crate) fn start_for_leaders(&mut self, shared: &Shared) {
-        for (shard, own) in
-            (0..).map(ShardId).zip(shared.shards.iter()).filter(|(_, it)| it.role() == Role::Leader)
-        {
-            self.0.entry(shard).or_insert_with(|| {
-                let source = ReplicaSource {
-                    own: own.clone(),
-                    all: shared.shards.clone(),
-                    marks: shared.marks.clone(),
-                };
-                let sweeper =
-                    Sweeper::new(shared.store.clone(), shard).with_board(shared.noticeboard.clone());
-                Collector::start(sweeper, source).expect("a thread can be started")
-            });
-        }
-    }
-}
-
-struct ReplicaSource {
-    own: Handle<Shard>,
+pub(crate) struct ReplicaSource {
+    pub(crate) own: Handle<Shard>,
     /// The server's replica of each shard.
-    all: Replicas,
-    marks: Arc<Marks>,
+    pub(crate) all: Vec<Handle<Shard>>,
 }
 
 impl Source for ReplicaSource {
@@ -55,15 +26,11 @@ impl Source for ReplicaSource {
 
     fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
         loop {
-            let ((answer, answered), marks) = (mpsc::channel(), self.marks.clone());
+            let (answer, answered) = mpsc::channel();
             self.own.with(move |replica| {
                 if replica.is_leading() {
                     let (term, survey) = (replica.applied().term, replica.machine_mut().checked_survey());
-                    drop(answer.send(survey.map(|survey| Applied {
-                        term,
-                        survey,
-                        marked_shards: marks.marked_shards(),
-                    })));
+                    drop(answer.send(survey.map(|survey| Applied { term, survey })));
                 }
             });
             if let Some(applied) = answered.recv().ok()? {
@@ -74,7 +41,7 @@ impl Source for ReplicaSource {
     }
 
     fn era_of(&mut self, shard: ShardId) -> u64 {
-        let status = self.all.get(usize::from(shard.0)).map(Handle::status).unwrap_or_default();
+        let status = self.all[usize::from(shard.0)].status();
         // One that has yet to hear from the store can't tell.
         if status.mark.is_some() { status.era() } else { u64::MAX }
     }
@@ -93,8 +60,6 @@ impl Source for ReplicaSource {
 struct Applied {
     term: u64,
     survey: Survey,
-    /// An override may have given up the entries that counted these.
-    marked_shards: u16,
 }
 
 impl ShardSnapshot for Applied {
@@ -108,10 +73,6 @@ impl ShardSnapshot for Applied {
 
     fn retired(&self) -> &Retired {
         self.survey.retired()
-    }
-
-    fn shards(&self) -> u16 {
-        self.survey.counted_shards().max(self.marked_shards)
     }
 
     fn is_whole(&self) -> bool {

@@ -7,20 +7,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
-use deputy_proto::{MAX_SHARDS, ServerId, ShardId, decode, encode};
-use deputy_replica::{Limits, MANDATE, Mark, Position, Replica, Role};
+use deputy_proto::{ServerId, ShardId, decode, encode};
+use deputy_replica::{Limits, Mark, Position, Replica, Role};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
-
-use crate::replicas::Replicas;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every disk went back in time leaves no trace in the store.
@@ -33,9 +31,9 @@ const TICKETS_PER_FOUNDER: u64 = 16;
 /// Any client can write to the store, and should not use up the eras with one false ticket.
 const MAX_SPENT_AT_ONCE: u64 = 256;
 
-/// The notice of an override must outlast the mandate, and then the last lease, of those who were passed over.
+/// The notice of an override must outlast a reading, and then the last lease of those who were passed over.
 pub(crate) fn with_notice_for(recall_timeout: Duration, limits: Limits) -> Limits {
-    let ticks = (MANDATE + recall_timeout / 2).div_duration_f64(limits.tick) as u64;
+    let ticks = (READ_INTERVAL * 5 / 4 + recall_timeout / 2).div_duration_f64(limits.tick) as u64;
     Limits { notice_ticks: limits.notice_ticks.max(ticks), ..limits }
 }
 
@@ -96,8 +94,6 @@ pub(crate) struct Marks {
     stored: Mutex<Record>,
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
-    marked_shards: AtomicU16,
-    is_reading_wanted: AtomicBool,
     writer: Mutex<MarksWriter>,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
@@ -109,34 +105,13 @@ impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
         let (stored, knows_own_object, tickets, failure) = Default::default();
         let writer = Mutex::new(MarksWriter::new(store.clone(), server));
-        let (marked_shards, is_reading_wanted) = Default::default();
-        Marks {
-            store,
-            server,
-            marked_shards,
-            is_reading_wanted,
-            stored,
-            knows_own_object,
-            writer,
-            tickets,
-            failure,
-        }
+        Marks { store, server, stored, knows_own_object, writer, tickets, failure }
     }
 
     /// Why the store takes none of this server's writes, once that has lasted for a few tries.
     pub(crate) fn write_failure(&self) -> Option<String> {
         let failure = self.failure.lock().unwrap().clone();
         failure.filter(|(since, _)| since.elapsed() > 3 * WRITE_INTERVAL).map(|(_, error)| error)
-    }
-
-    /// The store has been seen to have a mark of each of the first so many shards. This does not block.
-    pub(crate) fn marked_shards(&self) -> u16 {
-        self.marked_shards.load(Relaxed)
-    }
-
-    /// For one who waits for another server's mark. This does not block.
-    pub(crate) fn read_soon(&self) {
-        self.is_reading_wanted.store(true, Relaxed);
     }
 
     fn read(&self) -> Result<Reading, StoreError> {
@@ -166,8 +141,6 @@ impl Marks {
         }
         stored.count_spent(found.spent);
         stored.add(found.shards.clone());
-        let marked = (0..MAX_SHARDS).take_while(|&shard| stored.of(ShardId(shard)).has_served());
-        self.marked_shards.store(marked.count() as u16, Relaxed);
         self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| it.server() != self.server), Relaxed);
         let has_gone_back = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
         Ok(Reading { stored: stored.clone(), has_own_object, unreadable, has_gone_back, marked_spent })
@@ -293,14 +266,10 @@ impl Marks {
     }
 
     /// Tells the `replicas` what the store has, and the store what they have applied, until `marks` is dropped.
-    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &Replicas) {
+    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &[Handle<Shard>]) {
         let [mut read_at, mut write_at, mut stock_at] = [Instant::now(); 3];
         while let Some(marks) = marks.upgrade() {
-            if marks.is_reading_wanted.swap(false, Relaxed) {
-                read_at = read_at.min(Instant::now() + RETRY_INTERVAL);
-            }
-            let replicas = Vec::from_iter(replicas.iter().cloned());
-            let outcome = marks.exchange(&replicas, &mut read_at, &mut write_at, &mut stock_at);
+            let outcome = marks.exchange(replicas, &mut read_at, &mut write_at, &mut stock_at);
             drop(marks);
             sleep(outcome.map_or(RETRY_INTERVAL, |()| POLL_INTERVAL));
         }
@@ -385,7 +354,7 @@ mod tests {
         let notice = |timeout| usual.tick * with_notice_for(timeout, usual).notice_ticks as u32;
         assert_eq!(notice(Duration::from_secs(5)), Duration::from_secs(15));
         for timeout in [1, 5, 20, 3600].map(Duration::from_secs) {
-            assert!(notice(timeout) > MANDATE + timeout * 11 / 25);
+            assert!(notice(timeout) > READ_INTERVAL + Duration::from_secs(2) + timeout * 11 / 25);
         }
     }
 

@@ -53,11 +53,11 @@ pub(crate) fn take_roster(shared: &Shared, link: Link) {
 
 fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
     match frame {
-        PeerFrame::Replica(shard, message) => match shared.shard(shard) {
-            Some(replica) => replica.on_message(peer, message),
-            None => shared.hear_of(shard),
-        },
-        PeerFrame::Founders(founders) => crate::growth::found(shared, founders),
+        PeerFrame::Replica(shard, message) => {
+            if let Some(shard) = shared.shard(shard) {
+                shard.on_message(peer, message);
+            }
+        }
         PeerFrame::Note { from, to, note, may_relay } => {
             if let Some(shard) = shared.shard(to) {
                 shard.offer(ShardInput::Note { from, note, may_relay });
@@ -67,8 +67,6 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
             shared.noticeboard.on_heard(shard, census, may_relay)
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
-        PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
-        PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
         PeerFrame::Roster(roster) => shared.adopt(roster),
     }
 }

@@ -1,49 +1,48 @@
 //! Where one replica's output goes. This runs on the shard's thread, so it only gathers and hands over.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Sharer, Store};
+use deputy_packs::{Sharer, Store, StoreTester};
 use deputy_proto::{Checkup, Note, ServerId, ShardId};
-use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
+use deputy_replica::{PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{IndexJob, Output, Shard};
 use tracing::{debug, error, warn};
 
 use crate::mailboxes::{Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
-use crate::relaying::Relaying;
-use crate::replicas::Replicas;
 use crate::waits::Waits;
 
+/// This server's replicas, which exist only after their routers do.
+pub(crate) type Siblings = Arc<OnceLock<Vec<Handle<Shard>>>>;
+
 pub(crate) struct Router {
-    server: ServerId,
     shard: ShardId,
     mailboxes: Arc<Mailboxes>,
     waits: Arc<Waits>,
     peers: Arc<Peers>,
-    siblings: Replicas,
+    siblings: Siblings,
     store: Store,
-    relaying: Arc<Relaying>,
+    tester: StoreTester,
     sharer: Sharer,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
-    note_routes: NoteRoutes,
+    notes: Vec<(ShardId, Note)>,
 }
 
 impl Router {
     pub(crate) fn new(
-        (server, shard): (ServerId, ShardId),
+        shard: ShardId,
         mailboxes: Arc<Mailboxes>,
         waits: Arc<Waits>,
         peers: Arc<Peers>,
-        siblings: Replicas,
+        siblings: Siblings,
         store: Store,
-        relaying: Arc<Relaying>,
+        tester: StoreTester,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
         Router {
-            server,
             shard,
             mailboxes,
             waits,
@@ -51,29 +50,17 @@ impl Router {
             siblings,
             sharer: Sharer(store.clone()),
             store,
-            relaying,
+            tester,
             replies,
             frames: Vec::new(),
-            note_routes: NoteRoutes::new(server),
-        }
-    }
-
-    fn send_note(&mut self, to: ShardId, note: Note) {
-        let (from, sibling) = (self.shard, self.siblings.get(usize::from(to.0)));
-        for server in self.note_routes.choose(&note, sibling.and_then(Handle::leader), &self.peers.ids()) {
-            let note = note.clone();
-            if server != self.server {
-                self.frames.push((server, PeerFrame::Note { from, to, note, may_relay: true }));
-            } else if let Some(sibling) = sibling {
-                sibling.offer(ShardInput::Note { from, note, may_relay: false });
-            }
+            notes: Vec::new(),
         }
     }
 
     /// What tells the shard how its work in the object store has ended.
     fn report<T, F: FnOnce(T) -> ShardInput + Send>(&self, input: F) -> impl FnOnce(T) + Send + use<T, F> {
         let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-        move |result| siblings[index].submit([input(result)], 0)
+        move |result| siblings.wait()[index].submit([input(result)], 0)
     }
 }
 
@@ -85,31 +72,31 @@ impl Sink<Shard> for Router {
     fn output(&mut self, output: Output) {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
-            Output::Note { to, note } => self.send_note(to, note),
+            Output::Note { to, note } => self.notes.push((to, note)),
             Output::Relay { leader, from, note } => {
                 self.frames.push((leader, PeerFrame::Note { from, to: self.shard, note, may_relay: false }))
             }
-            Output::RelayOffer { conn, offer } => self.relaying.on_offer(conn, offer),
-            Output::Index(IndexJob::Copy { from, to: pack }) => self.sharer.copy(
+            Output::TestStore(test) => self.tester.test(
+                test.bytes,
+                self.report(move |has_passed| ShardInput::StoreTested { test, has_passed }),
+            ),
+            Output::Index(IndexJob::Copy { from, to: pack, chunks }) => self.sharer.copy(
                 from,
                 pack,
-                self.report(move |copied: Option<_>| {
-                    let (list, stamp) = copied.unzip();
-                    ShardInput::Listed { pack, list, stamp }
-                }),
+                chunks,
+                self.report(move |list| ShardInput::Listed { pack, list }),
             ),
-            Output::Index(IndexJob::ReadList(pack)) => self
-                .sharer
-                .read_list(pack, self.report(move |list| ShardInput::Listed { pack, list, stamp: None })),
+            Output::Index(IndexJob::ReadList(pack)) => {
+                self.sharer.read_list(pack, self.report(move |list| ShardInput::Listed { pack, list }))
+            }
             Output::ListSharedPacks => self.sharer.list_packs(self.report(ShardInput::SharedPacks)),
             Output::Check(checkup @ Checkup { pack, .. }) => {
                 self.sharer.check(checkup, self.report(move |health| ShardInput::Checked { pack, health }))
             }
-            Output::RollCall(deputy_proto::RollCall { number, packs }) => {
-                self.sharer.call_roll(packs, self.report(move |stamps| ShardInput::Called { number, stamps }))
-            }
-            Output::TimeStore { number, bytes } => {
-                self.relaying.tester.test(bytes, self.report(move |_| ShardInput::Timed { number }))
+            Output::Inspect(inspection) => {
+                let number = inspection.number;
+                self.sharer
+                    .inspect(inspection, self.report(move |health| ShardInput::Inspected { number, health }))
             }
             Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,
@@ -139,6 +126,14 @@ impl Sink<Shard> for Router {
             self.peers.send(&mut self.frames);
         }
         self.replies.flush();
+        if !self.notes.is_empty() {
+            self.peers.broadcast(self.shard, &self.notes);
+            for (to, note) in self.notes.drain(..) {
+                if let Some(sibling) = self.siblings.get().and_then(|all| all.get(usize::from(to.0))) {
+                    sibling.offer(ShardInput::Note { from: self.shard, note, may_relay: false });
+                }
+            }
+        }
     }
 
     fn has_room(&mut self) {
@@ -167,16 +162,15 @@ mod tests {
         let stuck_at = Instant::now();
         waits.report(0, [stuck_at + Duration::from_secs(3600), stuck_at].into_iter());
         let routers = [0, 1].map(ShardId).map(|shard| {
-            let (relaying, siblings) =
-                (Relaying::new(id, store.clone(), mailboxes.clone()), Replicas::default());
+            let (tester, siblings) = (StoreTester::new(store.clone(), shard, id), Siblings::default());
             Router::new(
-                (id, shard),
+                shard,
                 mailboxes.clone(),
                 waits.clone(),
                 peers.clone(),
                 siblings,
                 store.clone(),
-                relaying,
+                tester,
             )
         });
         std::thread::sleep(Duration::from_millis(10));

@@ -1,7 +1,6 @@
 //! What all of a server's threads can reach.
 
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -17,13 +16,10 @@ use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
 use crate::digests::Digests;
-use crate::formats::Formats;
 use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::peers::Peers;
-use crate::relaying::Relaying;
-use crate::replicas::Replicas;
 use crate::thread_limit::ThreadLimit;
 use crate::waits::Waits;
 
@@ -34,39 +30,26 @@ pub(crate) struct Shared {
     pub(crate) id: ServerId,
     pub(crate) started: Instant,
     pub(crate) credentials: Credentials,
-    /// It is read at each use, so that it can be replaced while the server runs.
-    pub(crate) client_credentials: PathBuf,
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
-    pub(crate) shards: Replicas,
-    /// Other servers know of so many.
-    pub(crate) heard_of_shards: AtomicU16,
+    pub(crate) shards: Vec<Handle<Shard>>,
     pub(crate) store: Store,
     pub(crate) noticeboard: Arc<Noticeboard>,
     pub(crate) marks: Arc<Marks>,
-    pub(crate) relaying: Arc<Relaying>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) capacity: Capacity,
-    /// Other servers' reports, on their way to the balancer.
-    pub(crate) loads: mpsc::SyncSender<(ServerId, deputy_balance::Report)>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) thread_limit: ThreadLimit,
     pub(crate) membership: Membership,
     pub(crate) counters: Arc<Counters>,
     pub(crate) digests: Digests,
-    pub(crate) formats: Arc<Formats>,
     pub(crate) stopping: AtomicBool,
 }
 
 impl Shared {
     pub(crate) fn shard(&self, id: ShardId) -> Option<&Handle<Shard>> {
         self.shards.get(usize::from(id.0))
-    }
-
-    /// Has replicas started up to that of `shard`.
-    pub(crate) fn hear_of(&self, shard: ShardId) {
-        self.heard_of_shards.fetch_max(shard.0.saturating_add(1), Relaxed);
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
@@ -77,7 +60,7 @@ impl Shared {
     pub(crate) fn adopt(&self, roster: Roster) {
         self.membership.adopt(roster, |roster| {
             self.peers.connect(&self.membership.peer_addresses(), roster);
-            for shard in self.shards.iter() {
+            for shard in &self.shards {
                 let servers = roster.addresses.keys().copied().collect();
                 shard.with(move |replica| replica.set_servers(servers));
             }

@@ -4,9 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, Opening, PackId,
-    Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span,
-    Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, PackId, Principal,
+    QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +36,17 @@ pub(crate) struct Entry {
 pub(crate) struct Basis {
     pub(crate) entries: u64,
     pub(crate) digest: u64,
+}
+
+/// Equal for two programs that apply the log with the same code.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build(pub u64);
+
+impl Build {
+    pub const THIS: Build = match u64::from_str_radix(env!("DEPUTY_SHARD_BUILD"), 10) {
+        Ok(hash) => Build(hash),
+        Err(_) => panic!("build.rs writes a number"),
+    };
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,8 +100,6 @@ pub(crate) enum Decision {
     },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
-    /// `dir` is about to be relocated by a client that does not hold what it names.
-    MarkRemote { dir: Ino },
 }
 
 impl Decision {
@@ -105,8 +113,7 @@ pub(crate) enum Command {
     /// A leader's first command, after any [`Upgrade`](Command::Upgrade).
     Lead {
         era: u64,
-        /// Format 6 named the leader's build here. It is zero since.
-        build: u64,
+        build: Build,
         patience: Duration,
         limits: Limits,
         started: Timestamp,
@@ -182,43 +189,12 @@ pub(crate) enum Command {
     Upgrade(Format),
     Repair(Repair),
     /// The store has confirmed this shared pack, so later leaders may send clients to it.
-    Shared(PackId, Option<deputy_proto::Stamp>),
+    Shared(PackId),
     /// A batch for which other shards have vouched, as far as it concerns them.
     Vetted {
         session: SessionId,
         batch: Batch,
     },
-    /// A hello that opens a session, unless an earlier one has with the same `opening`.
-    Open {
-        conn: ConnId,
-        who: Principal,
-        sent: Instant,
-        opening: Opening,
-        label: String,
-        seen: Seen,
-    },
-    /// This certificate opens no more sessions. Each leader evicts those that it has.
-    Revoke(Principal),
-    /// The first shard decides on new ones, from the id `first` on, and on the servers that found each.
-    AddShards {
-        first: ShardId,
-        placements: Vec<Vec<deputy_proto::ServerId>>,
-    },
-    /// There are at least so many.
-    CountShards(deputy_proto::ShardCount),
-    /// Changes nothing. It is logged so that a leader which has been deposed gives no old answer.
-    Account {
-        session: SessionId,
-        query: QueryId,
-        top: Ino,
-    },
-    /// The session has missed a renewal. It gets no early grant from here until its next logged one.
-    Away {
-        session: SessionId,
-    },
-    /// For `make test-upgrade`. It must stay last.
-    #[cfg(feature = "next-format")]
-    Next,
 }
 
 /// What `fsck` has a shard put in the place of something that an override has given up.
@@ -228,20 +204,6 @@ pub enum Repair {
     Blank { ino: Ino, kind: Kind, names: u32, parent: Ino },
     /// The note of where a directory has gone.
     Forward { dir: Ino, home: ShardId },
-    /// The `parent` in which a directory has its name, if it still takes `stale` for that.
-    Parent { dir: Ino, stale: Ino, parent: Ino },
-    /// `dir` loses its name for the directory `child`, which has one in its true parent.
-    Disown { dir: Ino, child: Ino },
-}
-
-impl Repair {
-    /// The inode that it changes, if clients may hold that. It does nothing while any does.
-    pub(crate) fn subject(&self) -> Option<Ino> {
-        match *self {
-            Repair::Blank { .. } | Repair::Forward { .. } => None,
-            Repair::Parent { dir, .. } | Repair::Disown { dir, .. } => Some(dir),
-        }
-    }
 }
 
 /// Drawn at random by the checker.
@@ -278,7 +240,7 @@ impl Command {
     pub(crate) fn weight(&self) -> usize {
         size_of::<Command>()
             + match self {
-                Command::Hello { label, .. } | Command::Open { label, .. } => label.len(),
+                Command::Hello { label, .. } => label.len(),
                 Command::Batch { batch, .. }
                 | Command::Vetted { batch, .. }
                 | Command::Handback { handback: Handback { batch, .. }, .. } => batch.records.len(),

@@ -1,9 +1,8 @@
 //! What a shard asks of its surroundings.
 
 pub use deputy_index::IndexJob;
-use deputy_proto::{
-    Checkup, Note, PackId, RelayOffer, Reply, Resident, RollCall, ServerId, SessionId, ShardId,
-};
+pub use deputy_liveness::StoreTest;
+use deputy_proto::{Checkup, Inspection, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId};
 pub use deputy_proto::{ConnId, EvictionReason};
 
 #[derive(Debug)]
@@ -14,18 +13,17 @@ pub enum Output {
     Note { to: ShardId, note: Note },
     /// Pass another shard's note on to this shard's replica on `leader`, which must not [relay](crate::Shard::relay) it again.
     Relay { leader: ServerId, from: ShardId, note: Note },
-    /// A client offers this server a pack that is its own, and that its stream may yet name.
-    RelayOffer { conn: ConnId, offer: RelayOffer },
+    /// Write an object to the object store and delete it, then call
+    /// [`on_store_tested`](crate::Shard::on_store_tested).
+    TestStore(StoreTest),
     /// Try this once, then call [`on_listed`](crate::Shard::on_listed).
     Index(IndexJob),
     /// Try once to list the shared packs, then call [`on_shared_packs`](crate::Shard::on_shared_packs).
     ListSharedPacks,
     /// Try this once, then call [`on_checked`](crate::Shard::on_checked).
     Check(Checkup),
-    /// Try this once, then call [`on_called`](crate::Shard::on_called).
-    RollCall(RollCall),
-    /// Write an object of this size and delete it, then call [`on_timed`](crate::Shard::on_timed).
-    TimeStore { number: u64, bytes: u32 },
+    /// Try this once, with no cache, then call [`on_inspected`](crate::Shard::on_inspected).
+    Inspect(Inspection),
     /// Try once to write these parts to the object store, with holes between them, then call [`on_shelved`](crate::Shard::on_shelved).
     /// At most one try at a pack `is_first`, among those of all leaders.
     Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },

@@ -8,18 +8,17 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Format, Health, Ino, Instant, Mode, Note, PackId, Principal, RelayAnswer, RelayOffer,
-    Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Span, Stamp, Stock, decode, encode,
+    Chunk, Extent, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId,
+    SessionId, ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark, Repair};
-use crate::leader::{Headroom, Leader, Load, View};
+use crate::leader::{Headroom, Leader, View};
 use crate::outbox::Outbox;
-use crate::output::{ConnId, Output};
-use crate::pacer::Pacer;
+use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, SessionStatus, Status};
 use crate::surveys::Surveys;
@@ -33,14 +32,10 @@ pub struct Shard {
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
     headroom: Headroom,
-    marked_shards: u16,
-    /// The log's time when its era began, if this replica has applied that.
-    cold_start_at: Option<Instant>,
     lookout: Lookout,
     /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
     outbox: Outbox,
-    pacer: Pacer,
     audits: Audits,
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
@@ -60,12 +55,9 @@ impl Shard {
             leader: None,
             hint: None,
             headroom: Headroom::UNLIMITED,
-            marked_shards: 0,
-            cold_start_at: None,
             lookout: Lookout::new(config.liveness()),
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
-            pacer: Pacer::default(),
             audits: Audits::default(),
             doubt: Doubt::default(),
             prepared_at_survey: Vec::new(),
@@ -102,13 +94,8 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
-        let cold_start_at = (era > self.state.era()).then(|| self.state.time()).or(self.cold_start_at);
         let Shard { config, headroom, lookout, state, outputs, .. } = self;
         self.leader = Some(Leader::new(now, era, *config, *headroom, lookout, state, outputs));
-        if let Some(at) = cold_start_at {
-            self.with_liveness(|liveness, _| liveness.on_cold_start(at));
-        }
-        self.set_marked_shards(self.marked_shards);
     }
 
     /// Call right after [`lead`](Shard::lead) if committed entries have been given up. They may have ended any session,
@@ -132,27 +119,12 @@ impl Shard {
     }
 
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
-        self.pacer.on_request(conn, &request);
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
-            // No leader would welcome it.
-            (_, Request::Stranded) if self.state.revoked().contains(&who) => None,
-            (_, &Request::RelayOffer(offer)) => self.vet_relay(conn, who, offer),
             (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state, &mut self.outputs),
             (None, _) => self.turn_away(now, conn, who, &request),
         };
         self.outputs.extend(reply.map(|reply| Output::Reply { conn, reply }));
-    }
-
-    fn vet_relay(&mut self, conn: ConnId, who: Principal, offer: RelayOffer) -> Option<Reply> {
-        let RelayOffer { id, pack, .. } = offer;
-        let is_own = pack.shard == self.config.id
-            && self.state.sessions().get(pack.session).is_some_and(|it| it.is_owned_by(who));
-        if !is_own || pack.is_resident() || !self.state.may_yet_apply(pack.whole()) {
-            return Some(Reply::Relay { id, answer: RelayAnswer::Declined });
-        }
-        self.outputs.push_back(Output::RelayOffer { conn, offer });
-        None
     }
 
     fn turn_away(&mut self, now: Instant, conn: ConnId, who: Principal, request: &Request) -> Option<Reply> {
@@ -163,9 +135,6 @@ impl Shard {
         });
         match *request {
             Request::Stranded => None,
-            Request::Find { .. } | Request::Offer { .. } | Request::StillUploading { .. } => {
-                Some(Reply::IndexElsewhere { leader: self.hint })
-            }
             Request::Hello { sent, .. } => Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) }),
             _ => Some(Reply::NotLeader { leader: self.hint, hello: None }),
         }
@@ -185,19 +154,25 @@ impl Shard {
     /// Call too for a note that has come straight from its sender, whose link to this shard's leader may be dead.
     pub fn relay(&mut self, from: ShardId, note: Note) {
         if let (None, Some(leader)) = (&self.leader, self.hint) {
-            self.pacer.on_relay();
             self.outputs.push_back(Output::Relay { leader, from, note });
         }
     }
 
-    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed, and the stamp of one that it has written.
-    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<Stamp>) {
-        self.tell_index(Event::Listed { pack, list, stamp });
+    /// Ends an [`Output::TestStore`].
+    pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_store_tested(now, (test, has_passed), &self.state, &mut self.outputs);
+        }
+    }
+
+    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed.
+    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>) {
+        self.tell_index(Event::Listed { pack, list });
     }
 
     /// Ends an [`Output::ListSharedPacks`], with none if it failed.
     pub fn on_shared_packs(&mut self, mut packs: Vec<PackId>) {
-        packs.retain(|&pack| pack.partition() == self.config.id && !self.state.retired().contains(pack));
+        packs.retain(|&pack| !self.state.retired().contains(pack));
         self.tell_index(Event::SharedPacks(packs));
     }
 
@@ -213,14 +188,9 @@ impl Shard {
         self.tell_index(Event::Checked { pack, health });
     }
 
-    /// Ends an [`Output::RollCall`], with the stamp of each pack that is there, unless it failed.
-    pub fn on_called(&mut self, number: u64, stamps: Option<Vec<Option<Stamp>>>) {
-        self.tell_index(Event::Called { number, stamps });
-    }
-
-    /// Ends an [`Output::TimeStore`].
-    pub fn on_timed(&mut self, number: u64) {
-        self.tell_index(Event::Timed { number });
+    /// Ends an [`Output::Inspect`].
+    pub fn on_inspected(&mut self, number: u64, health: Health) {
+        self.tell_index(Event::Inspected { number, health });
     }
 
     fn tell_index(&mut self, event: Event<'_>) {
@@ -236,10 +206,14 @@ impl Shard {
         }
     }
 
-    /// Tells the index's partitions of all shared packs in the store. Call it now and then, or none is ever retired.
+    /// Tells the index of all shared packs in the store. Call it now and then, or none is ever retired.
     pub fn take_stock(&mut self, stock: &[Stock]) {
         if let Some(leader) = &mut self.leader {
-            leader.share_out_stock(stock, &self.state, &mut self.outputs);
+            leader.tell_index(
+                Event::Stock { stock, retired: self.state.retired() },
+                &self.state,
+                &mut self.outputs,
+            );
         }
     }
 
@@ -254,11 +228,6 @@ impl Shard {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn, &self.state, &mut self.outputs);
         }
-    }
-
-    /// The balancer finds this server too slow or too busy to lead.
-    pub fn on_relieved(&mut self) {
-        self.with_liveness(|liveness, _| liveness.on_relieved());
     }
 
     /// The transport has just seen that the route of `conn` is slow, but works.
@@ -289,78 +258,34 @@ impl Shard {
         }
     }
 
-    /// The object store has a mark of each of the first so many shards. Call now and then, on every replica.
-    pub fn set_marked_shards(&mut self, shards: u16) {
-        self.marked_shards = shards;
-        if let Some(leader) = &mut self.leader {
-            leader.take_growth_step(shards, &self.state);
-        }
-    }
-
-    pub fn shard_count(&self) -> ShardCount {
-        self.state.shard_count()
-    }
-
-    /// On the first shard: the new ones that may have yet to be founded, and by whom.
-    pub fn founders(&self) -> &[(ShardId, Vec<ServerId>)] {
-        self.state.founders()
-    }
-
-    /// On the first shard's leader: whether a shard that is being added may need `server`.
-    pub fn needs_founder(&self, server: ServerId) -> bool {
-        self.founders().iter().any(|(_, placement)| placement.contains(&server))
-            || self.leader.as_ref().is_some_and(|leader| leader.is_proposing_founder(server, &self.state))
-    }
-
-    /// Whether the cluster was founded without it.
-    pub fn is_added(&self) -> bool {
-        self.config.id.0 >= self.config.shards
-    }
-
     /// While this is true, feed it no requests.
     pub fn is_full(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_full())
     }
 
-    /// It does least work if it is fed requests and notes only this often. Mostly that is zero.
-    pub fn beat(&self) -> Duration {
-        self.pacer.beat()
-    }
-
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.lookout.tick(now);
-        self.pacer.tick(now, self.config.policy.crowd);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
-            leader.take_growth_step(self.marked_shards, &self.state);
-            // Nobody calls `propose` during a transfer of leadership.
-            self.outbox.end_round_if_due(now, leader.has_entries_in_flight());
         }
     }
 
     /// The next log entry, if there is anything to say and room in the pipeline.
     pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let leader = self.leader.as_mut()?;
-        let entry = leader.propose(now, &self.state, &mut self.outputs);
-        self.outbox.pace(now, self.pacer.beat(), leader.has_entries_in_flight());
-        entry.map(|entry| encode(&entry))
+        self.leader.as_mut()?.propose(now, &self.state, &mut self.outputs).map(|entry| encode(&entry))
     }
 
     /// Applies a committed entry. After an error this replica must stop.
     pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), ApplyError> {
         let (entry, mut events): (Entry, _) = (decode(entry)?, Events::new(self.leader.is_some()));
         let marks = marks_in(&entry.commands);
-        let claims = Claims::of(&entry, self.leader.is_some());
+        let claims = Claims::of(&entry, &self.state, self.config.build, self.leader.is_some());
         if probe::planted(Bug::ApplyOwnLimits) {
             self.state.override_limits(self.config.policy.limits);
         }
         let (checked, has_commands) = (entry.basis.entries, !entry.commands.is_empty());
-        let era = self.state.era();
         self.state.apply(entry, &mut events)?;
-        if self.state.era() > era {
-            self.cold_start_at = Some(self.state.time());
-        }
         self.surveys.after_entry(self.state.basis().entries, checked, has_commands);
         self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
@@ -376,7 +301,13 @@ impl Shard {
         Ok(())
     }
 
-    /// A digest of its verdicts, if it has refused a batch and no later entry has checked that. It should
+    /// Whether it has refused a batch that a leader of another build may have confirmed. If so, it must neither lead nor
+    /// be saved as a checkpoint.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_open()
+    }
+
+    /// A digest of its verdicts, if it has refused a batch that the leader may have confirmed. It should
     /// not lead unless another replica has the same.
     pub fn unchecked_refusal(&self) -> Option<u64> {
         self.doubt.unchecked_refusal()
@@ -386,11 +317,6 @@ impl Shard {
     /// [unchecked refusal](Shard::unchecked_refusal), and so should not be saved with one.
     pub fn has_checked(&self, snapshot: &Snapshot) -> bool {
         self.doubt.has_checked(snapshot.basis())
-    }
-
-    /// Heartbeats are about to leave, so a confirmation would cost nothing.
-    pub fn on_heartbeat(&mut self) {
-        self.leader.iter_mut().for_each(Leader::on_heartbeat);
     }
 
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
@@ -411,8 +337,8 @@ impl Shard {
     }
 
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
-    pub fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
-        self.with_liveness(|liveness, _| liveness.is_out_of_reach(now, stranded)) == Some(true)
+    pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.liveness().is_out_of_reach(now, stranded))
     }
 
     /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this
@@ -468,37 +394,8 @@ impl Shard {
         Status::of(&self.state, self.leader.as_ref())
     }
 
-    /// Shuts a certificate out, if this replica leads. Returns whether that is applied, and its sessions have ended.
-    pub fn revoke(&mut self, who: Principal) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.revoke(who, &self.state))
-    }
-
-    /// Begins to add a shard on each of `placements`, if this replica leads the first, and `first` is the next id.
-    pub fn add_shards(&mut self, first: ShardId, placements: Vec<Vec<ServerId>>) {
-        if let Some(leader) = &mut self.leader {
-            leader.add_shards(first, placements, &self.state);
-        }
-    }
-
-    /// The latest that its log has named.
-    pub fn format(&self) -> Format {
-        self.state.format()
-    }
-
-    /// Logs that `format` applies from here on, if this replica leads. Every server and client must know that.
-    pub fn upgrade(&mut self, format: Format) {
-        if let Some(leader) = self.leader.as_mut().filter(|_| self.state.format() < format) {
-            leader.upgrade(format);
-        }
-    }
-
     pub fn sessions(&self) -> Vec<SessionStatus> {
         SessionStatus::of_all(&self.state, self.leader.as_ref())
-    }
-
-    /// Some directories whose jobs have no session here, and whose [`Expiry`](deputy_proto::Expiry) is due or has no time yet.
-    pub fn expiring(&self, now: deputy_proto::Timestamp, most: usize) -> Vec<Ino> {
-        status::expiring(&self.state, now, most)
     }
 
     pub fn holders(&self, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
@@ -521,15 +418,10 @@ impl Shard {
         }
     }
 
-    /// Since the last call, which was `elapsed` ago. `None` unless this replica leads.
-    pub fn take_load(&mut self, elapsed: Duration) -> Option<Load> {
-        Some(self.leader.as_mut()?.take_load(elapsed, &self.state))
-    }
-
     /// Puts a repair in the log, if this replica leads.
     pub fn repair(&mut self, repair: Repair) {
         if let Some(leader) = &mut self.leader {
-            leader.repair(repair, &self.state, &mut self.outputs);
+            leader.repair(repair);
         }
     }
 

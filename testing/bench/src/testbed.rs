@@ -97,7 +97,7 @@ impl Testbed {
         Packs::new(self.store.clone(), cache_bytes)
     }
 
-    pub(crate) fn pool(&self, packs: Packs) -> anyhow::Result<Pool> {
+    fn pool(&self, packs: Packs) -> anyhow::Result<Pool> {
         let addresses = self.cluster.servers.iter().map(|server| (server.id, server.address.to_string()));
         let dialer = Dialer::new(&self.credentials, addresses.collect(), self.cluster.added_round_trip)
             .context("cannot wait on sockets")?;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use deputy_cluster::{Cluster, Store};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 pub const REGION: &str = "garage";
@@ -42,26 +42,19 @@ impl Garage {
 
     /// Returns once they serve. With three `copies` of each object, a listing may show one that has just been deleted.
     pub fn of_nodes(count: usize, copies: usize) -> Garage {
-        Garage::with_room(count, copies, None)
-    }
-
-    /// One node, whose disk for contents takes only so many `bytes`. Mounting that takes root.
-    pub fn on_a_small_disk(bytes: u32) -> Garage {
-        Garage::with_room(1, 1, Some(bytes))
-    }
-
-    fn with_room(count: usize, copies: usize, room: Option<u32>) -> Garage {
         let dir = tempfile::Builder::new().prefix("deputy-garage-").tempdir().unwrap();
         let ports = deputy_local::reserve_ports(dir.path(), 2 * count).unwrap();
         let start = |(number, ports): (usize, &[SocketAddr])| {
-            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], copies, room)
+            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies))
         };
         let garage = Garage {
             nodes: ports.chunks(2).enumerate().map(start).collect(),
             excused: Mutex::default(),
             _dir: dir,
         };
-        garage.join_nodes();
+        if count > 1 {
+            garage.join_nodes();
+        }
         garage
     }
 
@@ -114,12 +107,8 @@ impl Garage {
             .collect()
     }
 
-    /// Returns once every thread has stopped.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
-        for node in &self.nodes {
-            waitpid(Some(Pid::from_child(&node.process)), WaitOptions::UNTRACED).unwrap();
-        }
     }
 
     pub fn resume(&self) {
@@ -137,8 +126,9 @@ impl Garage {
 
     /// Starts it again after [`kill`](Garage::kill), on the same data and address.
     pub fn restart(&mut self) {
+        let is_alone = self.nodes.len() == 1;
         let node = &mut self.nodes[0];
-        node.process = launch(&node.dir, node.address, None);
+        node.process = launch(&node.dir, node.address, is_alone);
     }
 }
 
@@ -164,7 +154,7 @@ struct Node {
 }
 
 impl Node {
-    fn start(dir: PathBuf, address: SocketAddr, rpc: SocketAddr, copies: usize, room: Option<u32>) -> Node {
+    fn start(dir: PathBuf, address: SocketAddr, rpc: SocketAddr, (nodes, copies): (usize, usize)) -> Node {
         let config = format!(
             r#"
             metadata_dir = "meta"
@@ -184,7 +174,7 @@ impl Node {
         fs::create_dir(&dir).unwrap();
         fs::write(dir.join("garage.toml"), config).unwrap();
         sync_every_write(&dir.join("meta"));
-        Node { process: launch(&dir, address, room), dir, address }
+        Node { process: launch(&dir, address, nodes == 1), dir, address }
     }
 
     /// Runs Garage's own command line until that works, since news takes a while to reach each node. Returns its output.
@@ -216,7 +206,7 @@ impl Node {
     }
 }
 
-/// `chattr +S`, as docs/STORE.md asks: `metadata_fsync` alone does not sync each commit.
+/// `chattr +S`, as OPERATIONS.md asks: `metadata_fsync` alone does not sync each commit.
 fn sync_every_write(dir: &Path) {
     fs::create_dir(dir).unwrap();
     let dir = File::open(dir).unwrap();
@@ -224,16 +214,14 @@ fn sync_every_write(dir: &Path) {
     let _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags | IFlags::SYNC));
 }
 
-fn launch(dir: &Path, address: SocketAddr, room: Option<u32>) -> Child {
+fn launch(dir: &Path, address: SocketAddr, is_alone: bool) -> Child {
     let log = dir.join("log");
-    let mut command = Command::new("setpriv");
-    command.args(["--pdeathsig", "KILL"]);
-    if let Some(bytes) = room {
-        let script = format!("mkdir data && mount -t tmpfs -o size={bytes} none data && exec \"$@\"");
-        command.args(["unshare", "--mount", "sh", "-c", &script, "sh"]);
-    }
-    let mut process = command
-        .args("garage --config garage.toml server".split(' '))
+    let mut process = Command::new("setpriv")
+        .args("--pdeathsig KILL garage --config garage.toml server".split(' '))
+        .args(if is_alone { &["--single-node", "--default-bucket"][..] } else { &[] })
+        .env("GARAGE_DEFAULT_BUCKET", BUCKET)
+        .env("GARAGE_DEFAULT_ACCESS_KEY", ACCESS_KEY_ID)
+        .env("GARAGE_DEFAULT_SECRET_KEY", SECRET_ACCESS_KEY)
         .env("RUST_LOG", "warn,garage_api_common::generic_server=info")
         .env("NO_COLOR", "1")
         .current_dir(dir)

@@ -11,8 +11,8 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, Extents, Health, PackId, Record, Resident, Seq, SessionId, ShardId, Stamp, probe,
-    stable_hash,
+    Checkup, Chunk, ChunkHash, Extents, Health, Inspection, PackId, Record, Resident, Seq, SessionId,
+    ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 
@@ -25,15 +25,13 @@ use crate::time::Time;
 struct Object {
     bytes: Bytes,
     is_confirmed: bool,
-    /// How often it has been replaced, as a listing would show.
-    version: u64,
     /// For each byte, whether the collector has left it.
     kept: Vec<bool>,
 }
 
 impl Object {
     fn whole(bytes: Bytes) -> Object {
-        Object { kept: vec![true; bytes.len()], bytes, is_confirmed: false, version: 0 }
+        Object { kept: vec![true; bytes.len()], bytes, is_confirmed: false }
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -50,7 +48,7 @@ impl Object {
         for at in (0..other.kept.len()).filter(|&at| other.kept[at]) {
             (bytes[at], kept[at]) = (other.bytes[at], true);
         }
-        Object { bytes: bytes.into(), kept, is_confirmed: false, version: 0 }
+        Object { bytes: bytes.into(), kept, is_confirmed: false }
     }
 
     fn has(&self, offset: u32, len: u32) -> bool {
@@ -84,18 +82,10 @@ pub(crate) struct Store {
     /// The bytes a second that it takes from clients, one upload after another, and when it will be done with those.
     pub throttle: Option<(u32, Time)>,
     pub repeats: usize,
-    /// By clients, without repeats.
-    pub uploaded_bytes: usize,
-    /// How often a server has read a shared pack through.
-    pub checkups: usize,
     pub is_stalled: bool,
     pub has_long_tail: bool,
-    /// Its throttle is so tight that a sync may take any time.
-    pub is_overloaded: bool,
     /// The clients that alone can't reach it.
     pub cut_off: Vec<ClientId>,
-    /// Those whose packs it does not take from a server either.
-    pub stuck: Vec<ClientId>,
 }
 
 impl Store {
@@ -137,7 +127,6 @@ impl Store {
             broken!(Unique, "{id:?} was uploaded twice");
         }
         let key = self.send(id, !was_stored, &[]);
-        self.uploaded_bytes += bytes.len();
         self.awaited.insert(id, vec![key]);
         self.uploads.insert(key, bytes);
         self.untimed.push(key);
@@ -150,23 +139,18 @@ impl Store {
 
     /// How much longer than usual the upload that has just begun takes.
     pub(crate) fn queueing(&mut self, now: Time, key: Key) -> Duration {
-        self.queueing_of(now, self.uploads[&key].len() as u32)
-    }
-
-    /// The same for any write of so many `bytes`.
-    pub(crate) fn queueing_of(&mut self, now: Time, bytes: u32) -> Duration {
         let Some((rate, free_at)) = &mut self.throttle else { return Duration::ZERO };
-        *free_at = now.max(*free_at) + Duration::from_secs(bytes.into()) / *rate;
+        *free_at = now.max(*free_at) + Duration::from_secs(self.uploads[&key].len() as u64) / *rate;
         *free_at - now
     }
 
-    pub(crate) fn cancel_upload(&mut self, id: PackId) {
-        self.awaited.remove(&id).expect("only an upload that is under way is cancelled");
-    }
-
-    pub(crate) fn relay(&mut self, id: PackId, parts: &[Bytes]) -> Write {
+    pub(crate) fn repeat_upload(&mut self, id: PackId) {
         self.repeats += 1;
-        Write(self.send(id, false, &[]), Object::whole(parts.concat().into()))
+        let key = self.send(id, false, &[]);
+        let tries = self.awaited.get_mut(&id).expect("only an upload that is under way is repeated");
+        tries.push(key);
+        self.uploads.insert(key, self.uploads[&tries[0]].clone());
+        self.untimed.push(key);
     }
 
     /// Returns whether this try was the first to end. The client has hung up on any other.
@@ -198,7 +182,7 @@ impl Store {
     /// Whether the batch whose own pack is `own` has bytes that are not durable yet.
     pub(crate) fn is_awaited_by(&self, own: PackId) -> bool {
         self.is_uploading(own)
-            || own.siblings().any(|it| self.is_uploading(it) && self.pointed_into.contains(&it))
+            || self.is_uploading(own.remainder()) && self.pointed_into.contains(&own.remainder())
     }
 
     /// Each with its size.
@@ -244,13 +228,6 @@ impl Store {
         data.into()
     }
 
-    /// A disk cache will give these `bytes` in place of the store's. Those may have been collected already.
-    pub(crate) fn check_kept(&self, client: ClientId, pack: PackId, offset: u32, bytes: &[u8]) {
-        if self.read_confirmed(pack, offset, bytes.len() as u32).is_some_and(|stored| stored != bytes) {
-            broken!(Fresh, "{client:?} keeps other bytes than {pack} has at {offset}");
-        }
-    }
-
     /// A file's contents, as a shard has them.
     pub(crate) fn contents(&self, extents: &Extents, size: u64) -> Vec<u8> {
         let mut data = vec![0; size as usize];
@@ -264,10 +241,8 @@ impl Store {
         data
     }
 
-    pub(crate) fn copy(&mut self, from: &[(PackId, Vec<Chunk>)], to: PackId) -> Option<(Write, Vec<Chunk>)> {
-        let offered = from.iter().flat_map(|(pack, chunks)| chunks.iter().map(move |chunk| (*pack, chunk)));
-        let read = |(pack, it): (PackId, &Chunk)| Some((it.hash, self.read_any(pack, it.offset, it.len)?));
-        let (parts, list) = shared::compose_from(offered.filter_map(read))?;
+    pub(crate) fn copy(&mut self, from: PackId, to: PackId, chunks: &[Chunk]) -> Option<(Write, Vec<Chunk>)> {
+        let (parts, list) = shared::compose(chunks, |it| self.read_any(from, it.offset, it.len))?;
         probe::reached("sim: pack shared");
         Some((Write(self.send(to, true, &[]), Object::whole(parts.concat().into())), list))
     }
@@ -284,10 +259,7 @@ impl Store {
         kept.chunks_mut(BLOCK_BYTES as usize)
             .filter(|block| block.contains(&false))
             .for_each(|it| it.fill(false));
-        Write(
-            self.send(id, is_first, &[]),
-            Object { kept, bytes: bytes.into(), is_confirmed: false, version: 0 },
-        )
+        Write(self.send(id, is_first, &[]), Object { kept, bytes: bytes.into(), is_confirmed: false })
     }
 
     /// Changes a pack's last byte.
@@ -298,28 +270,31 @@ impl Store {
         pack.bytes = [rest, &[!last]].concat().into();
     }
 
-    /// Has listings show a pack as another object.
-    pub(crate) fn touch(&mut self, id: PackId) {
-        self.objects.get_mut(&Key::first(id)).expect("it is in the store").version += 1;
-    }
-
-    pub(crate) fn stamp(&self, id: PackId) -> Option<Stamp> {
-        self.objects.get(&Key::first(id)).map(|object| Stamp(object.version))
+    /// What `deputy_packs::Sharer::inspect` does.
+    pub(crate) fn inspect(&self, Inspection { pack, chunks, .. }: &Inspection) -> Health {
+        let is_true = |chunk: &Chunk| {
+            self.read_any(*pack, chunk.offset, chunk.len).is_some_and(|bytes| {
+                ChunkHash::of([&bytes[..]]) == chunk.hash || probe::planted(probe::Bug::TrustOfferedHash)
+            })
+        };
+        match chunks.iter().all(is_true) {
+            _ if self.is_stalled => Health::Unknown,
+            true => Health::Sound,
+            false => Health::Damaged(Vec::new()),
+        }
     }
 
     /// What `deputy_packs::Sharer::check` does.
-    pub(crate) fn check(&mut self, Checkup { pack, list, spares, .. }: Checkup) -> Health {
-        self.checkups += 1;
+    pub(crate) fn check(&mut self, Checkup { pack, list, spares }: Checkup) -> Health {
         let list = if list.is_empty() { self.list(pack).unwrap_or_default() } else { list };
         let own = |chunk: &Chunk| self.read_any(pack, chunk.offset, chunk.len);
         let spare = |chunk: &Chunk| match spares.iter().find(|(_, it)| it.hash == chunk.hash) {
             Some((source, it)) => self.read_any(*source, it.offset, it.len),
             None => own(chunk),
         };
-        let is_whole = self.keys(pack) == [Key::first(pack)] && shared::recompose(&list, own).is_some();
         if self.is_stalled {
             Health::Unknown
-        } else if self.merged(pack).kept.contains(&false) || is_whole {
+        } else if self.merged(pack).kept.contains(&false) || shared::recompose(&list, own).is_some() {
             Health::Sound
         } else if let Some(bytes) = shared::recompose(&list, spare).map(|parts| Bytes::from(parts.concat())) {
             let old = self.keys(pack);

@@ -21,8 +21,7 @@ pub struct Args {
     pub quick: bool,
     // Gains names that can be removed; nothing to measure. Off since an empty file then stands where a lost one gave an
     // error. Turn it on after an override. See journal/bug-dangling-names-after-an-override.md.
-    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed.
-    /// Leave each directory with one name, in its parent
+    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed
     #[arg(long)]
     pub repair: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
@@ -64,10 +63,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         repaired.extend(before.iter().filter(is_mended).map(|it| describe(&mut admin, it, &[])));
     }
-    if args.repair && !findings.violations.is_empty() {
-        repaired.extend(admin.mend_parents(args.timeout)?.0.iter().map(|it| describe(&mut admin, it, &[])));
-        findings = audit(&mut admin)?;
-    }
     let report = Report {
         repaired,
         inodes: findings.inodes,
@@ -100,7 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// With the path of the file that is hurt, if that can be told.
-pub(super) fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
+fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
     let entry = match violation {
         Violation::Unreadable { ino, .. } => victims.iter().find(|entry| entry.ino == *ino),
         Violation::Dangling(entry) | Violation::BadName(entry) => Some(entry),

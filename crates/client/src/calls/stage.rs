@@ -15,10 +15,8 @@ pub(crate) enum Stage {
 
 /// A sync that has saved its work, and waits until all clients show the true times of the directories that it has finished.
 pub(crate) struct Finishing {
-    /// The queries for names that it has withdrawn, and that may be granted all the same.
-    pub(crate) withdrawn: Vec<QueryId>,
-    /// Once those are answered, the directories whose shards have yet to say so.
-    pub(crate) dirs: Option<Vec<Ino>>,
+    /// Those whose shards have yet to say so.
+    pub(crate) dirs: Vec<Ino>,
     pub(crate) began: Instant,
 }
 

@@ -4,9 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{
-    Answer, Glimpse, Ino, Instant, PackRange, QueryId, RecallKind, Seq, ShardId, Target, Volume,
-};
+use deputy_proto::{Answer, Glimpse, Ino, Instant, PackRange, QueryId, RecallKind, Seq, ShardId, Target};
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
@@ -76,12 +74,6 @@ pub(crate) struct Retries {
     pub(crate) awaited: Option<(Ino, QueryId)>,
     pub(crate) has_foreseen: bool,
     pub(crate) shortage: Option<Shortage>,
-    /// The volume that a file to be locked is said to be in, and the one in which no other client's claim was found.
-    pub(crate) lock_volume: Option<Volume>,
-    pub(crate) cleared_volume: Option<Volume>,
-    pub(crate) charging: Option<Box<crate::cache::ChargeWalk>>,
-    /// Until when it waits for readings of a quota that it could do without.
-    pub(crate) glances_until: Option<Instant>,
 }
 
 /// The shard has refused a call a right, because the session has as many as it may.
@@ -161,11 +153,6 @@ impl CallState {
         if !self.waits.contains(&wait) {
             self.waits.push(wait);
         }
-    }
-
-    /// For many `waits`, which must all differ.
-    pub(crate) fn also_wake_on_each(&mut self, waits: impl Iterator<Item = Wait>) {
-        self.waits.extend(waits);
     }
 
     /// Whether this is not its first attempt.
@@ -296,10 +283,6 @@ impl CallState {
 impl CallState {
     pub(crate) fn push_answer(&mut self, about: Ino, answer: Answer) {
         self.answers.push((about, answer));
-    }
-
-    pub(crate) fn answers(&self) -> &[(Ino, Answer)] {
-        &self.answers
     }
 
     pub(crate) fn answers_about(&self, ino: Ino) -> impl Iterator<Item = &Answer> {

@@ -6,9 +6,7 @@
 
 mod announce;
 mod attempt;
-mod claims;
 mod dispatch;
-mod expiry;
 mod files;
 mod foresight;
 mod locks;
@@ -16,10 +14,8 @@ mod lookup;
 mod names;
 mod open_modes;
 mod permission;
-mod quotas;
 mod relocate;
 mod resident;
-mod room;
 mod stat_fs;
 mod sync;
 mod times;

@@ -96,8 +96,6 @@ impl Recalls {
             && let Some(holdup) = sessions.holdup(shard, now, now)
         {
             holdup
-        } else if open().any(|open| self.purges.holds_up(open.recall.ino)) {
-            Progress::Purging
         } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
         } else {

@@ -7,23 +7,15 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-use deputy_proto::{Claim, Format, Ino, Name, PackId};
 use deputy_replica::checkpoint;
-use deputy_shard::{Shard, Snapshot};
+use deputy_shard::Shard;
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
-use crate::revocation::assert_cannot_mount;
+use crate::harness::{TestCluster, bash, eventually, succeed};
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-/// The directories with what was done before the last checkpoints, and after them.
-const HALVES: [&str; 2] = ["in-checkpoints", "in-logs"];
 
 fn format_6() -> TestCluster {
     recorded("6.tar.xz")
-}
-
-fn format_7() -> TestCluster {
-    recorded("7.tar.xz")
 }
 
 /// The cluster as its crash left it, with ports that are free here.
@@ -62,11 +54,6 @@ fn assert_is_whole(cluster: &TestCluster, mount: &Path, changed: &[&str]) {
     bash(mount, &format!("diff -a <({filter} {}) <({filter} {})", recorded.display(), now.display()));
 }
 
-fn checkpoint_of(cluster: &TestCluster, shard: u16) -> Snapshot {
-    let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
-    checkpoint::read::<Shard>(file).unwrap().snapshot
-}
-
 fn stored_bytes(cluster: &TestCluster) -> u64 {
     let sizes =
         bash(cluster.layout.root(), "find store -ignore_readdir_race -type f -size +4k -printf '%s\n'");
@@ -76,22 +63,17 @@ fn stored_bytes(cluster: &TestCluster) -> u64 {
 #[test]
 fn the_recorded_format_6_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
     let cluster = format_6();
-    let snapshots = [0, 1].map(|shard| checkpoint_of(&cluster, shard));
+    let snapshots = [0, 1].map(|shard| {
+        let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
+        checkpoint::read::<Shard>(file).unwrap().snapshot
+    });
     assert!(snapshots.iter().any(|it| it.prepared_inodes().next().is_some()));
     assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
 }
 
 #[test]
 fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
-    opens_whole_twice(format_6());
-}
-
-#[test]
-fn a_crashed_format_7_cluster_opens_whole_and_again_after_another_crash() {
-    opens_whole_twice(format_7());
-}
-
-fn opens_whole_twice(cluster: TestCluster) {
+    let cluster = format_6();
     start(&cluster);
     assert_is_whole(&cluster, &cluster.mount(0), &[]);
     succeed(&mut cluster.command("fsck"));
@@ -110,15 +92,7 @@ fn a_format_6_cluster_whose_log_ends_in_an_unsaved_batch_opens_with_each_file_in
 
 #[test]
 fn a_blank_server_catches_up_with_two_format_6_disks() {
-    brings_a_blank_server_up_to_date(format_6());
-}
-
-#[test]
-fn a_blank_server_catches_up_with_two_format_7_disks() {
-    brings_a_blank_server_up_to_date(format_7());
-}
-
-fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
+    let cluster = format_6();
     fs::remove_dir_all(cluster.layout.disk(2)).unwrap();
     start(&cluster);
     eventually("all have caught up", || cluster.status()["healthy"] == true);
@@ -128,15 +102,7 @@ fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
 
 #[test]
 fn a_format_6_cluster_goes_on_with_new_numbers_and_checkpoints() {
-    goes_on_with_new_numbers_and_checkpoints(format_6());
-}
-
-#[test]
-fn a_format_7_cluster_goes_on_with_new_numbers_and_checkpoints() {
-    goes_on_with_new_numbers_and_checkpoints(format_7());
-}
-
-fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
+    let cluster = format_6();
     let environment = "DEPUTY_CHECKPOINT_BYTES=2000";
     cluster.set_environment_of_servers(environment);
     start(&cluster);
@@ -147,7 +113,7 @@ fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
     eventually("a checkpoint is in the newest format", || {
         let header = fs::read(cluster.layout.disk(0).join("checkpoints/0")).unwrap();
-        header[8..10] == Format::NEWEST.number().to_le_bytes()
+        header[8..10] == deputy_proto::Format::NEWEST.number().to_le_bytes()
     });
     restart(&cluster);
     assert_is_whole(&cluster, &cluster.mount(1), &[r"\./new"]);
@@ -169,59 +135,4 @@ fn format_6_packs_are_rewritten_and_deleted_as_their_files_go() {
     succeed(&mut cluster.command("fsck"));
     bash(&cluster.mount(0), "rm -r ./*; sync -f .");
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
-}
-
-#[test]
-fn files_of_format_6_have_no_birth_time_whatever_is_set_and_new_ones_have() {
-    let cluster = recorded("6.tar.xz");
-    start(&cluster);
-    bash(
-        &cluster.mount(0),
-        "find . -type f | sed -n 1,5p | xargs -d '\\n' touch -a; touch newborn; sync -f .",
-    );
-    restart(&cluster);
-    let dated = bash(&cluster.mount(0), "find . -exec stat -c '%W %n' {} + | grep -a '^[1-9][0-9]* [.]'");
-    assert_eq!(dated.split_once(' ').unwrap().1, "./newborn\n");
-}
-
-#[test]
-fn the_recorded_format_7_checkpoints_and_store_hold_what_is_new_in_that_format() {
-    let cluster = format_7();
-    let snapshots = [0, 1, 2].map(|shard| checkpoint_of(&cluster, shard));
-    assert!(snapshots.len() > cluster.description().shards.into());
-    assert!(snapshots.iter().all(|it| it.format() == Format::V7));
-    assert!(snapshots.iter().any(|it| it.prepared_inodes().next().is_some()));
-    assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
-
-    let trees = snapshots.each_ref().map(Snapshot::namespace);
-    assert!(trees.iter().any(|it| it.all_xattrs().any(|(_, xattrs)| Claim::of(xattrs).is_some())));
-    assert!(trees.iter().any(|it| it.stamp_pages().next().is_some()));
-    assert!(trees.iter().any(|it| it.expiries().any(|(due, _)| due.is_some())));
-    assert!(trees.iter().filter(|it| it.charge_pages().next().is_some()).count() > 1);
-    assert!(trees.iter().any(|it| it.birth_pages().next().is_some()));
-    assert!(trees[0].forwards().any(|(_, home)| home == trees[2].shard()));
-    let root = &trees[0].get(Ino::ROOT).unwrap().dir().unwrap().entries;
-    assert_eq!(HALVES.map(|half| root.get(&Name::new(half.as_bytes()).unwrap()).is_some()), [true, false]);
-
-    let shared = snapshots.iter().flat_map(Snapshot::extents).filter(|it| it.pack.shard == PackId::SHARED);
-    assert_eq!(BTreeSet::from_iter(shared.map(|it| it.pack.partition())).len(), 2);
-    bash(cluster.layout.root(), "ls store/*/[0-9]/*.tries/*");
-}
-
-#[test]
-fn the_claims_quotas_and_revocations_of_format_7_still_bind() {
-    let cluster = format_7();
-    start(&cluster);
-    assert_eq!(cluster.status()["shards"].as_array().unwrap().len(), 4);
-    for (half, spare_mount) in HALVES.into_iter().zip(2..) {
-        let run = |script: &str| bash(&cluster.mount(0).join(half), script);
-        assert!(run("! touch claimed/new 2>&1").contains("busy"), "{half}");
-        run(&format!("{DEPUTY} run --force claimed -- touch new; rm claimed/new"));
-
-        let used: u64 = run("find team -mindepth 1 | wc -l").trim().parse().unwrap();
-        assert_eq!(run("stat -f -c '%c %d' team"), format!("5000 {}\n", 5000 - used), "{half}");
-        assert!(run("touch team/job/c; ! touch team/job/d 2>&1").contains("quota exceeded"), "{half}");
-
-        assert_cannot_mount(&cluster, spare_mount, half);
-    }
 }

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
 use deputy_local::{Condition, Layout, Node, Signal};
-use rustix::process::{Pid, kill_process};
 
 pub(crate) const DEPUTY: &str = env!("CARGO_BIN_EXE_deputy");
 /// Only so that a hang ends with a message. Nothing should come near it, even on two busy cores.
@@ -99,8 +98,6 @@ impl TestCluster {
     pub(crate) fn command(&self, words: &str) -> Command {
         let mut command = Command::new(DEPUTY);
         command.args(words.split_whitespace()).arg("--cluster").arg(self.layout.cluster_file());
-        // It would hide what the store lacks.
-        command.env("DEPUTY_CACHE_SIZE", "0");
         command
     }
 
@@ -140,19 +137,15 @@ impl TestCluster {
 
     /// The page that Prometheus would get from `node`.
     pub(crate) fn metrics(&self, node: Node) -> String {
-        let address = self.metrics_address(node);
-        succeed(Command::new("curl").args(["-fsS", "--noproxy", "*", &format!("http://{address}/metrics")]))
-    }
-
-    pub(crate) fn metrics_address(&self, node: Node) -> String {
-        match node {
+        let address = match node {
             Node::Server(k) => self.description().servers[k as usize].metrics.as_ref().unwrap().to_string(),
             Node::Mount(k) => {
                 let mounts: toml::Table =
                     fs::read_to_string(self.layout.mounts_file()).unwrap().parse().unwrap();
                 mounts["metrics"][k as usize].as_str().unwrap().to_owned()
             }
-        }
+        };
+        succeed(Command::new("curl").args(["-fsS", "--noproxy", "*", &format!("http://{address}/metrics")]))
     }
 
     /// The sum of the series called `name` on that page.
@@ -176,9 +169,19 @@ impl TestCluster {
     }
 
     pub(crate) fn pause(&self, nodes: &[Node]) {
-        let pid =
-            |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it is dead");
-        stop(&Vec::from_iter(nodes.iter().map(pid)));
+        self.signal(nodes, Signal::STOP, Condition::Paused);
+    }
+
+    /// The others may run on for a moment after the first has stopped. One that waits for the mount itself never stops.
+    pub(crate) fn pause_every_thread(&self, node: Node) {
+        self.pause(&[node]);
+        let daemon = self.layout.process(node).pid().unwrap().unwrap();
+        eventually("none of its threads runs", || {
+            let mut threads = fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
+            threads.all(|it| {
+                fs::read_to_string(it.path().join("status")).is_ok_and(|it| !it.contains("State:\tR"))
+            })
+        });
     }
 
     pub(crate) fn resume(&self, nodes: &[Node]) {
@@ -232,19 +235,6 @@ pub(crate) fn with_slowed_timeouts(options: &str) -> Vec<String> {
 
 pub(crate) fn slowdown() -> Option<u32> {
     std::env::var("DEPUTY_TEST_SLOWDOWN").ok().map(|factor| factor.parse().unwrap())
-}
-
-/// SIGSTOP takes effect only as each thread next runs, so this waits for all. One that waits for a mount never stops.
-pub(crate) fn stop(processes: &[Pid]) {
-    processes.iter().for_each(|&process| kill_process(process, Signal::STOP).unwrap());
-    let is_in =
-        |task: &Path, state| fs::read_to_string(task.join("status")).is_ok_and(|it| it.contains(state));
-    for process in processes.iter().map(|it| PathBuf::from(format!("/proc/{it}"))) {
-        eventually("none of its threads runs", || {
-            let mut threads = fs::read_dir(process.join("task")).unwrap().flatten();
-            is_in(&process, "State:\tT") && !threads.any(|it| is_in(&it.path(), "State:\tR"))
-        });
-    }
 }
 
 /// A tmpfs over a directory, until it is dropped.

@@ -6,7 +6,7 @@ use std::process::Command;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, stop, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
 use crate::jobs::{Job, evict_job, job_arguments};
 use crate::loss::{cluster_with, without_store};
 use crate::syncfs::{await_child, is_running};
@@ -54,7 +54,9 @@ fn python_job(cluster: &TestCluster, program: &str) -> Job {
 fn kill_all_but_the_job(job: &Job) {
     let daemon = job.daemon();
     let helpers = [await_child(daemon, |_| true), job.supervisor(), daemon];
-    helpers.into_iter().rev().for_each(|it| stop(&[it]));
+    helpers.into_iter().rev().for_each(|it| kill_process(it, Signal::STOP).unwrap());
+    let is_stopped = |it| fs::read_to_string(format!("/proc/{it}/status")).unwrap().contains("(stopped)");
+    eventually("they have stopped", || helpers.into_iter().all(is_stopped));
     helpers.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
     eventually("they are dead", || !helpers.into_iter().any(is_running));
 }
@@ -123,7 +125,7 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     fs::write(cluster.scratch().join("caller.c"), CALLER).unwrap();
     bash(&cluster.scratch(), "cc -o caller caller.c");
     let script = r#"
-        cd ..; "$0" run inner -- sh -c 'sync -f .; echo $PPID >$SCRATCH/supervisor; exec sleep 1000' &
+        "$0" run inner -- sh -c 'sync -f .; echo $PPID >$SCRATCH/supervisor; exec sleep 1000' &
         until [[ -s $SCRATCH/supervisor ]]; do sleep 0.05; done
         inner=$(cat $SCRATCH/supervisor); kill -STOP $inner; cd /proc/$inner/root$PWD/inner
         call() {
@@ -137,7 +139,7 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     without_store(&cluster, || {
         job.go_on();
         job.line();
-        evict_job(&cluster, &cluster.mount(0).join("inner"));
+        evict_job(&cluster, &cluster.mount(0).join("job/inner"));
         job.go_on();
         assert_eq!(job.line(), "-5 -5 -5");
     });

@@ -25,7 +25,7 @@ fn crash_with_unsaved_work(cluster: &TestCluster, mount: &Path) {
 
 fn start(cluster: &TestCluster, command: Command) {
     cluster.start(MOUNT, command);
-    eventually("it is mounted", || cluster.log(MOUNT).contains("mounted path="));
+    eventually("it is mounted", || cluster.log(MOUNT).contains("mounted"));
 }
 
 fn mount_by_hand(cluster: &TestCluster, path: &Path) {
@@ -252,7 +252,7 @@ fn a_mount_that_is_still_saving_after_a_lazy_umount_leaves_a_loss() {
         let (mut command, successor) = (cluster.command("mount"), Node::Mount(2));
         command.arg(&mount);
         cluster.start(successor, command);
-        eventually("it is mounted", || cluster.log(successor).contains("mounted path="));
+        eventually("it is mounted", || cluster.log(successor).contains("mounted"));
         assert_lost(syncfs(&mount));
         cluster.kill(&[MOUNT]);
     });

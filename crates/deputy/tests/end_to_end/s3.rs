@@ -9,10 +9,12 @@ use deputy_local::Node;
 use crate::harness::{TestCluster, fail, succeed, syncfs};
 use crate::tree::Tree;
 
-pub(crate) fn up_on(garage: &Garage, options: &str) -> TestCluster {
+#[test]
+fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
+    let mut garage = Garage::of_nodes(3, 3);
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
-    up.args(options.split(' '));
+    up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);
     up.args(["--small-write-bytes", "0"]);
     up.args([
         "--store",
@@ -23,13 +25,6 @@ pub(crate) fn up_on(garage: &Garage, options: &str) -> TestCluster {
         &garage.endpoint(),
     ]);
     succeed(up.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]));
-    cluster
-}
-
-#[test]
-fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
-    let mut garage = Garage::of_nodes(3, 3);
-    let cluster = up_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
     let tree = Tree::new("tree", 2000);
     tree.unpack_in(&cluster.mount(0));
     syncfs(&cluster.mount(0)).unwrap();
@@ -53,31 +48,4 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     assert_eq!(fs::read_to_string(cluster.mount(1).join("late")).unwrap(), "late");
     assert!(!cluster.layout.root().join("store").exists());
     succeed(&mut cluster.command("fsck"));
-}
-
-/// A later sync would confirm it, and it would be gone once the real bucket was back.
-#[test]
-fn a_write_that_no_sync_awaits_is_not_saved_in_a_bucket_that_has_just_lost_its_marker() {
-    let garage = Garage::start();
-    let cluster = up_on(&garage, "--mounts 2");
-    let marker = format!("{}/deputy-store", cluster.description().id);
-    garage.excuse(&marker);
-    let request = |method: &str| {
-        let mut curl = std::process::Command::new("curl");
-        curl.args(["-fsS", "--noproxy", "*", "-d", "", "-X", method]);
-        curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "content-type: text/plain"]);
-        curl.args(["--aws-sigv4", &format!("aws:amz:{REGION}:s3")]);
-        curl.args(["--user", &format!("{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}")]);
-        succeed(curl.arg(format!("{}/{BUCKET}/{marker}", garage.endpoint())));
-    };
-    std::fs::write(cluster.mount(0).join("before"), "bytes").unwrap();
-    syncfs(&cluster.mount(0)).unwrap();
-    request("DELETE");
-    std::fs::write(cluster.mount(0).join("after"), "other bytes").unwrap();
-    let path = cluster.mount(1).join("after");
-    let reader = std::thread::spawn(|| std::fs::read_to_string(path).unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    let was_saved = reader.is_finished();
-    request("PUT");
-    assert_eq!((was_saved, reader.join().unwrap()), (false, "other bytes".into()));
 }

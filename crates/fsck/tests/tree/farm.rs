@@ -53,6 +53,7 @@ impl Farm {
             Shard::new(Config {
                 id: ShardId(id),
                 shards: 2,
+                build: deputy_shard::Build::THIS,
                 recall_timeout,
                 reconnect_window,
                 policy: Default::default(),
@@ -76,7 +77,6 @@ impl Farm {
                 Request::Hello {
                     sent: Instant(0),
                     resume: None,
-                    opening: None,
                     label: String::new(),
                     seen: Default::default(),
                     in_touch_for: Default::default(),

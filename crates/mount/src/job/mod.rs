@@ -4,9 +4,7 @@
 //! [takes the place](graft) of the machine's mount, whose options it copies. Where the kernel keeps `syncfs` from FUSE, both it
 //! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
 //! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
-//! Its directory is [claimed](claim), and served by a second connection of the same daemon.
 
-mod claim;
 pub mod daemon;
 mod graft;
 mod link;
@@ -18,12 +16,12 @@ mod workplace;
 
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Signal, fchdir, getpid, getppid, set_parent_process_death_signal};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
@@ -33,8 +31,6 @@ use self::user::User;
 use self::workplace::{Destination, inherited_files};
 use crate::kernel::{choose_transport, has_own_mount_namespace};
 
-const NOT_NEW: &str = "--keep is only for a directory that this run makes";
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the command starts: a directory on a mount, which is made if it is missing
@@ -42,14 +38,6 @@ pub struct Args {
     /// Run the command as this user, by name or number, who then owns a new DIR
     #[arg(long, value_parser = User::find)]
     user: Option<User>,
-    #[command(flatten)]
-    limits: crate::limits::LimitArgs,
-    /// Have the cluster remove DIR this long after the job's end or eviction, as in 2h. DIR must not exist yet
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    keep: Option<std::time::Duration>,
-    /// End another job's claim on DIR. If that job still runs, it fails
-    #[arg(long)]
-    force: bool,
     /// The program and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -66,7 +54,6 @@ pub fn run(args: Args, daemon: Command) -> ExitCode {
 fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let destination = Destination::find(&args.dir, args.user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
-    ensure!(args.keep.is_none() || destination.existing != destination.dir, NOT_NEW);
     let inherited = inherited_files()?;
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
@@ -76,14 +63,9 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     {
         say(format_args!("cannot install a seccomp filter for syncfs: {error}"));
     }
-    daemon.arg(&destination.existing).arg(&destination.dir).args(args.limits.words());
+    daemon.arg(&destination.existing).arg(&destination.dir);
     let (mut supervisor, device) = Supervisor::start(daemon)?;
-    let claim = |(dir, parent): (OwnedFd, Option<u64>)| {
-        let keep = args.keep.map(|time| parent.map(|parent| link::Keep { time, parent }).context(NOT_NEW));
-        let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, keep.transpose()?)?;
-        destination.enter(dir, claimed, inherited)
-    };
-    let workplace = match destination.make(device, args.user.as_ref()).and_then(claim) {
+    let workplace = match destination.make(device, args.user.as_ref(), inherited) {
         Ok(workplace) => workplace,
         Err(error) => {
             supervisor.dismiss_daemon();

@@ -20,9 +20,11 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SI
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
-use super::link::{self, Keep, News, Order};
+use super::graft::path_of;
+use super::link::{self, News, Order};
 use super::processes;
 use super::workplace::Workplace;
+use crate::control;
 use crate::kernel::DeviceNumber;
 use crate::task::Task;
 
@@ -44,7 +46,6 @@ enum Event {
     ChildEnded,
     Signal { number: i32, is_from_terminal: bool },
     Loss,
-    Ready(DeviceNumber),
     Saved(Result<()>),
 }
 
@@ -58,7 +59,6 @@ pub(super) struct Supervisor {
     daemon: Pid,
     has_daemon: bool,
     has_loss: bool,
-    claimed: Option<DeviceNumber>,
     /// Until it has been reaped.
     command: Option<Pid>,
     status: Option<u8>,
@@ -83,12 +83,10 @@ impl Supervisor {
         let Some(News::Ready(device)) = news.next() else {
             bail!("the job's mount did not start ({})", child.wait()?);
         };
-        let on_news = sender.clone();
-        let pass_on = move |news| match news {
-            News::Ready(device) => _ = on_news.send(Event::Ready(device)),
-            News::Loss => _ = on_news.send(Event::Loss),
-        };
-        thread::Builder::new().name("news".into()).spawn(move || news.for_each(pass_on))?;
+        let losses = sender.clone();
+        thread::Builder::new()
+            .name("news".into())
+            .spawn(move || news.for_each(|_| _ = losses.send(Event::Loss)))?;
         let (daemon, has_daemon) = (Pid::from_child(&child), true);
         let (has_loss, command, status, interruption, saved) = Default::default();
         let supervisor = Supervisor {
@@ -100,20 +98,12 @@ impl Supervisor {
             daemon,
             has_daemon,
             has_loss,
-            claimed: None,
             command,
             status,
             interruption,
             saved,
         };
         Ok((supervisor, device))
-    }
-
-    /// Returns the device of the claimed directory's mount, once that is in place. The daemon says why it could not be.
-    pub(super) fn claim(&mut self, dir: u64, force: bool, keep: Option<Keep>) -> Result<DeviceNumber> {
-        link::send(&self.link, &Order::Claim { dir, force, keep });
-        self.wait_until(None, |it| it.claimed.is_some() || it.is_doomed());
-        self.claimed.context("it could not be claimed")
     }
 
     /// Returns the status to exit with.
@@ -137,7 +127,8 @@ impl Supervisor {
         let workplace = Arc::new(workplace);
         let saved = self.save(Arc::clone(&workplace));
         if saved.is_err() && self.has_daemon && !self.is_interrupted() {
-            workplace.describe_losses();
+            // The verdict stands without it.
+            let _ = control::loss::describe(&path_of(workplace.dir()), &mut io::stderr());
         }
         self.dismiss_daemon();
         saved.map(|()| self.status.unwrap_or(FAILURE))
@@ -216,7 +207,6 @@ impl Supervisor {
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
             Event::Loss => self.has_loss = true,
-            Event::Ready(device) => self.claimed = Some(device),
             Event::Saved(saved) => self.saved = Some(saved),
         }
     }

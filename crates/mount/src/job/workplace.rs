@@ -11,11 +11,9 @@ use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, chownat, fcntl_getfl, fsync, mkdirat, statx,
 };
 use rustix::io::Errno;
-use rustix::mount::MountFlags;
 
-use super::graft::{find, inode, open_top, path_of};
+use super::graft::find;
 use super::user::User;
-use crate::control;
 use crate::kernel::{DeviceNumber, MountEntry, MountTable, request_syncfs};
 
 /// As in the kernel.
@@ -64,65 +62,41 @@ impl Destination {
         Ok(Destination { dir: existing.components().chain(rest.components()).collect(), existing })
     }
 
-    /// Call once the job's mount, which has `device`, is in place. Returns the directory and, if it is new, the inode number of its parent.
-    pub(super) fn make(&self, device: DeviceNumber, owner: Option<&User>) -> Result<(OwnedFd, Option<u64>)> {
-        let enter = |start: BorrowedFd<'_>, path: &Path| enter(device, start, path);
+    /// Call once the job's mount, which has `device`, is in place.
+    pub(super) fn make(
+        &self,
+        device: DeviceNumber,
+        owner: Option<&User>,
+        inherited: Vec<OwnedFd>,
+    ) -> Result<Workplace> {
+        let enter = |start: BorrowedFd<'_>, path: &Path| {
+            let dir = find(start, &path.join("."))?;
+            ensure!(DeviceNumber::of_file(dir.as_fd())? == device, "it has left its mount meanwhile");
+            Ok(dir)
+        };
         let (mut dir, mut is_new) = (enter(CWD, &self.existing)?, false);
-        let mut parent = None;
         for name in self.dir.strip_prefix(&self.existing)? {
             is_new = match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
                 Err(Errno::EXIST) => false,
                 made => made.map(|()| true)?,
             };
-            parent = is_new.then_some(inode(dir.as_fd())?);
             dir = enter(dir.as_fd(), name.as_ref())?;
         }
         if let Some(owner) = owner.filter(|_| is_new) {
             chownat(&dir, "", Some(owner.uid), Some(owner.gid), AtFlags::EMPTY_PATH)?;
         }
-        if is_new {
-            // It is claimed by its number, which the servers must know.
-            request_syncfs(dir.as_fd())?;
-        }
-        Ok((dir, parent))
+        Ok(Workplace { dir, inherited })
     }
-
-    /// Call once the mount with `device` covers the directory that was made.
-    pub(super) fn enter(
-        &self,
-        covered: OwnedFd,
-        device: DeviceNumber,
-        inherited: Vec<OwnedFd>,
-    ) -> Result<Workplace> {
-        let devices = [device, DeviceNumber::of_file(covered.as_fd())?];
-        Ok(Workplace { dir: enter(device, CWD, &self.dir)?, covered, devices, inherited })
-    }
-}
-
-fn enter(device: DeviceNumber, start: BorrowedFd<'_>, path: &Path) -> Result<OwnedFd> {
-    let dir = find(start, &path.join("."))?;
-    ensure!(DeviceNumber::of_file(dir.as_fd())? == device, "it has left its mount meanwhile");
-    Ok(dir)
 }
 
 pub(super) struct Workplace {
     dir: OwnedFd,
-    /// The same directory, on the connection that serves all the rest.
-    covered: OwnedFd,
-    devices: [DeviceNumber; 2],
     inherited: Vec<OwnedFd>,
 }
 
 impl Workplace {
     pub(super) fn dir(&self) -> BorrowedFd<'_> {
         self.dir.as_fd()
-    }
-
-    /// On the standard error. The verdict stands without it.
-    pub(super) fn describe_losses(&self) {
-        for dir in [&self.dir, &self.covered] {
-            let _ = control::loss::describe(&path_of(dir.as_fd()), &mut io::stderr());
-        }
     }
 
     /// Waits for as long as the servers are away.
@@ -134,21 +108,7 @@ impl Workplace {
             _ => fsync(file),
         };
         let inherited = self.inherited.iter().try_for_each(save);
-        inherited.context("what the job wrote through a descriptor that it inherited is not saved")?;
-        self.save_later_mounts()
-    }
-
-    /// Those that the machine has made since the job began are not read-only.
-    fn save_later_mounts(&self) -> Result<()> {
-        let is_later = |it: &&MountEntry| {
-            it.is_deputy && !self.devices.contains(&it.device) && !it.flags.contains(MountFlags::RDONLY)
-        };
-        MountTable::own()?.visible().filter(is_later).try_for_each(|mount| {
-            let saved = open_top(mount).map_or(Ok(()), |top| request_syncfs(top.as_fd()));
-            saved.with_context(|| {
-                format!("what the job may have written to {} is not saved", mount.mountpoint.display())
-            })
-        })
+        inherited.context("what the job wrote through a descriptor that it inherited is not saved")
     }
 }
 

@@ -1,6 +1,5 @@
 //! Getting a FUSE connection that keeps the promises, and getting rid of it.
 
-mod all_mounts;
 mod attr;
 mod connection;
 mod device;
@@ -8,10 +7,8 @@ mod device_number;
 mod guardian;
 mod loop_device;
 mod mount_table;
-mod mounts_below;
 mod namespaces;
 mod own_calls;
-mod page_pipes;
 mod syncfs;
 mod tag;
 
@@ -20,7 +17,6 @@ pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount, 
 pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
 pub(crate) use mount_table::{MountEntry, MountTable};
-pub(crate) use mounts_below::mounted_at;
 pub(crate) use namespaces::{
     ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,
     is_deputy_root,

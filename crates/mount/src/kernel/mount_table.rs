@@ -23,7 +23,6 @@ pub(crate) struct MountEntry {
     pub(crate) flags: MountFlags,
     pub(crate) is_shared: bool,
     pub(crate) is_slave: bool,
-    pub(crate) is_idmapped: bool,
     pub(crate) is_deputy: bool,
     pub(crate) superblock_options: String,
 }
@@ -61,7 +60,6 @@ impl MountEntry {
                 .collect(),
             is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
             is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
-            is_idmapped: options.split(|&byte| byte == b',').any(|it| it == b"idmapped"),
             is_deputy: kind.ends_with(b".deputy"),
             superblock_options: String::from_utf8_lossy(superblock_options).into_owned(),
         })
@@ -79,7 +77,7 @@ impl MountTable {
         fs::read(format!("/proc/{process}/mountinfo")).map(|text| MountTable::parse(&text))
     }
 
-    pub(super) fn parse(text: &[u8]) -> MountTable {
+    fn parse(text: &[u8]) -> MountTable {
         MountTable(text.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect())
     }
 
@@ -89,11 +87,6 @@ impl MountTable {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &MountEntry> {
         self.0.iter()
-    }
-
-    /// Those that no other covers.
-    pub(crate) fn visible(&self) -> impl Iterator<Item = &MountEntry> {
-        self.iter().filter(|mount| self.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id))
     }
 
     /// `mount`, the one that it is mounted on, and so on.

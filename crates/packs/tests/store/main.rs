@@ -1,11 +1,9 @@
 //! Packs in a real store. Each scenario runs against a directory, and against a Garage of one node and of three.
 
 mod collection;
-mod disk_cache;
 mod faults;
 mod gateway;
 mod reading;
-mod services;
 mod sharing;
 mod site;
 mod tries;

@@ -73,8 +73,8 @@ impl Checkpoints {
             return Ok(0);
         }
         let file = File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        let (kept, wanted) = (file.metadata().at(&path)?.len(), bytes + bytes / 16);
-        if kept > bytes + bytes / 8 {
+        let (kept, wanted) = (file.metadata().at(&path)?.len(), bytes + bytes / 8);
+        if kept > bytes + bytes / 4 {
             file.set_len(wanted).at(&path)?;
         } else if kept < bytes && files::has_room(&file, wanted - kept + 2 * RESERVE_BYTES) {
             rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, wanted)
@@ -200,7 +200,7 @@ impl Write for Paced<'_> {
 mod tests {
     use deputy_proto::ServerId;
     use deputy_replica::Membership;
-    use deputy_shard::{Config, Shard};
+    use deputy_shard::{Build, Config, Shard};
 
     use super::*;
     use crate::disk::tmpfs::Tmpfs;
@@ -216,7 +216,14 @@ mod tests {
         prepare(&disk.0).unwrap();
 
         let (recall_timeout, reconnect_window, policy) = Default::default();
-        let config = Config { id: ShardId(0), shards: 1, recall_timeout, reconnect_window, policy };
+        let config = Config {
+            id: ShardId(0),
+            shards: 1,
+            build: Build::THIS,
+            recall_timeout,
+            reconnect_window,
+            policy,
+        };
         let header = Header {
             position: Position::default(),
             members: Membership {

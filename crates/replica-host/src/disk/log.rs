@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use deputy_proto::{ShardId, decode, encode};
 use deputy_replica::{Entry, HardState, LogWrite, Payload, Position};
-use lz4::block::CompressionMode;
 use parking_lot::RwLock;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::{Entry as Record, EntryType};
@@ -26,8 +25,6 @@ pub(super) const RESERVE_BYTES: u64 = 32 << 20;
 const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
 /// Dead files are kept, for reuse, until the log is this large.
 const PURGE_SIZE: ReadableSize = ReadableSize::mb(128);
-/// Gives up sooner on bytes that do not compress, such as those of most small files.
-const COMPRESSION: CompressionMode = CompressionMode::FAST(8);
 const STATE_KEY: &[u8] = b"standing";
 /// A group number is a shard's number, plus this for each time that its log was cleared.
 const GENERATION: u64 = 1 << 16;
@@ -80,12 +77,6 @@ impl Log {
     fn group(&self, shard: ShardId) -> Option<u64> {
         let groups = self.0.engine.raft_groups().into_iter();
         groups.filter(|group| *group != SCRATCH_GROUP && group % GENERATION == u64::from(shard.0)).max()
-    }
-
-    /// It has nothing of any shard after the first so many.
-    pub(crate) fn shards(&self) -> u16 {
-        let groups = self.0.engine.raft_groups().into_iter().filter(|group| *group != SCRATCH_GROUP);
-        groups.map(|group| (group % GENERATION + 1) as u16).max().unwrap_or(0)
     }
 
     pub(super) fn is_blank(&self, shard: ShardId) -> bool {
@@ -226,7 +217,7 @@ fn compress(Entry { position, payload }: Entry) -> io::Result<Record> {
             (record.entry_type, record.context) = (EntryType::EntryConfChange, encode(&members).into());
         }
     }
-    record.data = lz4::block::compress(&record.data, Some(COMPRESSION), true)?.into();
+    record.data = lz4::block::compress(&record.data, None, true)?.into();
     Ok(record)
 }
 
@@ -261,7 +252,7 @@ pub(super) mod tests {
     fn dead_files_that_a_crash_left_before_a_gap_are_deleted() {
         let dir = tempfile::tempdir().unwrap();
         let identity = Identity { cluster: 7, server: ServerId(0), shards: 1 };
-        let log = disk::open(dir.path(), identity, deputy_proto::Format::NEWEST).unwrap();
+        let log = disk::open(dir.path(), identity).unwrap();
         let mut writer = log.writer(ShardId(0));
         for index in 1..=300 {
             writer.write(append(index)).unwrap();
@@ -283,10 +274,7 @@ pub(super) mod tests {
         assert!(has_gap(), "the purge kept no file for reuse");
 
         for _ in 0..2 {
-            let (_, entries) = disk::open(crashed.path(), identity, deputy_proto::Format::NEWEST)
-                .unwrap()
-                .reader(ShardId(0))
-                .load(0);
+            let (_, entries) = disk::open(crashed.path(), identity).unwrap().reader(ShardId(0)).load(0);
             assert!(entries.into_iter().eq((261..=300).map(entry)));
             assert!(!has_gap());
         }

@@ -25,11 +25,10 @@ mod tmpfs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use deputy_proto::{Format, ServerId, ShardId};
+use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Finished, Job, LogWrite, Machine, Stored, initial_placement};
 
 pub(crate) use self::checkpoints::Checkpoints;
-pub use self::claim::mark_format;
 pub use self::error::DiskError;
 pub use self::identity::Identity;
 pub(crate) use self::log::{Log, LogReader, LogWriter};
@@ -57,7 +56,7 @@ pub fn format(
     servers: &[ServerId],
     replicas: usize,
 ) -> Result<(), DiskError> {
-    let log = open(dir, identity, Format::NEWEST)?;
+    let log = open(dir, identity)?;
     for shard in (0..identity.shards).map(ShardId) {
         let placement = initial_placement(shard, servers, replicas);
         let mut writer = log.writer(shard);
@@ -71,15 +70,9 @@ pub fn format(
     Ok(())
 }
 
-/// The format that the disk in `dir` has, or will have once it is opened. A blank one may be joining a cluster in the
-/// middle of an upgrade, so it gets the oldest that will do.
-pub fn disk_format(dir: &Path, identity: Identity) -> Format {
-    claim::marked_format(dir, identity).unwrap_or(Format::OLDEST).max(Format::OLDEST_WRITTEN)
-}
-
 /// Opens the disk, or claims a blank one.
-pub(crate) fn open(dir: &Path, identity: Identity, if_blank: Format) -> Result<Log, DiskError> {
-    let lock = claim::claim(dir, identity, if_blank)?;
+pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
+    let lock = claim::claim(dir, identity)?;
     // They hold every name and the bytes of small writes. `dir` itself is the operator's, and may have other uses.
     for name in [log::DIR, log::DAMAGED_DIR, checkpoints::DIR] {
         files::make_private(&dir.join(name))?;

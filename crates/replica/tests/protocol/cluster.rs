@@ -160,13 +160,18 @@ impl Cluster {
     }
 
     /// Does what `deputy override` does, where only `numbers` answer it.
-    pub(crate) fn try_override(&mut self, numbers: &[usize], asked: &Override) -> Result<Choice, Refusal> {
+    pub(crate) fn try_override(
+        &mut self,
+        numbers: &[usize],
+        asked: &Override,
+    ) -> Result<Option<Choice>, Refusal> {
         asked.run(&mut Operator::new(self, numbers))
     }
 
     /// The same, with all others named as stopped, whether they are or not.
-    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Choice, Refusal> {
-        self.try_override(numbers, &self.naming_all_but(numbers))
+    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Option<Choice>, Refusal> {
+        let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
+        self.try_override(numbers, &Override { from: None, stopped: ids(&others) })
     }
 
     /// The same, and it must be taken.
@@ -174,17 +179,7 @@ impl Cluster {
         self.override_among(numbers).unwrap();
     }
 
-    /// What the command does last, if the shard does not serve by itself.
-    pub(crate) fn finish_override(&mut self, numbers: &[usize], choice: &Choice) -> bool {
-        self.naming_all_but(numbers).finish(&mut Operator::new(self, numbers), choice).unwrap()
-    }
-
-    fn naming_all_but(&self, numbers: &[usize]) -> Override {
-        let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
-        Override { from: None, stopped: ids(&others), replicas: None }
-    }
-
-    /// An override that must be taken. This takes what they go on with for the history.
+    /// The same, and it takes what they go on with for the history.
     pub(crate) fn go_on_with(&mut self, numbers: &[usize]) {
         self.override_all(numbers);
         self.until("they go on", |cluster| numbers.iter().any(|it| cluster.leader() == Some(*it)));

@@ -9,7 +9,6 @@ use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
 use crate::budget::Reservation;
-use crate::formats::Registration;
 
 const MAIL: Token = Token(usize::MAX);
 
@@ -18,7 +17,6 @@ pub(crate) enum Mail {
         link: Box<Link>,
         who: Principal,
         reservation: Reservation,
-        registration: Registration,
         serial: u64,
     },
     Reply {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_net::Roster;
-use deputy_proto::{Note, ServerId, ShardId};
+use deputy_proto::{Note, ShardId};
 use deputy_replica::PeerMessage;
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,6 @@ pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
     Note { from: ShardId, to: ShardId, note: Note, may_relay: bool },
     Roster(Roster),
-    Founders(Vec<(ShardId, Vec<ServerId>)>),
-    Load(deputy_balance::Report),
-    Order(ShardId, deputy_balance::Order),
     Capacity(capacity::Report),
     Census { shard: ShardId, census: Bytes, may_relay: bool },
 }
@@ -31,12 +28,7 @@ impl PeerFrame {
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
                 PeerFrame::Census { census, .. } => census.len(),
-                PeerFrame::Note { .. }
-                | PeerFrame::Roster(_)
-                | PeerFrame::Founders(_)
-                | PeerFrame::Load(_)
-                | PeerFrame::Order(..)
-                | PeerFrame::Capacity(_) => 0,
+                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
             }
     }
 }

@@ -37,7 +37,14 @@ fn damage(cluster: &TestCluster, server: ServerId, edit: impl FnOnce(&mut Namesp
         let mut snapshot = replica.machine().snapshot();
         edit(snapshot.namespace_mut());
         let mut core = Shard::restore(
-            Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window, policy: Default::default() },
+            Config {
+                id: ROOT_SHARD,
+                shards,
+                build: deputy_shard::Build::THIS,
+                recall_timeout,
+                reconnect_window,
+                policy: Default::default(),
+            },
             snapshot,
         );
         if replica.is_leading() {
@@ -99,7 +106,7 @@ fn a_cluster_that_has_stored_files_is_not_formed_again() {
     let (done, uploaded) = mpsc::channel();
     let packs = Packs::new(Store::open(&cluster.description).unwrap(), 0);
     let pack = PackId { shard: ROOT_SHARD, session: SessionId(1), batch: Seq(1) };
-    packs.upload(pack, vec!["contents".into()], false, move |_| done.send(()).unwrap());
+    packs.upload(pack, vec!["contents".into()], false, move || done.send(()).unwrap());
     uploaded.recv().unwrap();
 
     let settings = cluster.settings(FIRST);

@@ -9,5 +9,4 @@ mod hostile;
 mod marks;
 mod membership;
 mod roles;
-mod upgrades;
 mod wire;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_liveness::{Liveness, ShardView};
+use deputy_liveness::{Liveness, ShardView, StoreTest};
 use deputy_proto::{ConnId, Instant, MountKey, Principal, RecallTimer, Reply, SessionId};
 
 use super::Leader;
@@ -24,6 +24,10 @@ pub(crate) struct View<'a> {
 }
 
 impl Leader {
+    pub(crate) fn liveness(&self) -> &Liveness {
+        &self.liveness
+    }
+
     pub(crate) fn with_liveness<T>(
         &mut self,
         state: &State,
@@ -32,27 +36,23 @@ impl Leader {
     ) -> T {
         let Leader { liveness, arbiter, clients, intake, pipeline, .. } = self;
         let result = work(liveness, &View { state, recalls: arbiter.recalls(), clients, intake, pipeline });
-        self.obey_liveness(state, out);
+        self.obey_liveness(out);
         result
     }
 
-    pub(super) fn obey_liveness(&mut self, state: &State, out: &mut VecDeque<Output>) {
+    pub(super) fn obey_liveness(&mut self, out: &mut VecDeque<Output>) {
         use deputy_liveness::Output as Order;
         while let Some(order) = self.liveness.poll_output() {
             match order {
                 Order::Reply { conn, reply } => out.push_back(Output::Reply { conn, reply }),
-                Order::Say { session, reply } => self.clients.send(session, reply, out),
+                Order::Tell { session, reply } => self.clients.send(session, reply, out),
                 Order::Hail => self.hail(out),
                 Order::Note { to, note } => out.push_back(Output::Note { to, note }),
+                Order::TestStore(test) => out.push_back(Output::TestStore(test)),
                 Order::Prove { session, renewal } => self.pipeline.add_renewal(session, renewal),
                 Order::Extend { session, timer } => {
                     let abandoned = self.arbiter.abandoned_flushes(session);
                     self.intake.push(Command::Extend { session, timer, abandoned });
-                }
-                Order::Overdue { session } => {
-                    if self.arbiter.name_grants().withhold_from(state, session) {
-                        self.intake.push(Command::Away { session });
-                    }
                 }
                 Order::Forfeit { session } => self.intake.push(Command::Forfeit { session }),
                 Order::Evict { session, reason } => self.intake.push(Command::Evict { session, reason }),
@@ -77,6 +77,17 @@ impl Leader {
         self.liveness.now()
     }
 
+    pub(crate) fn on_store_tested(
+        &mut self,
+        now: Instant,
+        (test, has_passed): (StoreTest, bool),
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        self.advance_clock(now, state, out);
+        self.with_liveness(state, out, |liveness, _| liveness.on_store_tested(now, test, has_passed));
+    }
+
     pub(crate) fn on_disconnect(&mut self, conn: ConnId, state: &State, out: &mut VecDeque<Output>) {
         self.with_liveness(state, out, |liveness, shard| liveness.on_disconnect(conn, shard));
         self.clients.disconnect(conn);
@@ -98,14 +109,6 @@ impl ShardView for View<'_> {
 
     fn session_on(&self, conn: ConnId) -> Option<SessionId> {
         self.clients.session_on(conn)
-    }
-
-    fn is_connected(&self, session: SessionId) -> bool {
-        self.clients.is_connected(session)
-    }
-
-    fn term(&self) -> u64 {
-        self.state.recalls().leader_number()
     }
 
     fn is_owned_by(&self, session: SessionId, who: Principal) -> bool {

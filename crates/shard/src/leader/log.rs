@@ -45,10 +45,6 @@ impl Leader {
         Some(Entry { time, basis: state.basis(), queries, recalls, early_grants, commands, decisions })
     }
 
-    pub(crate) fn has_entries_in_flight(&self) -> bool {
-        self.pipeline.proposed() > self.pipeline.applied()
-    }
-
     /// Acts on the oldest proposal having been applied.
     pub(crate) fn on_applied(
         &mut self,
@@ -60,12 +56,8 @@ impl Leader {
         let is_prompt = self.with_liveness(state, out, |liveness, shard| liveness.is_prompt(now, shard));
         self.advance_clock(now, state, out);
         let renewals = self.pipeline.on_applied();
-        self.announce_shards(state, out);
         self.start_index(state, out);
-        let policy = self
-            .clients
-            .headroom()
-            .restrict(&self.config.policy.with_resident_packs(state.residents().count()));
+        let policy = self.clients.headroom().restrict(&self.config.policy);
         self.is_crowded = state.residents().memory_bytes() > policy.crowded_above_bytes;
         let (events, freed) = events.into_parts();
         events.into_iter().for_each(|event| self.on_event(event, state, out));
@@ -74,7 +66,6 @@ impl Leader {
             arbiter.on_applied(round);
             arbiter.arbitrate(round);
         });
-        self.advance_repairs(state, out);
         self.vet_after_entry(state, out);
         self.renew(renewals, is_prompt, state, out);
         self.with_liveness(state, out, |liveness, shard| liveness.on_applied(now, shard));
@@ -83,8 +74,10 @@ impl Leader {
     fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
         match event {
             Event::Reply(session, reply) => {
-                if let Reply::Prepared { .. } = reply {
-                    self.send_vote(session, state, out);
+                match reply {
+                    Reply::Prepared { .. } => self.send_vote(session, state, out),
+                    Reply::Bounced { .. } => self.vetting.on_rewound(session),
+                    _ => {}
                 }
                 self.clients.send(session, reply, out)
             }
@@ -127,7 +120,6 @@ impl Leader {
                 self.with_liveness(state, out, |liveness, _| liveness.on_forfeited(session));
                 self.send_forfeit(session, state, out);
             }
-            Event::Away(session) => self.arbiter.name_grants().on_away(session),
             Event::Resolved => self.arbiter.on_doubt_resolved(),
             Event::Ended(session) => {
                 self.arbiter.on_ended(self.liveness.now(), session);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Moment, Seq, SessionId, Timestamp};
+use deputy_proto::{Instant, Moment, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::skip::Skip;
@@ -21,7 +21,7 @@ const COLD_ERAS: u64 = 32;
 pub(super) struct History {
     era: u64,
     now: Moment,
-    /// When the era's first leader was started. In format 6 it is the date, less the log's time, which stands still while no leader runs.
+    /// Only for format 6: the date, less the log's time, which stands still while no leader runs.
     origin: Option<Timestamp>,
     /// By so many eras, the ids that format 6 skipped for downtime have run ahead of `era`.
     ahead: u64,
@@ -32,24 +32,6 @@ pub(super) struct History {
 impl History {
     pub(super) fn era(&self) -> u64 {
         self.era
-    }
-
-    pub(super) fn era_began(&self) -> Timestamp {
-        self.origin.unwrap_or_default()
-    }
-
-    /// The watermark of a session that opens now: the microsecond at which its era began.
-    ///
-    /// If servers and store are restored together, an era comes again, with the same ids of sessions. A late upload of the
-    /// lost history must not have the name of a new pack. The first era never comes again.
-    pub(super) fn first_watermark(&self) -> Seq {
-        let micros = self.era_began().0.cast_unsigned() / 1000;
-        Seq(if self.era == 0 { 0 } else { micros })
-    }
-
-    /// For each leader, before its `era` is entered.
-    pub(super) fn date_era(&mut self, era: u64, started: Timestamp) {
-        self.origin = self.origin.filter(|_| era <= self.era).or(Some(started));
     }
 
     pub(super) fn now(&self) -> Moment {

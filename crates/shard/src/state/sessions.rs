@@ -43,10 +43,6 @@ impl Session {
         MountKey(FxBuildHasher.hash_one((self.owner.0, &self.label)))
     }
 
-    pub(crate) fn owner(&self) -> Principal {
-        self.owner
-    }
-
     pub(crate) fn is_owned_by(&self, who: Principal) -> bool {
         self.owner == who
     }
@@ -121,11 +117,6 @@ impl Session {
     pub(super) fn save_batch(&mut self, changes: u64, last_dir: Option<Ino>) {
         (self.saved, self.is_used, self.has_bounced) = (self.saved.next(), true, false);
         (self.changes, self.last_dir) = (self.changes + changes, last_dir.unwrap_or(self.last_dir));
-    }
-
-    /// Only for one that has just opened.
-    pub(super) fn begin_after(&mut self, watermark: Seq) {
-        self.saved = watermark;
     }
 
     pub(super) fn save_handback(&mut self) {
@@ -238,15 +229,6 @@ impl Sessions {
         })
     }
 
-    pub(crate) fn is_at_a_limit(&self, limits: &Limits) -> bool {
-        self.live.len() >= limits.sessions
-            || self.opened_by.values().any(|&opened| opened >= limits.sessions_per_certificate)
-    }
-
-    pub(crate) fn has_any_of(&self, owner: Principal) -> bool {
-        self.opened_by.contains_key(&owner)
-    }
-
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
     }
@@ -325,9 +307,7 @@ mod tests {
             (Sessions::default(), Limits { sessions_per_certificate: 1, ..Limits::default() });
         let mut open = |who| sessions.open(Principal(who), String::new(), &limits);
         assert_eq!([open(1), open(1), open(2)], [Some(SessionId(1)), None, Some(SessionId(2))]);
-        assert!(sessions.is_at_a_limit(&limits));
-        [1, 2].into_iter().for_each(|id| _ = sessions.end(SessionId(id), &limits));
-        assert!(!sessions.is_at_a_limit(&limits));
+        sessions.end(SessionId(1), &limits);
         assert_eq!(sessions.open(Principal(1), String::new(), &limits), Some(SessionId(3)));
     }
 }

@@ -4,16 +4,15 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deputy_namespace::{BirthPage, Inode, Namespace, Rows, StampPage};
+use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    Charge, DecodeError, Extent, Format, Ino, Opening, PackId, PackRange, Principal, Residence, Retired,
-    SessionId, ShardId, Xattrs, decode_next, encode_into, stable_hash,
+    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, SessionId, ShardId, Xattrs,
+    decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::confirmed::ConfirmedPacks;
-use super::growth::Growth;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
@@ -38,31 +37,16 @@ pub enum RestoreError {
 #[expect(clippy::large_enum_variant, reason = "they are made one at a time")]
 enum Item<'a> {
     Head(Cow<'a, State>),
-    /// Only in checkpoints of format 6.
     Inode(Ino, Cow<'a, Inode>),
     Xattrs(Ino, Xattrs),
     Forward(Ino, ShardId),
     Readers(u64, Cow<'a, Page>),
     Split(Ino, Arc<Split>),
     Resident(PackId, Arc<Pack>),
-    End {
-        inodes: u64,
-    },
+    End { inodes: u64 },
     Watch(Ino, SessionId),
     Format(Format),
     ConfirmedPacks(Arc<ConfirmedPacks>),
-    SpentSession(SessionId),
-    Opening((Principal, Opening), SessionId),
-    Stamps(u64, Cow<'a, StampPage>),
-    Revoked(Principal),
-    Growth(Growth),
-    Charges(u64, Cow<'a, StampPage<Charge>>),
-    Away(SessionId),
-    Inodes(Rows<'a>),
-    Births(u64, Cow<'a, BirthPage>),
-    /// For `make test-upgrade`. It must stay last.
-    #[cfg(feature = "next-format")]
-    Next(u64),
 }
 
 impl Snapshot {
@@ -72,10 +56,6 @@ impl Snapshot {
 
     pub(crate) fn into_state(self) -> State {
         self.0
-    }
-
-    pub fn format(&self) -> Format {
-        self.0.format
     }
 
     pub(crate) fn basis(&self) -> Basis {
@@ -148,25 +128,8 @@ impl Snapshot {
                         restored = Some(State { tree: Namespace::empty(head.id), ..head.into_owned() })
                     }
                     (Item::Format(format), Some(state)) => state.format = format,
-                    #[cfg(feature = "next-format")]
-                    (Item::Next(welcomes), Some(state)) => state.welcomes = welcomes,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
-                    (Item::Inodes(rows), Some(state)) => {
-                        for row in rows.into_inodes() {
-                            let (ino, inode) = row.ok_or(RestoreError::Incomplete)?;
-                            state.tree.insert(ino, inode);
-                        }
-                    }
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
-                    (Item::Stamps(number, page), Some(state)) => {
-                        state.tree.restore_stamps(number, page.into_owned())
-                    }
-                    (Item::Charges(number, page), Some(state)) => {
-                        state.tree.restore_charges(number, page.into_owned())
-                    }
-                    (Item::Births(number, page), Some(state)) => {
-                        state.tree.restore_births(number, page.into_owned())
-                    }
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
                     (Item::Readers(number, page), Some(state)) => {
                         state.rights.restore_readers(number, page.into_owned())
@@ -177,11 +140,6 @@ impl Snapshot {
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
-                    (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
-                    (Item::SpentSession(id), Some(state)) => drop(state.spent_sessions.insert(id)),
-                    (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
-                    (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
-                    (Item::Opening(key, session), Some(state)) => state.openings.insert(key, session),
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
                     }
@@ -204,28 +162,16 @@ impl Snapshot {
 
     fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, residents, .. } = &self.0;
-        let format = [Item::Format(self.0.format)];
-        #[cfg(feature = "next-format")]
-        let format =
-            format.into_iter().chain((self.0.format >= Format::Next).then_some(Item::Next(self.0.welcomes)));
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
-            .chain(format)
-            .chain(tree.rows().map(Item::Inodes))
+            .chain([Item::Format(self.0.format)])
+            .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
-            .chain(tree.stamp_pages().map(|(number, page)| Item::Stamps(number, Cow::Borrowed(page))))
-            .chain(tree.charge_pages().map(|(number, page)| Item::Charges(number, Cow::Borrowed(page))))
-            .chain(tree.birth_pages().map(|(number, page)| Item::Births(number, Cow::Borrowed(page))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
-            .chain(self.0.away.iter().copied().map(Item::Away))
-            .chain(self.0.spent_sessions.iter().copied().map(Item::SpentSession))
-            .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
-            .chain(self.0.growth.clone().map(Item::Growth))
-            .chain(self.0.revoked.iter().copied().map(Item::Revoked))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }
 }

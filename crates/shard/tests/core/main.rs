@@ -1,9 +1,7 @@
 //! One shard core, spoken to directly: what no correct client says, and what no simulated cluster does.
 
 mod batches;
-mod beats;
 mod builds;
-mod cold_starts;
 mod expiry;
 mod liars;
 mod limits;
@@ -11,7 +9,6 @@ mod locks;
 mod overrides;
 mod pins;
 mod queueing;
-mod relaying;
 mod rig;
 mod rights;
 mod settings;

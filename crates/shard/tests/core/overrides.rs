@@ -6,7 +6,7 @@ use deputy_proto::{
 };
 use deputy_shard::{Repair, Shard};
 
-use crate::rig::{Rig, SECOND, config, create, place};
+use crate::rig::{Rig, SECOND, config};
 
 #[test]
 fn nothing_that_the_lost_entries_issued_is_issued_again() {
@@ -73,10 +73,7 @@ fn is_revived(is_loss_known: bool) -> bool {
         rig.shard.on_setback();
     }
     let (sent, label, in_touch_for, seen) = Default::default();
-    let reply = rig.send(
-        client,
-        Request::Hello { sent, resume: Some(session), opening: None, label, in_touch_for, seen },
-    );
+    let reply = rig.send(client, Request::Hello { sent, resume: Some(session), label, in_touch_for, seen });
     assert_eq!(matches!(reply, Some(Reply::Ended { .. })), rig.shard.sessions().is_empty());
     !rig.shard.sessions().is_empty()
 }
@@ -113,7 +110,7 @@ fn a_client_that_has_seen_more_than_the_shard_is_told_so() {
         rig.shard = Shard::restore(config(5 * SECOND), old);
         rig.shard.lead(Instant::default(), 1);
         let (sent, label, in_touch_for) = Default::default();
-        rig.send(client, Request::Hello { sent, resume, opening: None, label, in_touch_for, seen });
+        rig.send(client, Request::Hello { sent, resume, label, in_touch_for, seen });
         let has = |is_it: fn(&Reply) -> bool| rig.replies(client).iter().any(is_it);
         let told =
             (has(|it| matches!(it, Reply::GivenUp { .. })), has(|it| matches!(it, Reply::Welcome { .. })));
@@ -148,10 +145,7 @@ fn a_client_is_told_if_the_shard_has_lost_a_batch_that_it_had_prepared() {
         rig.shard.lead(Instant::default(), 1);
         let (sent, label, in_touch_for) = Default::default();
         let seen = Seen { prepared: Some((txn.session, at)), ..Seen::default() };
-        rig.send(
-            client,
-            Request::Hello { sent, resume: Some(txn.session), opening: None, label, in_touch_for, seen },
-        );
+        rig.send(client, Request::Hello { sent, resume: Some(txn.session), label, in_touch_for, seen });
         let replies = rig.replies(client);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::GivenUp { .. })), is_lost);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::Welcome { era: 1, .. })), !is_lost);
@@ -181,23 +175,4 @@ fn a_repair_replaces_no_inode_and_takes_no_number_that_may_yet_be_used() {
     rig.shard.lead(Instant::default(), 1);
     rig.join();
     assert!(repair(&mut rig, ungranted), "the new era has skipped it");
-}
-
-#[test]
-fn a_repair_changes_a_directory_only_once_its_holder_has_lost_it() {
-    let mut rig = Rig::new();
-    let (holder, other) = (rig.join(), rig.join());
-    rig.take_root(holder);
-    let dir = rig.numbers(holder).start;
-    rig.stream(
-        holder,
-        vec![create(place(Ino::ROOT, "dir"), deputy_proto::Target { ino: dir, kind: Kind::Dir })],
-    );
-    let parent = |rig: &Rig| rig.shard.namespace().get(dir).unwrap().dir().unwrap().parent;
-    rig.shard.repair(Repair::Parent { dir, stale: Ino::ROOT, parent: Ino(99) });
-    rig.commit();
-    assert!(matches!(rig.replies(holder).last(), Some(Reply::Recall(recall)) if recall.ino == dir));
-    assert_eq!(parent(&rig), Ino::ROOT);
-    rig.wait(6 * SECOND, &[other]);
-    assert_eq!(parent(&rig), Ino(99));
 }

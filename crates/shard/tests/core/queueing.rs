@@ -1,10 +1,10 @@
 //! Requests that wait in the server, on their way to the shard or to its log.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Batch, Distance, Ino, Instant, Intent, Note, Principal, Progress, Reply, Request, Seq, ServerId,
-    ShardId,
+    Batch, Distance, Instant, Note, Principal, Progress, Reply, Request, Seq, ServerId, ShardId,
 };
 use deputy_shard::ConnId;
 
@@ -96,10 +96,15 @@ fn a_client_that_never_stops_flooding_the_log_does_not_keep_a_dead_holder() {
 }
 
 #[test]
-fn a_holder_that_waits_for_the_store_behind_a_long_queue_is_not_evicted() {
-    let at = eviction(&mut recalled(), 40 * SECOND, |rig, age| {
+fn a_long_queue_does_not_make_a_slow_store_look_quick() {
+    let (mut rig, mut under_way, usual) = (recalled(), VecDeque::new(), 10 * SECOND);
+    let at = eviction(&mut rig, 4 * usual, |rig, age| {
         rig.shard.set_queue_wait(2 * SECOND);
-        report(rig, Progress::Uploading { age });
+        report(rig, Progress::Uploading { age, bytes: 1 });
+        under_way.extend(rig.store_tests.drain(..).map(|test| (age + usual, test)));
+        if let Some((_, test)) = under_way.pop_front_if(|(ends, _)| *ends <= age) {
+            rig.shard.on_store_tested(rig.now(), test, true);
+        }
     });
     assert_eq!(at, None);
 }
@@ -178,7 +183,7 @@ fn clients_that_wait_for_their_handshakes_behind_a_crowd_move_no_leader_until_th
 #[test]
 fn neither_a_trickle_of_newcomers_nor_a_small_crowd_keeps_a_leader_that_most_cannot_reach() {
     for (arrivals, stranded) in [(1, 100), (10, 4000)] {
-        let mut rig = joined_by(arrivals);
+        let rig = joined_by(arrivals);
         assert!(rig.shard.is_out_of_reach(rig.now(), stranded));
     }
 }
@@ -256,24 +261,4 @@ fn a_worker_that_blocks_for_good_does_not_keep_a_dead_holder() {
         gives_way |= rig.shard.is_out_of_reach(rig.now(), 100);
     });
     assert!(at.is_some() || gives_way, "known issue: a blocked worker keeps a dead holder");
-}
-
-/// Each would otherwise get it in turn, and lose it to the next by a recall.
-#[test]
-fn writers_that_wait_for_names_with_one_prefix_are_all_served_at_once() {
-    let mut rig = Rig::new();
-    let holder = rig.join();
-    rig.take_root(holder);
-    let writers = ["tmp.a", "tmp.b", "tmp.c"].map(|name| {
-        let (writer, name) = (rig.join(), deputy_proto::Name::new(name.as_bytes()).unwrap());
-        let range = deputy_proto::NameRange::sharing_prefix(&name, "tmp.".len());
-        rig.ask(writer, Ino::ROOT, Intent::Change { name, range });
-        writer
-    });
-    rig.create(holder, "first");
-    rig.leave(holder);
-    for writer in writers {
-        let last = rig.replies(writer).last();
-        assert!(matches!(last, Some(Reply::Answer { answer: Answer::Granted(_), .. })), "{last:?}");
-    }
 }

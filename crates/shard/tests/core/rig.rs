@@ -8,7 +8,7 @@ use deputy_proto::{
     PackId, Place, Principal, Progress, Query, QueryId, Question, Record, Reply, Request, Seq, SessionId,
     Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Config, ConnId, IndexJob, Output, Shard, Snapshot};
+use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot, StoreTest};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const TICK: Duration = Duration::from_millis(50);
@@ -17,6 +17,7 @@ pub(crate) fn config(recall_timeout: Duration) -> Config {
     Config {
         id: ShardId(0),
         shards: 2,
+        build: Build::THIS,
         recall_timeout,
         reconnect_window: 45 * SECOND,
         policy: Default::default(),
@@ -54,12 +55,12 @@ pub(crate) struct Rig {
     pub(crate) notes_on_their_way: Option<Vec<(ShardId, Note)>>,
     /// How many evictions the operator has been warned of.
     pub(crate) warnings: u64,
-    pub(crate) relay_offers: usize,
+    pub(crate) store_tests: Vec<StoreTest>,
     pub(crate) entries_at_a_time: usize,
     /// What the index has asked for.
     pub(crate) jobs: Vec<IndexJob>,
-    /// While this is `None`, each finds its packs unchanged at once.
-    pub(crate) roll_calls: Option<Vec<deputy_proto::RollCall>>,
+    /// While this is `None`, each finds its chunks sound at once.
+    pub(crate) inspections: Option<Vec<deputy_proto::Inspection>>,
     pub(crate) checkups: Vec<Checkup>,
     pub(crate) to_shelve: Vec<(PackId, bool)>,
     pub(crate) now: Instant,
@@ -90,10 +91,10 @@ impl Rig {
             last_note: None,
             notes_on_their_way: None,
             warnings: 0,
-            relay_offers: 0,
+            store_tests: Vec::new(),
             entries_at_a_time: usize::MAX,
             jobs: Vec::new(),
-            roll_calls: None,
+            inspections: None,
             checkups: Vec::new(),
             to_shelve: Vec::new(),
             now: Instant::default(),
@@ -130,7 +131,6 @@ impl Rig {
             Request::Hello {
                 sent: self.now,
                 resume,
-                opening: None,
                 label: String::new(),
                 seen: Default::default(),
                 in_touch_for: Default::default(),
@@ -238,7 +238,7 @@ impl Rig {
                     client,
                     Request::Renew {
                         sent: self.now,
-                        progress: Progress::Uploading { age: SECOND },
+                        progress: Progress::Uploading { age: SECOND, bytes: 1 },
                         distance: Distance::Near,
                     },
                 );
@@ -290,21 +290,18 @@ impl Rig {
                     self.warnings += 1;
                     continue;
                 }
-                Output::RelayOffer { .. } => {
-                    self.relay_offers += 1;
+                Output::TestStore(test) => {
+                    self.store_tests.push(test);
                     continue;
                 }
                 Output::Check(checkup) => {
                     self.checkups.push(checkup);
                     continue;
                 }
-                Output::RollCall(call) => {
-                    match &mut self.roll_calls {
-                        Some(held) => held.push(call),
-                        None => self.shard.on_called(
-                            call.number,
-                            Some(vec![Some(deputy_proto::Stamp(0)); call.packs.len()]),
-                        ),
+                Output::Inspect(inspection) => {
+                    match &mut self.inspections {
+                        Some(held) => held.push(inspection),
+                        None => self.shard.on_inspected(inspection.number, deputy_proto::Health::Sound),
                     }
                     continue;
                 }

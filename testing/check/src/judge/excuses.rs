@@ -56,14 +56,11 @@ impl Excuses {
                     excuses.patience.push((worker, Span { from: start, to: end }));
                     excuses.distant.push((worker, Span { from: start, to: end }));
                 }
-                (Harm::MountSilenced | Harm::MountWithoutStore, Some(worker)) => {
+                (Harm::MountSilenced, Some(worker)) => {
                     excuses.away.push((worker, span));
                     excuses
                         .patience
                         .push((worker, Span { from: start, to: end.min(start + RECALL_TIMEOUT) }));
-                    if fault.harm == Harm::MountWithoutStore {
-                        continue;
-                    }
                     let silence = last_silence.entry(worker).or_insert((start, end));
                     *silence = if start < silence.1 + RECOVERY {
                         (silence.0, end.max(silence.1))

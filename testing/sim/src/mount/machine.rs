@@ -6,9 +6,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, Handle, Purge, Resize};
-use deputy_filesystem::Filesystem;
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Instant, probe};
+use deputy_serve::Server;
 use fastrand::Rng;
 use futures_channel::oneshot;
 
@@ -27,7 +27,7 @@ pub(crate) struct Mount(pub(super) Rc<Machine>);
 
 pub(super) struct Machine {
     pub vfs: Vfs,
-    pub fs: Filesystem<Daemon>,
+    pub server: Server<Daemon>,
     pub scheduler: Scheduler,
     pub clock: Clock,
     pub rng: RefCell<Rng>,
@@ -41,10 +41,8 @@ pub(super) struct Machine {
     pub threads: RefCell<BTreeMap<Tid, ThreadStatus>>,
     /// The purges that have yet to drop their pages, and whether the client core has stopped waiting for each.
     pub purges: RefCell<Vec<(Purge, bool)>>,
-    /// Those that have not been answered.
-    pub resizes: RefCell<Vec<Resize>>,
-    /// When the last of the threads that get no processor will have one.
-    pub starved_until: Cell<Time>,
+    /// Those that have not been answered, and when each came.
+    pub resizes: RefCell<Vec<(Resize, Time)>>,
     last_number: Cell<u32>,
     outputs: RefCell<Vec<Output>>,
 }
@@ -54,8 +52,6 @@ pub(super) struct Machine {
 pub(super) struct ThreadStatus {
     pub is_own: bool,
     pub is_making_name: bool,
-    pub is_removing_dir: bool,
-    pub is_exchanging: bool,
     pub is_revalidating: bool,
     /// Its system call can't be read, as with io_uring.
     pub hides_call: bool,
@@ -72,8 +68,6 @@ pub(super) struct ThreadStatus {
     pub is_cutting: bool,
     /// The kernel's work is too quick to count.
     pub run_time: Duration,
-    /// The time since then has yet to be added.
-    pub computes_since: Option<Time>,
 }
 
 pub(super) struct Request {
@@ -84,12 +78,12 @@ pub(super) struct Request {
     pub stall: Duration,
 }
 
-/// The file system's host.
+/// The server's host.
 pub(super) struct Daemon(Weak<Machine>, pub(super) Linux);
 
 impl Daemon {
     pub(super) fn machine(&self) -> Rc<Machine> {
-        self.0.upgrade().expect("the machine owns the file system")
+        self.0.upgrade().expect("the machine owns the server")
     }
 }
 
@@ -110,18 +104,17 @@ pub(crate) enum Output {
 }
 
 impl Mount {
-    pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool, is_claimed: bool) -> Mount {
+    pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
         let (scheduler, programs, requests, calls, threads) = Default::default();
         let (purges, resizes, last_number, outputs) = Default::default();
         let linux = match rng.u8(..4) {
-            _ if is_claimed => Linux::V7Claimed,
             0 => Linux::V6_1,
             1 => Linux::V7WithoutSyncfs,
             _ => Linux::V7,
         };
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
-            fs: Filesystem::new(Daemon(Weak::clone(machine), linux)),
+            server: Server::new(Daemon(Weak::clone(machine), linux)),
             linux,
             rng: rng.into(),
             scheduler,
@@ -133,7 +126,6 @@ impl Mount {
             threads,
             purges,
             resizes,
-            starved_until: Cell::default(),
             last_number,
             outputs,
         }))
@@ -150,7 +142,7 @@ impl Mount {
                 // The kernel lets other requests go first.
                 let delay = any_span(&mut machine.rng.borrow_mut(), MAX_PREEMPTION);
                 machine.scheduler.sleep(delay).await;
-                machine.fs.forget(node, lookups).await;
+                machine.server.forget(node, lookups).await;
             });
         }
     }
@@ -162,17 +154,7 @@ impl Mount {
     pub(crate) fn begin_purge(&self, purge: Purge) {
         self.0.trace(|| format!("begins {purge:?}"));
         self.0.purges.borrow_mut().push((purge, false));
-        self.0.fs.begin_purge(purge);
-    }
-
-    /// The files whose purges may be waiting for a page that a starved thread has locked.
-    pub(crate) fn purges_behind_a_starved_thread(&self, now: Time) -> Vec<Ino> {
-        let is_locked = |ino| {
-            self.0.vfs.inode(deputy_kernel_cache::NodeId::of(ino)).is_some_and(|it| !it.page.lock.is_free())
-        };
-        let purges = self.0.purges.borrow();
-        let awaited = purges.iter().filter(|(_, is_late)| !is_late).map(|(it, _)| it.ino);
-        awaited.filter(|&ino| now <= self.0.starved_until.get() && is_locked(ino)).collect()
+        self.0.server.begin_purge(purge);
     }
 
     pub(crate) fn end_purge(&self, ino: Ino) {
@@ -181,13 +163,13 @@ impl Mount {
             probe::reached("mount: a right went before its pages");
             *is_late = true;
         }
-        self.0.fs.end_purge(ino);
+        self.0.server.end_purge(ino);
     }
 
-    pub(crate) fn begin_resize(&self, resize: Box<Resize>) {
+    pub(crate) fn begin_resize(&self, now: Time, resize: Box<Resize>) {
         self.0.trace(|| format!("begins {resize:?}"));
-        self.0.resizes.borrow_mut().push(*resize);
-        self.0.fs.begin_resize(resize);
+        self.0.resizes.borrow_mut().push((*resize, now));
+        self.0.server.begin_resize(resize);
     }
 
     pub(crate) fn take_outputs(&self) -> Vec<Output> {
@@ -235,12 +217,6 @@ impl Machine {
             any_span(rng, most)
         };
         self.scheduler.sleep(delay).await;
-    }
-
-    /// Keeps the calling thread from a processor.
-    pub(super) async fn starve(&self, span: Duration) {
-        self.starved_until.update(|until| until.max(self.scheduler.now() + span));
-        self.scheduler.sleep(span).await;
     }
 
     /// Between two steps of one of the daemon's tasks.

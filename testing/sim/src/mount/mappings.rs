@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use deputy_filesystem::{Errno, Opening, Result, WriteRequest};
 use deputy_proto::probe;
+use deputy_serve::{Errno, Opening, Result, WriteRequest};
 
 use super::files::File;
 use super::inode::Inode;
@@ -85,12 +85,8 @@ impl Thread {
         let inode = file.inode();
         while inode.attr().size > 0 {
             self.fault(file).await?;
-            let lock = self.lock_page(inode).await;
-            if inode.page.ahead.borrow().contains(&at) {
-                // The page would have the store, and the file either.
-                drop(lock);
-                self.preempt().await;
-            } else if let Some(bytes) = &mut *inode.page.bytes.borrow_mut() {
+            let _lock = self.lock_page(inode).await;
+            if let Some(bytes) = &mut *inode.page.bytes.borrow_mut() {
                 bytes.resize(bytes.len().max(at as usize + 1), 0);
                 bytes[at as usize] = byte;
                 inode.page.dirtier.set(Some(file.handle()));

@@ -17,10 +17,6 @@ pub(super) struct Page {
     pub dirtier: Cell<Option<Handle>>,
     /// It has taken a store since it was filled.
     pub has_stores: Cell<bool>,
-    /// The bytes of a write that it has taken, and that has not been answered.
-    pub ahead: RefCell<Range<u64>>,
-    /// How many writes it has taken.
-    pub writes: Cell<u32>,
     /// A truncation has this to itself: `fuse_set_nowrite`.
     pub write_backs: Lock,
     pub failed_write_backs: Cell<u32>,

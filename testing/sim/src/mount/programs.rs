@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Done, SetAttr, SetTime};
-use deputy_filesystem::{ClientCore, Errno, Opening, Result};
 use deputy_proto::{Name, Timestamp};
+use deputy_serve::{ClientCore, Errno, Opening, Result};
 use fastrand::Rng;
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
@@ -92,8 +92,6 @@ pub(crate) struct Mix {
     dirs: usize,
     files: usize,
     odds: Odds,
-    /// Half of the renames are exchanges.
-    exchanges: bool,
     /// How a program that writes opens its file.
     write_flags: &'static [i32],
 }
@@ -127,8 +125,6 @@ impl Mix {
             dirs: rng.usize(2..=3),
             files: if changes.contains(&Link) { 3 } else { rng.usize(1..=depth + 1) },
             odds,
-            // It takes no draw, so that the other runs stay as they were.
-            exchanges: rng.clone().u8(..4) == 0,
             write_flags,
         }
     }
@@ -140,7 +136,6 @@ struct Program {
     cwd: Rc<Dentry>,
     held: Option<Rc<Dentry>>,
     files: Vec<File>,
-    is_exchanging: bool,
 }
 
 impl Mount {
@@ -150,14 +145,8 @@ impl Mount {
         let mut thread = Thread::new(Rc::clone(&machine), mix.odds);
         // Only some run at a low priority.
         thread.odds.starved *= u32::from(thread.rng.bool());
-        let program = Program {
-            thread,
-            mix,
-            cwd: Rc::clone(&machine.vfs.root),
-            held: None,
-            files: Vec::new(),
-            is_exchanging: false,
-        };
+        let program =
+            Program { thread, mix, cwd: Rc::clone(&machine.vfs.root), held: None, files: Vec::new() };
         machine.programs.update(|count| count + 1);
         self.0.scheduler.spawn(Side::Kernel, async move {
             program.run(budget, rest, stop).await;
@@ -192,10 +181,8 @@ impl Program {
         if self.thread.rng.bool() {
             return self.thread.asleep(self.thread.machine.scheduler.sleep(span)).await;
         }
-        let now = self.thread.machine.scheduler.now();
-        self.thread.set(|status| status.computes_since = Some(now));
         self.thread.machine.scheduler.sleep(span).await;
-        self.thread.set(|status| (status.run_time, status.computes_since) = (status.run_time + span, None));
+        self.thread.set(|status| status.run_time += span);
     }
 
     async fn system_call(&mut self, step: Step) {
@@ -227,8 +214,6 @@ impl Program {
         });
 
         self.thread.set(|status| status.is_making_name = matches!(step, Rename | MoveDir | Mkdir | Link));
-        self.is_exchanging = self.mix.exchanges && matches!(step, Rename | MoveDir) && self.thread.rng.bool();
-        self.thread.set(|status| status.is_removing_dir = step == Rmdir);
         self.thread.can_start_over = true;
         self.thread.found.clear();
         self.thread.machine.output(Output::Enter(self.thread.id));
@@ -254,8 +239,9 @@ impl Program {
     /// `deputy loss --accept`
     fn accept_loss(&self) {
         self.thread.machine.spawn_daemon(async |machine| {
-            let call =
-                |call| machine.fs.host().call(CallId(machine.next_number().into()), Caller::default(), call);
+            let call = |call| {
+                machine.server.host().call(CallId(machine.next_number().into()), Caller::default(), call)
+            };
             if let Ok(Done::Losses(losses)) = call(Call::ShowLoss).await {
                 let _ = call(Call::AcceptLoss { seen: losses.latest }).await;
             }
@@ -323,7 +309,7 @@ impl Program {
             Mkdir => thread.mkdir(path).await?,
             Link => thread.link(path, other).await?,
             Unlink | Rmdir => thread.remove(path).await?,
-            Rename | MoveDir => thread.rename(path, other, self.is_exchanging).await?,
+            Rename | MoveDir => thread.rename(path, other).await?,
             Truncate | SetTimeBack | Chmod | Chown | ChmodDir => {
                 let (dentry, set) = (thread.resolve(path).await?, any_change(step, &mut thread.rng));
                 if step == Truncate {

@@ -4,14 +4,10 @@
 //! inject faults serve both scripted scenarios and the random schedules of [`crate::run_seed`].
 
 mod audit;
-mod balancing;
-mod beat;
 mod clients;
 mod faults;
-mod growth;
 mod mounts;
 mod overrides;
-mod relaying;
 mod servers;
 mod sharing;
 mod sweep;
@@ -22,9 +18,8 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, Purge, Resize};
 use deputy_net::redial_interval;
-use deputy_packs::relay;
-use deputy_proto::{Checkup, Note, PackId, Resident, RollCall, ServerId, ShardId};
-use deputy_shard::IndexJob;
+use deputy_proto::{Checkup, Inspection, Note, PackId, Resident, ServerId, ShardId};
+use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
@@ -68,8 +63,6 @@ enum Event {
     },
     Patrol,
     Collect,
-    Balance,
-    Grow,
     Sharing(Step),
 }
 
@@ -88,18 +81,12 @@ enum ReplicaEvent {
     Work,
     Logged,
     Finished,
-    Relay(RelayStep),
+    StoreTested(StoreTest),
     Index(IndexJob),
     ListSharedPacks,
     Check(Checkup),
-    RollCall(RollCall),
-    Timed(u64),
+    Inspect(Inspection),
     Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },
-}
-
-enum RelayStep {
-    Tested { test: relay::Test, gives_up: Option<Time> },
-    Written { ticket: relay::Ticket, write: crate::store::Write },
 }
 
 macro_rules! trace {
@@ -126,14 +113,6 @@ pub struct World {
     /// Odd seeds leave the store without that evidence, so that the servers' own rule is judged too.
     writes_marks: bool,
     servers: Vec<Server>,
-    /// The first members of each added shard, once any has been asked for.
-    founders: Option<Vec<Vec<ServerId>>>,
-    /// With the server that runs it.
-    balancer: Option<(ServerId, deputy_balance::Balancer)>,
-    speeds: BTreeMap<ServerId, u8>,
-    moves_ordered: usize,
-    /// The servers' own clients, each of which moves one directory.
-    movers: BTreeMap<ClientId, balancing::Mover>,
     /// `None` once crashed or shut down.
     clients: Vec<Option<Machine>>,
     /// What is waiting for each paused node.
@@ -168,11 +147,6 @@ impl World {
             marks: BTreeMap::new(),
             writes_marks: seed.is_multiple_of(2),
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
-            founders: None,
-            balancer: None,
-            speeds: BTreeMap::new(),
-            moves_ordered: 0,
-            movers: BTreeMap::new(),
             clients: Vec::new(),
             paused: BTreeMap::new(),
             oracle: Oracle::new(),
@@ -193,7 +167,6 @@ impl World {
         world.settings.server_ids().into_iter().for_each(|server| world.restart(server));
         world.agenda.after(PATROL, Event::Patrol);
         world.agenda.after(secs(1), Event::Collect);
-        world.balance();
         world.agenda.after(secs(1), Event::Sharing(Step::Round));
         world
     }
@@ -206,8 +179,8 @@ impl World {
         &self.settings
     }
 
-    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
-        (0..self.settings.shards + self.founders.as_ref().map_or(0, Vec::len) as u16).map(ShardId)
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.settings.shards).map(ShardId)
     }
 
     /// How many packs the object store holds.
@@ -215,7 +188,7 @@ impl World {
         self.store.packs().len()
     }
 
-    /// How often a server has written a pack beside its client's own try.
+    /// How often a pack has been sent again beside an earlier write.
     pub fn repeated_uploads(&self) -> usize {
         self.store.repeats
     }
@@ -242,7 +215,6 @@ impl World {
             }
             let Some(event) = self.agenda.next(limit) else { return false };
             self.handle(event);
-            self.dismiss_movers();
         }
         true
     }
@@ -279,8 +251,6 @@ impl World {
             Event::Replica { server, .. } => server.into(),
             Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
-            Event::Balance => return self.balance(),
-            Event::Grow => return self.grow(),
             Event::Collect => return self.collect_somewhere(),
             Event::Sharing(step) => return self.on_step(step),
         };
@@ -294,12 +264,7 @@ impl World {
             Event::Replica { server, life, shard, event } => {
                 self.on_replica_event(server, life, shard, event)
             }
-            Event::Kernel(..)
-            | Event::Patrol
-            | Event::Collect
-            | Event::Balance
-            | Event::Grow
-            | Event::Sharing(_) => {
+            Event::Kernel(..) | Event::Patrol | Event::Collect | Event::Sharing(_) => {
                 unreachable!("those belong to no node")
             }
         }
@@ -350,8 +315,6 @@ impl World {
     fn patrol(&mut self) {
         self.events_since_patrol = 0;
         self.note_troubles();
-        self.note_starved_watchers();
-        self.note_starved_purges();
         let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
         let led = Vec::from_iter(self.shards().filter_map(|shard| Some((self.leader(shard)?, shard))));
         let leaders = led.into_iter().filter_map(|(id, shard)| self.servers[id.0 as usize].replica(shard));

@@ -68,6 +68,7 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
     let mut shard = Shard::new(deputy_shard::Config {
         id: ShardId(0),
         shards: 1,
+        build: deputy_shard::Build::THIS,
         recall_timeout: secs(5),
         reconnect_window: secs(45),
         policy: Default::default(),
@@ -83,7 +84,6 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
     send(Request::Hello {
         sent: now,
         resume: None,
-        opening: None,
         label: String::new(),
         seen: Default::default(),
         in_touch_for: Default::default(),

@@ -103,26 +103,13 @@ fn judge(links: &Links) -> Step {
         let is_missing = |dir| links.get(dir).is_some_and(Vec::is_empty);
         links.values().flatten().any(|(parent, it)| *it == ground && is_missing(parent))
     };
-    match has_cycle(links, Ground::Intended) && has_own_cycle(links) {
+    match has_cycle(links, Ground::Intended) {
         _ if leads_nowhere(Ground::Own) => Step::Nowhere,
         false if !leads_nowhere(Ground::Intended) => Step::Clear,
         // Parents that were read at different moments can make a cycle by themselves.
         true if has_cycle(links, Ground::Own) && !has_cycle(links, Ground::Present) => Step::Cycle,
         _ => Step::Unclear,
     }
-}
-
-/// Whether one of the transaction's own links is in a cycle. An override may have left others, which no second climb would end.
-fn has_own_cycle(links: &Links) -> bool {
-    let leads_back = |start: Ino| {
-        let (mut ahead, mut seen) = (vec![start], BTreeSet::new());
-        while let Some(dir) = ahead.pop() {
-            ahead.extend(links.get(&dir).into_iter().flatten().map(|it| it.0).filter(|it| seen.insert(*it)));
-        }
-        seen.contains(&start)
-    };
-    let mut own = links.iter().filter(|(_, parents)| parents.iter().any(|it| it.1 == Ground::Own));
-    own.any(|(&dir, _)| leads_back(dir))
 }
 
 /// Among the links on `grounds` and firmer ones. It takes away directories with nothing below them, for as long as there are any.
@@ -140,19 +127,4 @@ fn has_cycle(links: &Links, grounds: Ground) -> bool {
         }
     }
     children.values().any(|&count| count > 0)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_move_below_a_cycle_of_stale_parents_is_decided() {
-        let [moved, one, other] = [7, 8, 9].map(Ino);
-        let links = [(moved, one, Ground::Own), (one, other, Ground::Present), (other, one, Ground::Present)];
-        assert_eq!(
-            judge(&links.map(|(dir, parent, ground)| (dir, vec![(parent, ground)])).into()),
-            Step::Clear
-        );
-    }
 }

@@ -1,0 +1,188 @@
+//! Which of a file's pages can be dropped before its right goes.
+//!
+//! Until it has gone, a read that would fill pages is *held*, since they would outlast it. But the kernel has locked those pages,
+//! and a drop that met one would wait for the read. So the drop goes around them. They hold no bytes that anybody can use.
+//!
+//! The drop waits for earlier requests, though not for long. It then *overtakes* them: a read is held after all, and must be made again.
+
+use std::ops::Range;
+
+use deputy_client::{CallId, Purge};
+use deputy_proto::Ino;
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+
+/// Has the files that have a purge, or a request that keeps pages locked.
+#[derive(Default)]
+pub(crate) struct Purges(FxHashMap<Ino, File>);
+
+#[derive(Default)]
+struct File {
+    purge: Option<Purge>,
+    requests: FxHashMap<CallId, Request>,
+    /// Counts the requests that have got in the way of a drop, or out of it.
+    obstacles: u64,
+    /// The client core has been told that the pages are gone.
+    is_dropped: bool,
+}
+
+struct Request {
+    pages: Range<u64>,
+    is_in_way: bool,
+    /// A read that has its bytes waits only for this machine.
+    has_bytes: bool,
+}
+
+impl File {
+    fn overtake(&mut self, is_over: bool) {
+        for request in self.requests.values_mut().filter(|it| is_over || !it.has_bytes) {
+            self.obstacles += u64::from(!std::mem::replace(&mut request.is_in_way, true));
+        }
+    }
+}
+
+impl Purges {
+    fn with<T>(&mut self, ino: Ino, act: impl FnOnce(&mut File) -> T) -> T {
+        let file = self.0.entry(ino).or_default();
+        let result = act(file);
+        if file.purge.is_none() && file.requests.is_empty() {
+            self.0.remove(&ino);
+        }
+        result
+    }
+
+    pub(crate) fn begin(&mut self, purge: Purge) {
+        self.with(purge.ino, |file| (file.purge, file.is_dropped) = (Some(purge), false));
+    }
+
+    /// What has been read by now is older than the right's end.
+    pub(crate) fn end(&mut self, ino: Ino) {
+        self.with(ino, |file| {
+            file.overtake(true);
+            file.purge = None;
+        });
+    }
+
+    pub(crate) fn is_purged(&self, ino: Ino) -> bool {
+        self.0.get(&ino).is_some_and(|file| file.purge.is_some())
+    }
+
+    /// Returns whether it is held.
+    pub(crate) fn enter_read(&mut self, ino: Ino, id: CallId, pages: Range<u64>) -> bool {
+        self.with(ino, |file| {
+            let is_in_way = file.purge.is_some();
+            file.obstacles += u64::from(is_in_way);
+            file.requests.insert(id, Request { pages, is_in_way, has_bytes: false });
+            is_in_way
+        })
+    }
+
+    /// It is never held. It may wait all the same, for the right to write.
+    pub(crate) fn enter_write_back(&mut self, ino: Ino, id: CallId, pages: Range<u64>) {
+        self.with(ino, |file| {
+            file.requests.insert(id, Request { pages, is_in_way: false, has_bytes: false })
+        });
+    }
+
+    /// Whether the read may be made. A purge must then wait for it, like any that came before.
+    /// One that `is_urgent` passes a purge that can still begin again.
+    pub(crate) fn try_pass(&mut self, ino: Ino, id: CallId, is_urgent: bool) -> bool {
+        self.with(ino, |file| {
+            let request = file.requests.get_mut(&id).expect("it has entered");
+            if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
+                (request.is_in_way, request.has_bytes) = (false, false);
+                file.obstacles += 1;
+            }
+            !request.is_in_way
+        })
+    }
+
+    pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId) {
+        self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = true));
+    }
+
+    /// Whether the drop that was planned at so many `obstacles` has missed nothing.
+    pub(crate) fn try_finish(&mut self, purge: Purge, obstacles: u64) -> bool {
+        let Some(file) = self.0.get_mut(&purge.ino).filter(|file| file.purge == Some(purge)) else {
+            return true;
+        };
+        file.is_dropped = file.obstacles == obstacles;
+        file.is_dropped
+    }
+
+    /// Whether the read may be answered with what it has got. It has left then.
+    pub(crate) fn try_answer(&mut self, ino: Ino, id: CallId) -> bool {
+        self.with(ino, |file| !file.requests[&id].is_in_way && file.requests.remove(&id).is_some())
+    }
+
+    pub(crate) fn leave(&mut self, ino: Ino, id: CallId) {
+        self.with(ino, |file| file.requests.remove(&id));
+    }
+
+    pub(crate) fn overtake(&mut self, purge: Purge) {
+        self.0
+            .get_mut(&purge.ino)
+            .filter(|file| file.purge == Some(purge))
+            .into_iter()
+            .for_each(|file| file.overtake(false));
+    }
+
+    /// `None` once the purge is over.
+    pub(crate) fn obstacles(&self, purge: Purge) -> Option<u64> {
+        self.0.get(&purge.ino).filter(|file| file.purge == Some(purge)).map(|file| file.obstacles)
+    }
+
+    /// The obstacles so far, and the pages that none of those has.
+    pub(crate) fn plan(&self, purge: Purge) -> (u64, Vec<Range<u64>>) {
+        let file = self.0.get(&purge.ino).filter(|file| file.purge == Some(purge));
+        let in_way = file.into_iter().flat_map(|file| file.requests.values()).filter(|it| it.is_in_way);
+        let locked = RangeSet::from_iter(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
+        (file.map_or(0, |file| file.obstacles), locked.gaps(&(0..u64::MAX)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: Ino = Ino(7);
+    const PURGE: Purge = Purge { ino: FILE, number: 1 };
+
+    #[test]
+    fn a_drop_goes_around_held_reads_and_then_around_all_that_it_has_overtaken() {
+        let mut purges = Purges::default();
+        assert!(!purges.enter_read(FILE, CallId(1), 0..1));
+        purges.begin(PURGE);
+        assert!(purges.enter_read(FILE, CallId(2), 4..5) && !purges.try_pass(FILE, CallId(2), false));
+        purges.enter_write_back(FILE, CallId(3), 6..7);
+        assert_eq!(purges.plan(PURGE), (1, vec![0..4, 5..u64::MAX]));
+        purges.overtake(PURGE);
+        assert_eq!(purges.plan(PURGE), (3, vec![1..4, 5..6, 7..u64::MAX]));
+        assert!(!purges.try_answer(FILE, CallId(1)));
+        purges.end(FILE);
+        for id in [1, 2].map(CallId) {
+            assert!(purges.try_pass(FILE, id, false) && purges.try_answer(FILE, id));
+        }
+        purges.leave(FILE, CallId(3));
+        assert!(purges.0.is_empty());
+    }
+
+    #[test]
+    fn an_urgent_read_has_a_purge_begin_again_unless_that_has_dropped_its_pages() {
+        let mut purges = Purges::default();
+        purges.begin(PURGE);
+        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
+        assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, 2));
+        assert!(purges.try_finish(PURGE, 3) && !purges.try_pass(FILE, CallId(2), true));
+    }
+
+    #[test]
+    fn a_read_is_answered_during_a_purge_that_waits_for_it_and_never_after_one() {
+        let mut purges = Purges::default();
+        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
+        purges.begin(PURGE);
+        assert!(purges.try_answer(FILE, CallId(1)));
+        purges.end(FILE);
+        assert!(!purges.try_answer(FILE, CallId(2)));
+    }
+}

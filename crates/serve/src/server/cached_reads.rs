@@ -1,0 +1,71 @@
+//! The few descriptors whose reads go through the page cache, and the threads that may be in the middle of one.
+//!
+//! The kernel takes hold of a page first, and looks at the file's size after. If a thread loses its processor in between, and the
+//! size is raised meanwhile, it copies the zeros at the end of a page that has been dropped. So a drop waits for such threads.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use deputy_client::Handle;
+use deputy_kernel_cache::Tid;
+use deputy_proto::Ino;
+use deputy_proto::probe::Defence;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::Server;
+use crate::host::Host;
+
+/// A thread that has run for this long has looked at the size.
+const STEP_TIME: Duration = Duration::from_millis(1);
+const LOOK_INTERVAL: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+pub(super) struct CachedReads(Mutex<FxHashMap<Ino, FxHashMap<Handle, Readers>>>);
+
+/// Each thread that has read through one descriptor, and how often.
+type Readers = FxHashMap<Tid, u64>;
+
+impl CachedReads {
+    pub(super) fn opened(&self, ino: Ino, handle: Handle) {
+        self.0.lock().entry(ino).or_default().insert(handle, Readers::default());
+    }
+
+    pub(super) fn released(&self, ino: Ino, handle: Handle) {
+        let mut files = self.0.lock();
+        if files.get_mut(&ino).is_some_and(|open| open.remove(&handle).is_some() && open.is_empty()) {
+            files.remove(&ino);
+        }
+    }
+
+    /// A `read` that may reach the end begins with a getattr that names its descriptor.
+    pub(super) fn begin(&self, ino: Ino, handle: Handle, thread: Tid) {
+        if let Some(readers) = self.0.lock().get_mut(&ino).and_then(|open| open.get_mut(&handle)) {
+            *readers.entry(thread).or_default() += 1;
+        }
+    }
+
+    fn latest(&self, ino: Ino) -> BTreeSet<(Handle, Tid, u64)> {
+        let files = self.0.lock();
+        let open = files.get(&ino).into_iter().flatten();
+        open.flat_map(|(&handle, readers)| readers.iter().map(move |(&thread, &n)| (handle, thread, n)))
+            .collect()
+    }
+}
+
+impl<H: Host> Server<H> {
+    /// After a drop. Returns when each reader has slept, run for a moment, or begun another read. This has no limit.
+    pub(super) async fn let_readers_pass(&self, ino: Ino) {
+        // One that waits for a page has none in hand, and may be waiting for us.
+        let run_time = |thread| self.host.run_time(thread).filter(|_| self.host.is_awake(thread));
+        let readers = self.cached_reads.latest(ino).into_iter().filter(|_| Defence::AwaitReaders.is_on());
+        let mut awake = Vec::from_iter(readers.filter_map(|read| Some((read, run_time(read.1)?))));
+        while !awake.is_empty() {
+            self.host.sleep(LOOK_INTERVAL).await;
+            let latest = self.cached_reads.latest(ino);
+            awake.retain(|(read, before)| {
+                latest.contains(read) && run_time(read.1).is_some_and(|time| time < *before + STEP_TIME)
+            });
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Open directories. Each reads from one snapshot, taken at its first `readdir` or after a rewind.
+//!
+//! An offset is a position in that snapshot, so no name is skipped or repeated, whatever changes meanwhile.
+//! The snapshots of one directory share what they have in common, so that many descriptors cost little more than one.
+
+use std::collections::BTreeMap;
+
+use deputy_client::{Handle, Stat, op};
+use deputy_kernel_cache::{NodeId, Tid};
+use deputy_proto::{Entries, Ino, Kind, Name, Target};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::{Origin, Server};
+use crate::errno::Result;
+use crate::host::Host;
+
+/// `.` and `..` come first.
+const DOTS: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Listings(Mutex<Open>);
+
+#[derive(Default)]
+struct Open {
+    /// Each with its number among all that have been taken.
+    by_handle: FxHashMap<Handle, (u64, Listing)>,
+    by_dir: BTreeMap<(Ino, u64), Handle>,
+    taken: u64,
+    /// The directory that each thread has just opened, until that asks for any attributes.
+    unseen: FxHashMap<Tid, (NodeId, Handle)>,
+}
+
+impl Open {
+    fn latest(&self, dir: Ino) -> Option<Entries> {
+        let (_, handle) = self.by_dir.range((dir, 0)..=(dir, u64::MAX)).next_back()?;
+        Some(self.by_handle[handle].1.entries.clone())
+    }
+
+    fn remove(&mut self, handle: Handle) {
+        if let Some((number, listing)) = self.by_handle.remove(&handle) {
+            self.by_dir.remove(&(listing.dir, number));
+        }
+    }
+}
+
+impl Listings {
+    fn keep(&self, handle: Handle, mut listing: Listing) {
+        // Comparing takes a while, so it is done without the lock.
+        let latest = self.0.lock().latest(listing.dir);
+        if let Some(latest) = latest {
+            listing.entries.share_with(&latest);
+        }
+        let open = &mut *self.0.lock();
+        open.remove(handle);
+        open.taken += 1;
+        open.by_dir.insert((listing.dir, open.taken), handle);
+        open.by_handle.insert(handle, (open.taken, listing));
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DirEntry<'a> {
+    pub name: &'a [u8],
+    pub target: Target,
+    /// The offset of the entry after it.
+    pub next: u64,
+}
+
+struct Listing {
+    dir: Ino,
+    parent: Ino,
+    entries: Entries,
+    /// The entry at which the latest reply began, and its index. The kernel may not have used the
+    /// whole reply, so the next request starts anywhere from there on.
+    bookmark: (Name, usize),
+}
+
+impl Listing {
+    fn fill(&mut self, offset: u64, mut add: impl FnMut(DirEntry<'_>) -> bool) {
+        let index = usize::try_from(offset.saturating_sub(DOTS)).unwrap_or(usize::MAX);
+        if index < self.bookmark.1 {
+            self.bookmark = Default::default();
+        }
+        let mut entries = self.entries.iter_from(&self.bookmark.0).skip(index - self.bookmark.1).peekable();
+        if let Some(name) = entries.peek().and_then(|(name, _)| Name::new(name)) {
+            self.bookmark = (name, index);
+        }
+        let dots = [(&b"."[..], self.dir), (b"..", self.parent)];
+        let dots = dots.into_iter().map(|(name, ino)| (name, Target { ino, kind: Kind::Dir }));
+        for ((name, target), next) in dots.skip(offset.min(DOTS) as usize).chain(entries).zip(offset + 1..) {
+            if !add(DirEntry { name, target, next }) {
+                break;
+            }
+        }
+    }
+}
+
+impl<H: Host> Server<H> {
+    pub async fn opendir(&self, origin: Origin, dir: NodeId) -> Result<Handle> {
+        let handle = self.call(origin.about(dir), op::OpenDir { dir: self.ino(dir) }).await?;
+        self.listings.0.lock().unseen.insert(origin.request.thread, (dir, handle));
+        Ok(handle)
+    }
+
+    /// For a getattr of `node` that has found `stat`. One that follows an `opendir` is nearly always an `fstat`, which `tar` and
+    /// its like compare with later ones. So that is worth a question to each writer. Returns whether it has asked them.
+    pub(super) async fn learn_times(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
+        if stat.attr.kind != Kind::Dir {
+            return Ok(false);
+        }
+        let opened = self.listings.0.lock().unseen.remove(&origin.request.thread);
+        let is_due = stat.may_be_changing() && opened.is_some_and(|(dir, _)| dir == node);
+        if is_due {
+            Box::pin(self.call(origin.about(node), op::LearnTimes { dir: stat.ino })).await?;
+        }
+        Ok(is_due)
+    }
+
+    /// `add` puts an entry into the reply, and says whether it fitted.
+    pub async fn readdir(
+        &self,
+        origin: Origin,
+        dir: NodeId,
+        handle: Handle,
+        offset: u64,
+        add: impl FnMut(DirEntry<'_>) -> bool,
+    ) -> Result<()> {
+        if let Some((_, listing)) = self.listings.0.lock().by_handle.get_mut(&handle).filter(|_| offset > 0) {
+            listing.fill(offset, add);
+            return Ok(());
+        }
+        let dir = self.ino(dir);
+        let deputy_client::Listing { parent, entries } = self.call(origin, op::List { dir }).await?;
+        let mut listing = Listing { dir, parent, entries, bookmark: Default::default() };
+        listing.fill(offset, add);
+        self.listings.keep(handle, listing);
+        Ok(())
+    }
+
+    pub fn releasedir(&self, handle: Handle) {
+        let mut open = self.listings.0.lock();
+        open.remove(handle);
+        open.unseen.retain(|_, (_, unseen)| *unseen != handle);
+        drop(open);
+        self.host.close(handle);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{decode, encode};
+    use rustc_hash::FxHashSet;
+
+    use super::*;
+
+    #[test]
+    fn many_descriptors_on_a_changing_directory_cost_little_more_than_one() {
+        const NAMES: u64 = 3000;
+        let (dir, target) = (Ino(2), Target { ino: Ino(3), kind: Kind::File });
+        let (listings, mut entries) = (Listings::default(), Entries::default());
+        (0..NAMES).for_each(|number| entries.insert(format!("{number:0250}").as_bytes(), target));
+        for number in 0..100 {
+            entries.insert(format!("{:0250}+", number * 29).as_bytes(), target);
+            // Each glimpse is decoded afresh.
+            let entries = decode(&encode(&entries)).unwrap();
+            listings
+                .keep(Handle(number), Listing { dir, parent: dir, entries, bookmark: Default::default() });
+            if number % 2 == 1 {
+                listings.0.lock().remove(Handle(number));
+            }
+        }
+        let open = listings.0.lock();
+        let mut copies = FxHashSet::default();
+        for (handle, (_, listing)) in &open.by_handle {
+            assert_eq!(listing.entries.iter().count() as u64, NAMES + handle.0 + 1);
+            copies.extend(listing.entries.iter().map(|(name, _)| name.as_ptr()));
+        }
+        assert!((copies.len() as u64) < NAMES * 3 / 2, "{} copies of names", copies.len());
+        assert_eq!(open.by_dir.len(), 50);
+    }
+}

@@ -1,0 +1,221 @@
+//! Filling pages and writing them back. Mappings use the page cache, and `read` and `write` go past it.
+//!
+//! A page that is filled or written back through an `O_RDWR` descriptor *reserves* the file: the client core then keeps other
+//! mounts from changing it. This mount's own changes drop the pages that they have passed, before they return.
+//!
+//! The kernel crops a page to the size that it has. And a thread that files another size *cuts* the pages to that, stores and
+//! all, with no lock and at any later time. So a page is filled only once the kernel has the true size, and no such cut is to come.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_client::{Handle, Piece, Position, op};
+use deputy_kernel_cache::{NodeId, Recipient, Tid};
+use deputy_proto::probe::{self, Defence};
+use deputy_proto::{Ino, Instant};
+
+use super::pieces::total_length;
+use super::{Origin, Server};
+use crate::errno::{Errno, Result};
+use crate::host::{Host, Job};
+
+const LOOK_INTERVAL: Duration = Duration::from_micros(200);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
+/// Whoever has been asleep for so long may be waiting for the request that waits for it.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// The same, for a request that holds no page.
+const PATIENCE_WITH_CUTS: Duration = Duration::from_secs(1);
+/// The kernel discards every size during a change of its own, which may be waiting for the page too. So many take a second or more.
+const MAX_STATS: u32 = 200;
+/// A `stat` that takes longer may have brought an older size, and be waiting for the page. Each such one keeps a thread.
+const STAT_PATIENCE: Duration = Duration::from_millis(50);
+
+impl<H: Host> Server<H> {
+    /// A read into the page cache. `reserves` says that its descriptor is open for writing.
+    pub async fn fill(&self, origin: Origin, ino: Ino, call: op::Read, reserves: bool) -> Result<Vec<Piece>> {
+        let op::Read { handle, offset, len, fills_pages } = call;
+        self.with(|cache| cache.begin_read(ino)).await;
+        self.storers.fill(ino);
+        let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
+        let end = pages.end;
+        let read = || async {
+            let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
+            self.purges.lock().note_bytes(ino, origin.id);
+            self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
+        };
+        let pieces = self.between_purges(origin, (ino, pages), reserves, read).await?;
+        let got = total_length(&pieces);
+        if got < len.into() {
+            self.with(|cache| cache.read_short(ino, offset + got)).await;
+        }
+        Ok(pieces)
+    }
+
+    /// For pages up to `end`, with bytes up to `filled`. A failure unlocks them for whoever they hold up. The kernel asks several
+    /// times before a `SIGBUS`.
+    async fn await_size(&self, origin: Origin, ino: Ino, filled: u64, end: u64) -> Result<()> {
+        let (node, thread) = (NodeId::of(ino), origin.request.thread);
+        let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
+        let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
+        let mut has_invalidated = false;
+        while stuck < PATIENCE && stats <= MAX_STATS {
+            let is_copied_to = self.copy_targets.lock().contains(&ino);
+            let stat = self.call(origin, op::GetAttr { ino }).await?;
+            let may_lack =
+                self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await;
+            if may_lack && !std::mem::replace(&mut has_invalidated, true) {
+                // A reply that is on its way could bring a size that the file no longer has.
+                self.host.invalidate_attributes(node).await;
+            }
+            let known = match may_lack && Defence::AwaitSizeForPages.is_on() {
+                true => self.host.cached_size(node).await?,
+                false => stat.attr.size,
+            };
+            // One that is too small must cover the bytes, which a setattr would zero, and any stores, which it would crop.
+            let is_wrong =
+                known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
+            let lacks_size = is_wrong && end > known.min(stat.attr.size);
+            let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
+            if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {
+                return Ok(());
+            }
+            // One that is dropping pages has made its cut, or will drop the last page before it does.
+            let is_dropping =
+                |it: &Recipient| self.are_stuck(&[*it]) && self.host.is_dropping_pages(it.thread);
+            if !lacks_size && !is_copied_to && !self.storers.has(ino) && cutters.iter().all(is_dropping) {
+                self.cache.lock().doubt_pages(node);
+                self.host.start(Job::DropPages(node));
+                return Ok(());
+            }
+            let is_on_its_way = last_stat.as_ref().is_some_and(|(token, size, began)| {
+                Arc::strong_count(token) > 1
+                    && *size == stat.attr.size
+                    && self.host.now().since(*began) < STAT_PATIENCE
+            });
+            if lacks_size && !is_on_its_way {
+                let (token, ..) = last_stat.insert((Arc::new(()), stat.attr.size, self.host.now()));
+                let larger = NonZeroU64::new(stat.attr.size).filter(|size| size.get() > known);
+                self.host.start(Job::BringSize(node, larger, Arc::clone(token)));
+                stats += 1;
+            }
+            stuck = if self.are_stuck(&cutters) { stuck + pause } else { Duration::ZERO };
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+        probe::reached("mount: a page was refused for want of the size");
+        tracing::warn!(%ino, stats, "refusing a page for now, since the kernel has yet to take the file's size");
+        Err(Errno::IO)
+    }
+
+    /// A `stat` would not do for a `larger` size: newer kernels first wait for the last page, which a fill may have locked.
+    pub(super) async fn bring_size_for_pages(&self, node: NodeId, larger: Option<NonZeroU64>) {
+        if let Some(size) = larger {
+            self.raise_size(node, size).await;
+        }
+        let _ = self.host.own_stat(node).await;
+    }
+
+    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages. That is raised to `least` first,
+    /// or the caller would wait to zero the last page, whose fill would have to be refused.
+    pub(super) async fn size_for_setattr(&self, node: NodeId, least: Option<u64>) -> Option<u64> {
+        if !self.inspect_cache(|cache| cache.may_have_pages(cache.ino(node))) {
+            return None;
+        }
+        let known = self.host.cached_size(node).await.ok()?;
+        let Some(size) = least.filter(|&it| it > known).and_then(NonZeroU64::new) else { return Some(known) };
+        self.raise_size(node, size).await;
+        self.host.cached_size(node).await.ok()
+    }
+
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        self.cache.lock().doubt_size(node, size.get());
+        self.host.raise_size(node, size).await;
+        // It may have come after a truncation.
+        self.cache.lock().doubt_size(node, size.get());
+    }
+
+    /// Before a change that may make the file reach `end`. A later fill would wait too, but might be in the cutter's way.
+    /// Returns what the change adds to the file, where the pages may have stores that must not show.
+    pub(super) async fn await_cuts(&self, origin: Origin, ino: Ino, end: u64) -> Range<u64> {
+        let (size, has_pages) = self.inspect_cache(|cache| (cache.size(ino), cache.may_have_pages(ino)));
+        if has_pages && end > size {
+            Box::pin(self.await_cutters(ino, origin.request.thread, end)).await;
+        }
+        size..end
+    }
+
+    /// For the threads other than `thread` that may cut the pages to less than `size`. One may be waiting for the caller.
+    pub(super) async fn await_cutters(&self, ino: Ino, thread: Tid, size: u64) {
+        let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, size));
+        let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
+        while stuck < PATIENCE_WITH_CUTS && self.keep_cutters(&mut cutters).await {
+            stuck += if self.are_stuck(&cutters) { pause } else { Duration::ZERO };
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+    }
+
+    pub(super) fn has_stuck_cutter(&self, ino: Ino, thread: Tid) -> bool {
+        let cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, u64::MAX));
+        cutters.into_iter().any(|it| self.are_stuck(&[it]) && self.host.may_be_cutting(it.thread))
+    }
+
+    fn are_stuck(&self, cutters: &[Recipient]) -> bool {
+        let is_stuck = |&it: &Recipient| {
+            self.inspect_cache(|cache| cache.can_check(it)) && !self.host.is_awake(it.thread)
+        };
+        !cutters.is_empty() && cutters.iter().all(is_stuck)
+    }
+
+    /// Returns whether any is left. One that waits for a page may have gone on to a fault.
+    async fn keep_cutters(&self, cutters: &mut Vec<Recipient>) -> bool {
+        self.keep_unfiled(cutters).await;
+        cutters.retain(|&it| {
+            !self.inspect_cache(|cache| cache.can_check(it)) || self.host.may_be_cutting(it.thread)
+        });
+        !cutters.is_empty() && Defence::AwaitCuts.is_on()
+    }
+
+    pub(super) async fn write_back(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        handle: Handle,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        let len = data.len() as u64;
+        self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
+        let outcome = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await;
+        self.purges.lock().leave(ino, origin.id);
+        if let Err(errno) = outcome {
+            // The program may never call msync.
+            tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
+        }
+        self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
+        self.write_backs.end(origin.id);
+        // `msync` passes this on, and it is a loss.
+        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
+    }
+
+    /// Before a change is answered. It holds no page's lock, so this can't wait for it.
+    pub(super) async fn drop_bypassed(&self, ino: Ino, range: Range<u64>) {
+        let has_pages = self.inspect_cache(|cache| cache.may_have_pages(ino));
+        if !range.is_empty() && has_pages && Defence::DropBypassedPages.is_on() {
+            self.host.drop_pages(NodeId::of(ino), range).await;
+            Box::pin(self.let_readers_pass(ino)).await;
+        }
+    }
+}
+
+/// The least range that has both.
+pub(super) fn hull(first: Range<u64>, second: Range<u64>) -> Range<u64> {
+    match (first.is_empty(), second.is_empty()) {
+        (true, _) => second,
+        (_, true) => first,
+        _ => first.start.min(second.start)..first.end.max(second.end),
+    }
+}

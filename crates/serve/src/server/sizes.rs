@@ -1,0 +1,142 @@
+//! Keeping the kernel's size of an open file right, for the calls that go by it and send no request.
+//!
+//! Those are `FIONREAD`, locks from `SEEK_END`, asynchronous reads, `copy_file_range`, `splice`, faults, and the choice of an
+//! append's offset. None looks at whether the attributes are valid, so the kernel needs the size itself. A round gives it that
+//! with no need of the inode's lock, which a write holds while it waits for other mounts. So two writers don't wait for each other.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use deputy_client::{CallId, Handle, Resize, op};
+use deputy_kernel_cache::{NodeId, Ticket, Write};
+use deputy_proto::Ino;
+use deputy_proto::probe::{self, Defence};
+use futures_util::future::{Either, join, select};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::{Origin, Server};
+use crate::host::{Host, Job};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(super) struct Sizes {
+    /// The descriptors for whose sake other mounts announce each new size.
+    watches: Mutex<FxHashMap<Ino, Vec<Handle>>>,
+    /// The requests until whose answers the kernel takes no size for a file: `FUSE_I_SIZE_UNSTABLE`.
+    unstable: Mutex<FxHashMap<CallId, Ino>>,
+    creates: AtomicUsize,
+}
+
+/// Calls its function when it is dropped.
+pub(super) struct Guard<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for Guard<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Sizes {
+    pub(super) fn opened(&self, origin: Origin, ino: Ino, handle: Handle) {
+        if origin.watches {
+            self.watches.lock().entry(ino).or_default().push(handle);
+        }
+    }
+
+    pub(super) fn released(&self, ino: Ino, handle: Handle) {
+        let mut watches = self.watches.lock();
+        let Some(handles) = watches.get_mut(&ino) else { return };
+        handles.retain(|&other| other != handle);
+        if handles.is_empty() {
+            watches.remove(&ino);
+        }
+    }
+
+    pub(super) fn is_watched(&self, ino: Ino) -> bool {
+        self.watches.lock().contains_key(&ino)
+    }
+
+    /// For as long as a truncation, an allocation or a copy into `ino` is being served.
+    pub(super) fn unstable(&self, origin: Origin, ino: Ino) -> Guard<impl FnMut()> {
+        self.unstable.lock().insert(origin.id, ino);
+        Guard(move || _ = self.unstable.lock().remove(&origin.id))
+    }
+
+    /// For as long as the client core may have a file open of which the kernel's cache has yet to hear.
+    pub(super) fn creating(&self) -> Guard<impl FnMut()> {
+        self.creates.fetch_add(1, Ordering::SeqCst);
+        Guard(|| _ = self.creates.fetch_sub(1, Ordering::SeqCst))
+    }
+}
+
+impl<H: Host> Server<H> {
+    /// For [`Event::Resize`](deputy_client::Event::Resize).
+    pub fn begin_resize(&self, resize: Box<Resize>) {
+        self.host.start(Job::Resize(resize));
+    }
+
+    pub(super) async fn resize(&self, resize: Resize) {
+        let Resize { ino, stat, at, .. } = resize;
+        while !self.sizes.is_watched(ino) && self.sizes.creates.load(Ordering::SeqCst) > 0 {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        let Some(ticket) = self.with(|cache| cache.resized(self.host.now(), ino, stat.as_ref(), at)).await
+        else {
+            return self.host.resized(resize);
+        };
+        let mut settled = pin!(self.await_round(ticket));
+        // Such a request may in its turn be waiting for the mount that waits for this one.
+        let is_unstable = async {
+            while !self.sizes.unstable.lock().values().any(|&other| other == ino) {
+                self.host.sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let is_early = matches!(select(settled.as_mut(), pin!(is_unstable)).await, Either::Right(_));
+        self.host.resized(resize);
+        if is_early {
+            probe::reached("mount: a kernel could take no size, and was not waited for");
+            settled.await;
+        }
+    }
+
+    /// The kernel will count an append from the offset that it has chosen. If that may not be where it landed, this gives the kernel
+    /// the true size first. Returns whether it has.
+    pub(super) async fn settle_append(&self, origin: Origin, ino: Ino, write: Write) -> bool {
+        let is_misplaced = || self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
+        if !write.appends || !is_misplaced() || !self.sizes.is_watched(ino) || !Defence::SettleAppends.is_on()
+        {
+            return false;
+        }
+        let origin = Origin { has_taken_effect: true, ..origin };
+        let Ok(stat) = Box::pin(self.call(origin, op::GetAttr { ino })).await else { return false };
+        if let Some(ticket) =
+            self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await
+        {
+            // A thread that is being killed will not look.
+            let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
+        }
+        true
+    }
+
+    /// The kernel raises its size to the end of a write, even one that another mount has cut off since.
+    pub(super) fn settle_after_write(&self, ino: Ino) {
+        if let Some(ticket) = self.inspect_cache(|cache| cache.hold_for_size(ino))
+            && self.sizes.is_watched(ino)
+        {
+            self.host.start(Job::LowerSize(ino, ticket));
+        }
+    }
+
+    /// Each later append would begin there and raise it again. A setattr takes its turn at the inode's lock, and so comes between two.
+    pub(super) async fn lower_size(&self, ino: Ino, ticket: Ticket) {
+        let _ = join(self.host.own_setattr(NodeId::of(ino)), self.await_round(ticket)).await;
+    }
+
+    /// As for a hold, with no thread that could be killed.
+    async fn await_round(&self, ticket: Ticket) {
+        let _ = self.hold_unless(ticket, || false).await;
+    }
+}

@@ -1,0 +1,46 @@
+//! Extended attributes. The kernel would cache none but ACLs.
+
+use bytes::Bytes;
+use deputy_client::{XattrChange, op};
+use deputy_kernel_cache::NodeId;
+use deputy_proto::Xattrs;
+
+use super::{Origin, Server};
+use crate::errno::{Errno, Result};
+use crate::host::Host;
+
+impl<H: Host> Server<H> {
+    pub async fn getxattr(&self, origin: Origin, node: NodeId, name: Bytes) -> Result<Bytes> {
+        let xattrs =
+            self.xattrs(Origin { reads: name.starts_with(Xattrs::OF_USERS), ..origin }, node).await?;
+        if name == Xattrs::ACCESS_ACL {
+            self.with(|cache| cache.acl_told(node, xattrs.acl_digest())).await;
+        }
+        if Xattrs::is_acl(&name) {
+            // The kernel would keep an ACL, or the lack of one, for good. After an invalidation that comes between its
+            // request and our reply, it uses the reply once and keeps nothing.
+            self.host.invalidate_attributes(node).await;
+        }
+        xattrs.get(&name).cloned().ok_or(Errno::NODATA)
+    }
+
+    /// The names, each with a zero byte after it.
+    pub async fn listxattr(&self, origin: Origin, node: NodeId, only_acls: bool) -> Result<Bytes> {
+        let xattrs = self.xattrs(origin, node).await?;
+        let names = xattrs.iter().map(|(name, _)| name).filter(|name| !only_acls || Xattrs::is_acl(name));
+        let shown = names.filter(|name| origin.uid == 0 || !name.starts_with(b"trusted."));
+        Ok(shown.flat_map(|name| name.iter().copied().chain([0])).collect())
+    }
+
+    /// `setxattr` or `removexattr`.
+    pub async fn change_xattr(&self, origin: Origin, node: NodeId, change: XattrChange) -> Result<()> {
+        let ino = self.ino(node);
+        let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
+        self.changed(origin, ino);
+        outcome
+    }
+
+    async fn xattrs(&self, origin: Origin, node: NodeId) -> Result<Xattrs> {
+        self.call(origin.about(node), op::GetXattrs { ino: self.ino(node) }).await
+    }
+}
