@@ -1,5 +1,6 @@
 //! System calls that write themselves down. Each is timed from before its first system call to after its last.
 
+use std::cell::OnceCell;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
@@ -24,6 +25,8 @@ pub(super) type Answer<T> = Result<Option<T>, Trouble>;
 /// An open file or directory.
 pub(super) struct Open {
     fd: OwnedFd,
+    /// For mapped reads, since it reserves nothing. It lasts as long as `fd`: closing it would end a lock from `fcntl`.
+    reader: OnceCell<OwnedFd>,
     pub ino: Ino,
     pub round: u32,
     serial: u32,
@@ -32,7 +35,7 @@ pub(super) struct Open {
 impl Open {
     /// The directory that holds the rounds.
     pub(super) fn base(fd: OwnedFd) -> rustix::io::Result<Open> {
-        Ok(Open { ino: ino_of(&fd)?, fd, round: 0, serial: 0 })
+        Ok(Open { ino: ino_of(&fd)?, fd, reader: OnceCell::new(), round: 0, serial: 0 })
     }
 
     fn entry(&self, name: Name) -> Entry {
@@ -120,7 +123,7 @@ impl Calls {
 
     fn adopt(&mut self, fd: OwnedFd, ino: Ino, round: u32) -> Open {
         self.descriptors += 1;
-        Open { fd, ino, round, serial: self.descriptors }
+        Open { fd, reader: OnceCell::new(), ino, round, serial: self.descriptors }
     }
 
     /// Opens with `O_CREAT`, and `O_EXCL` if `exclusive`.
@@ -333,7 +336,7 @@ impl Calls {
     /// Returns the first cell.
     pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
         let (size, tries_mapping) = (cell_size(file.ino), self.count.is_multiple_of(MAPPED_READS));
-        let (times, bytes) = self.timed(|| match tries_mapping.then(|| load_all(&file.fd)).flatten() {
+        let (times, bytes) = self.timed(|| match tries_mapping.then(|| load_all(file)).flatten() {
             Some(bytes) => Ok(bytes),
             None => read_all(&file.fd, CELLS * size),
         });
@@ -444,12 +447,18 @@ fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u
     Ok(bytes)
 }
 
-/// Through a descriptor that reserves nothing. `None` if that is refused in any way, so that a `read` can say why.
-fn load_all(fd: &OwnedFd) -> Option<Vec<u8>> {
-    let reader =
-        fs::open(format!("/proc/self/fd/{}", fd.as_raw_fd()), OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let size = fs::fstat(&reader).ok()?.st_size as usize;
-    Mapping::new(&reader, size, ProtFlags::READ).ok()?.load()
+/// Through a mapping. `None` if that is refused in any way, so that a `read` can say why.
+fn load_all(file: &Open) -> Option<Vec<u8>> {
+    let reader = match file.reader.get() {
+        Some(reader) => reader,
+        None => {
+            let path = format!("/proc/self/fd/{}", file.fd.as_raw_fd());
+            let reader = fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
+            file.reader.get_or_init(|| reader)
+        }
+    };
+    let size = fs::fstat(reader).ok()?.st_size as usize;
+    Mapping::new(reader, size, ProtFlags::READ).ok()?.load()
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
@@ -460,5 +469,27 @@ fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
         if rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
             return Ok(bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_mapped_read_leaves_the_files_fcntl_lock_in_place() {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(b"cells").unwrap();
+        let file = Open::base(file.into()).unwrap();
+        let info = format!("/proc/self/fdinfo/{}", file.fd.as_raw_fd());
+        let is_locked = || std::fs::read_to_string(&info).unwrap().contains("POSIX");
+        assert!(!is_locked());
+        fs::fcntl_lock(&file.fd, FlockOperation::LockExclusive).unwrap();
+        assert!(is_locked());
+
+        assert_eq!(load_all(&file).unwrap(), b"cells");
+        assert!(is_locked());
     }
 }
