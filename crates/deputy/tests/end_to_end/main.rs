@@ -13,6 +13,7 @@ mod contents;
 mod copies;
 mod crashes;
 mod delegation;
+mod doubts;
 mod formats;
 mod harness;
 mod holes;
