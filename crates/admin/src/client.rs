@@ -32,7 +32,7 @@ impl Admin {
             (server.id, Contact::new(server.id, server.address.to_string()))
         };
         Ok(Admin {
-            credentials: Credentials::load(&cluster.admin_credentials())?,
+            credentials: Credentials::load(&cluster.admin_credentials(), cluster.identity())?,
             timeout: DEFAULT_TIMEOUT,
             shards: cluster.shards,
             contacts: cluster.servers.iter().map(contact).collect(),

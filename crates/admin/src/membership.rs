@@ -26,6 +26,8 @@ pub(crate) struct Change {
     /// The one that this change began from, or has announced since. A greater one ends it.
     roster: Roster,
     has_announced: bool,
+    /// The operator means shards to have fewer replicas than they do, if the description says so.
+    may_drop_replicas: bool,
     /// The highest id that any server has had.
     last_id: ServerId,
     /// The latest line of progress.
@@ -33,7 +35,7 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    pub(crate) fn begin(option: &ClusterOption) -> anyhow::Result<Change> {
+    pub(crate) fn begin(option: &ClusterOption, may_drop_replicas: bool) -> anyhow::Result<Change> {
         let mut cluster = option.load()?;
         let mut admin = Admin::new(&cluster)?;
         let statuses = admin.cluster_status();
@@ -48,15 +50,32 @@ impl Change {
             }
         }
         let last_id = cluster.server_ids().into_iter().fold(roster.last_id, ServerId::max);
-        Ok(Change {
+        let change = Change {
             path: option.path.clone(),
             cluster,
             admin,
             roster,
             has_announced: false,
+            may_drop_replicas,
             last_id,
             said: String::new(),
-        })
+        };
+        change.check_replicas(&statuses)?;
+        Ok(change)
+    }
+
+    /// The description may be from before the cluster grew, and a server erases a shard that has left it.
+    fn check_replicas(&self, statuses: &ClusterStatus) -> anyhow::Result<()> {
+        let leaders = self.cluster.shard_ids().filter_map(|shard| statuses.leader(shard));
+        let placed = leaders.map(|(_, of)| of.replica.membership.placement.len()).max().unwrap_or(0);
+        ensure!(
+            self.may_drop_replicas || placed <= self.cluster.replicas.into(),
+            "the shards have {placed} replicas, but {} says `replicas = {}`. Use the cluster's present file. \
+             To erase the other replicas, add --drop-replicas",
+            self.path.display(),
+            self.cluster.replicas
+        );
+        Ok(())
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
@@ -124,6 +143,7 @@ impl Change {
             }
             thread::sleep(POLL_INTERVAL);
         };
+        self.check_replicas(&statuses)?;
         let is_silent = |server: &ServerId| !matches!(statuses.servers.get(server), Some(Ok(_)));
         servers.sort_by_key(is_silent);
         let passed_over = servers.split_off(servers.partition_point(|it| !is_silent(it)).max(replicas));

@@ -27,6 +27,8 @@ pub struct ServerStatus {
     pub buffered_bytes: u64,
     /// Connections that this server ended, or never admitted, because of what came on them.
     pub refusals: u64,
+    /// The latest client or server that it has refused lately for describing another cluster.
+    pub refused_node: Option<String>,
     pub client_traffic: Traffic,
     pub peer_traffic: Traffic,
     /// Messages that could not be sent because another server was away or far behind.

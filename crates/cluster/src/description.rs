@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{ClusterIdentity, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
@@ -116,6 +116,10 @@ impl Cluster {
             servers,
             base,
         }
+    }
+
+    pub fn identity(&self) -> ClusterIdentity {
+        ClusterIdentity { id: self.id.into_bytes(), shards: self.shards }
     }
 
     pub fn server(&self, id: ServerId) -> Option<&Server> {

@@ -104,6 +104,18 @@ impl Health {
         }
         for shard in cluster.shard_ids() {
             health.assess_shard(shard, statuses);
+            let placed = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
+            if let Some(placed) = placed.filter(|placed| *placed < cluster.replicas.into()) {
+                let what = format!(
+                    "it has {placed} of the {} replicas that cluster.toml asks for",
+                    cluster.replicas
+                );
+                health.report(what, Some(shard), "Run deputy add-server, with any server's address");
+            }
+        }
+        for node in statuses.answers().filter_map(|server| server.refused_node.as_ref()) {
+            let advice = "Give that machine this cluster's cluster.toml, and start its mount or server again";
+            health.report(format!("the servers refuse {node}"), None, advice);
         }
         health
     }
@@ -342,6 +354,7 @@ mod tests {
             peer_traffic,
             dropped_peer_messages,
             store_failure: None,
+            refused_node: None,
             roster,
             shards: vec![shard],
         }

@@ -2,8 +2,9 @@
 
 use std::env;
 use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -108,32 +109,52 @@ pub(crate) fn run(args: Args) -> Result<()> {
     });
     let mut cluster = Cluster::new(std::path::absolute(&args.dir)?, servers.collect());
     args.settings.apply(&mut cluster)?;
-    prepare(&cluster)?;
+    prepare(&mut cluster)?;
     cluster.save(&file)?;
 
+    let name = cluster.credentials.display();
     println!(
         "Wrote {file} and {credentials}/.\n\n\
          Copy these to /etc/deputy on each machine:\n  \
-           server K   cluster.toml, credentials/server-K.pem{keys}\n  \
-           a client   cluster.toml, credentials/client.pem{keys} (`deputy issue` makes each its own)\n\
-         Keep credentials/authority.pem and credentials/admin.pem to yourself.\n\n\
+           server K   cluster.toml, {name}/server-K.pem{keys}\n  \
+           a client   cluster.toml, {name}/client.pem{keys} (`deputy issue` makes each its own)\n\
+         Keep {name}/authority.pem and {name}/admin.pem to yourself.\n\n\
          Then start each server, with --form this once only:\n  \
            deputy server --id K --data /var/lib/deputy/K --form",
         file = file.display(),
         credentials = args.dir.join(&cluster.credentials).display(),
-        keys = if cluster.store_keys_file().exists() { ", credentials/store.toml" } else { "" },
+        keys =
+            if cluster.store_keys_file().exists() { format!(", {name}/store.toml") } else { String::new() },
     );
     Ok(())
 }
 
 /// Makes everything that a new cluster needs but its description, which goes last: until that is there, an
 /// attempt that failed can simply be repeated.
-pub(crate) fn prepare(cluster: &Cluster) -> Result<()> {
+///
+/// Keys that are there already may be a live cluster's, whose description could be anywhere. So the new ones go beside them.
+pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     cluster.validate()?;
+    let usual = cluster.credentials_dir();
+    if holds_keys(&usual).with_context(|| format!("cannot read {}", usual.display()))? {
+        cluster.credentials.as_mut_os_string().push(format!("-{}", cluster.id));
+        eprintln!(
+            "deputy: {} has another cluster's keys, so this one's go in {}",
+            usual.display(),
+            cluster.credentials_dir().display()
+        );
+    }
     let secrets = cluster.credentials_dir();
     fs::create_dir_all(&cluster.base)
         .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(&secrets))
         .with_context(|| format!("cannot make {}", secrets.display()))?;
+
+    if let (Store::S3 { .. }, Ok(access_key_id), Ok(secret_access_key)) =
+        (&cluster.store, env::var("AWS_ACCESS_KEY_ID"), env::var("AWS_SECRET_ACCESS_KEY"))
+    {
+        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key })?;
+    }
+    deputy_packs::Store::open(cluster)?.create()?;
 
     let authority = Authority::generate()?;
     authority.save(&cluster.authority_file())?;
@@ -142,11 +163,13 @@ pub(crate) fn prepare(cluster: &Cluster) -> Result<()> {
     for id in cluster.server_ids() {
         authority.issue(Role::Server(id))?.save(&cluster.server_credentials(id))?;
     }
+    Ok(())
+}
 
-    if let (Store::S3 { .. }, Ok(access_key_id), Ok(secret_access_key)) =
-        (&cluster.store, env::var("AWS_ACCESS_KEY_ID"), env::var("AWS_SECRET_ACCESS_KEY"))
-    {
-        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key })?;
-    }
-    Ok(deputy_packs::Store::open(cluster)?.create()?)
+fn holds_keys(dir: &Path) -> io::Result<bool> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    Ok(entries.iter().any(|entry| entry.path().extension().is_some_and(|it| it == "pem")))
 }

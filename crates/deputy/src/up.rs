@@ -112,7 +112,7 @@ fn describe(args: &Args, layout: &Layout) -> Result<Cluster> {
     });
     let mut cluster = Cluster::new(layout.root().to_owned(), servers.collect());
     apply(args, &mut cluster)?;
-    init::prepare(&cluster)?;
+    init::prepare(&mut cluster)?;
     Ok(cluster)
 }
 

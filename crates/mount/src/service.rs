@@ -157,7 +157,7 @@ fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: boo
 
 fn dialer(options: &Options, cluster: &Cluster) -> Result<Dialer> {
     let path = options.credentials.clone().unwrap_or(cluster.client_credentials());
-    let credentials = Credentials::load(&path)?;
+    let credentials = Credentials::load(&path, cluster.identity())?;
     let role = credentials.role();
     ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
     let mut dialer = Dialer::new(&credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, time};
 
-use deputy_proto::Principal;
+use deputy_proto::{ClusterIdentity, Principal};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
@@ -41,13 +41,24 @@ pub struct Credentials {
     pem: Arc<str>,
     role: Role,
     principal: Principal,
+    cluster: ClusterIdentity,
     pub(crate) dialling: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
 
 impl Credentials {
-    pub fn load(path: &Path) -> Result<Credentials, CredentialError> {
-        read_secret(path, Credentials::from_pem)
+    pub fn load(path: &Path, cluster: ClusterIdentity) -> Result<Credentials, CredentialError> {
+        Ok(read_secret(path, Credentials::from_pem)?.in_cluster(cluster))
+    }
+
+    /// No certificate names a cluster, so every greeting names the one that its sender believes itself to be in.
+    #[must_use]
+    pub fn in_cluster(self, cluster: ClusterIdentity) -> Credentials {
+        Credentials { cluster, ..self }
+    }
+
+    pub fn cluster(&self) -> ClusterIdentity {
+        self.cluster
     }
 
     /// Writes a file that only its owner can read.
@@ -100,7 +111,14 @@ impl Credentials {
         accepting.send_tls13_tickets = 0;
 
         let (dialling, accepting) = (Arc::new(dialling), Arc::new(accepting));
-        Ok(Credentials { pem: pem.into(), role, principal, dialling, accepting })
+        Ok(Credentials {
+            pem: pem.into(),
+            role,
+            principal,
+            cluster: ClusterIdentity::default(),
+            dialling,
+            accepting,
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The first frame in each direction. Both start with a magic word and a version, whose layout never changes.
 
-use deputy_proto::{Refusal, VERSION, decode};
+use deputy_proto::{ClusterIdentity, Refusal, VERSION, decode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -44,15 +44,17 @@ impl Preface {
 
 /// From whoever dialled, who may go on without waiting for the reply.
 #[derive(Serialize)]
-pub struct Greeting(Preface, Purpose);
+pub struct Greeting(Preface, ClusterIdentity, Purpose);
 
 impl Greeting {
-    pub fn new(purpose: Purpose) -> Greeting {
-        Greeting(Preface::OURS, purpose)
+    pub fn new(cluster: ClusterIdentity, purpose: Purpose) -> Greeting {
+        Greeting(Preface::OURS, cluster, purpose)
     }
 
-    pub fn read(frame: &[u8]) -> Result<Purpose, Refusal> {
-        Preface::open(frame)?.map_err(|theirs| Refusal::Version { theirs, ours: VERSION })
+    pub fn read(frame: &[u8], ours: ClusterIdentity) -> Result<Purpose, Refusal> {
+        let (theirs, purpose) =
+            Preface::open(frame)?.map_err(|theirs| Refusal::Version { theirs, ours: VERSION })?;
+        if ours == theirs { Ok(purpose) } else { Err(Refusal::OtherCluster { theirs, ours }) }
     }
 }
 
@@ -77,17 +79,19 @@ mod tests {
 
     use super::*;
 
+    const CLUSTER: ClusterIdentity = ClusterIdentity { id: [7; 16], shards: 2 };
+
     #[test]
     fn the_preface_is_pinned() {
-        let bytes = encode(&Greeting::new(Purpose::Admin));
+        let bytes = encode(&Greeting::new(CLUSTER, Purpose::Admin));
         assert_eq!(bytes[..8], [b"deputy".as_slice(), &VERSION.to_le_bytes()].concat());
-        assert_eq!(Greeting::read(&bytes), Ok(Purpose::Admin));
+        assert_eq!(Greeting::read(&bytes, CLUSTER), Ok(Purpose::Admin));
     }
 
     #[test]
     fn both_ends_name_both_versions_whatever_follows() {
         let future = b"deputy\xe7\x03\xff\xff\xff";
-        assert_eq!(Greeting::read(future), Err(Refusal::Version { theirs: 999, ours: VERSION }));
+        assert_eq!(Greeting::read(future, CLUSTER), Err(Refusal::Version { theirs: 999, ours: VERSION }));
         assert_eq!(GreetingReply::read(future), Err(Refusal::Version { theirs: VERSION, ours: 999 }));
     }
 }

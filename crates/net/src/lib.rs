@@ -1,7 +1,7 @@
 //! Deputy's connections.
 //!
 //! Every connection is TCP, then TLS 1.3 with a certificate on both sides, then length-prefixed frames.
-//! The first frame each way is a greeting, which compares versions and says what the connection is for.
+//! The first frame each way is a greeting, which compares versions and clusters, and says what the connection is for.
 //! A [`Link`] is one such connection, and never blocks. A [`Dialer`] drives the links of any number of
 //! clients from one thread; a [`BlockingLink`] suits a thread that has only one.
 

@@ -86,7 +86,7 @@ impl Link {
         purpose: Purpose,
     ) -> Result<Link, LinkError> {
         let mut link = Link::dial_ungreeted(credentials, server, address)?;
-        link.send(&Greeting::new(purpose));
+        link.send(&Greeting::new(credentials.cluster(), purpose));
         Ok(link)
     }
 

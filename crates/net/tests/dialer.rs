@@ -41,7 +41,10 @@ fn serve_on(
 }
 
 fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
-    assert_eq!(link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?, Purpose::Sessions);
+    assert_eq!(
+        link.receive_with(MAX_GREETING_BYTES, PATIENCE, |frame| Greeting::read(frame, Default::default()))?,
+        Purpose::Sessions
+    );
     link.send(&GreetingReply::new(Ok(())))
 }
 
@@ -238,7 +241,7 @@ fn only_the_dialled_server_of_this_cluster_is_believed() {
 #[test]
 fn a_refused_greeting_reaches_the_client() {
     let refuse = |mut link: BlockingLink| {
-        link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?;
+        link.receive_with(MAX_GREETING_BYTES, PATIENCE, |frame| Greeting::read(frame, Default::default()))?;
         link.send(&GreetingReply::new(Err(Refusal::Forbidden)))?;
         confirm(&mut link)
     };

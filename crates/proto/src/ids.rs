@@ -30,6 +30,20 @@ id! {
     /// One Raft group and the part of the tree that it keeps. Shards are numbered from 0.
     ShardId(u16)
 }
+
+/// What a node's description of its cluster must have in common with every other node's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    pub id: [u8; 16],
+    pub shards: u16,
+}
+
+impl fmt::Display for ClusterIdentity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "id = {:08x}-..., shards = {}", u128::from_be_bytes(self.id) >> 96, self.shards)
+    }
+}
+
 id! {
     /// One server process and its disk.
     ServerId(u32)

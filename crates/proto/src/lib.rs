@@ -39,8 +39,8 @@ pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
 pub use format::{Format, UnknownFormat};
 pub use hash::stable_hash;
 pub use ids::{
-    ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId,
-    ShardId, TxnId,
+    ClusterIdentity, ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId,
+    SessionId, ShardId, TxnId,
 };
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;

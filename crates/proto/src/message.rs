@@ -9,10 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Bulk, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Finding, Grant, Ino,
-    Inquiry, Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange, Part, QueryId,
-    Question, QuestionId, Recall, Record, Residence, Seq, ServerId, SessionId, ShardId, TxnId, Vote,
-    Whereabouts, Xattrs,
+    Attr, Bulk, Chunk, ChunkHash, ClusterIdentity, DecodeError, EarlyGrant, EarlyGrantId, Entries, Finding,
+    Grant, Ino, Inquiry, Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange,
+    Part, QueryId, Question, QuestionId, Recall, Record, Residence, Seq, ServerId, SessionId, ShardId, TxnId,
+    Vote, Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -455,6 +455,8 @@ pub enum Refusal {
     Limit(String),
     #[error("the session overstepped its rights and was evicted: {0}")]
     Overstepped(String),
+    #[error("the caller's cluster.toml ({theirs}) describes another cluster than this server's ({ours})")]
+    OtherCluster { theirs: ClusterIdentity, ours: ClusterIdentity },
 }
 
 /// A hash of a session's certificate and label, which are the same for all sessions of one mount.

@@ -45,7 +45,7 @@ fn main() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let cluster = args.cluster.load()?;
-    let credentials = Credentials::load(&cluster.client_credentials())?;
+    let credentials = Credentials::load(&cluster.client_credentials(), cluster.identity())?;
     let mut admin = Admin::new(&cluster)?;
     let mut cpu = || {
         let own = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();

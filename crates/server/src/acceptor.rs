@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_net::{Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch};
-use deputy_proto::Refusal;
+use deputy_proto::{ClusterIdentity, Refusal};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
@@ -109,14 +109,21 @@ impl Acceptor {
 
     fn attend(&mut self, slot: usize) {
         let address = self.callers[slot].link.remote_address();
-        let outcome = match self.callers[slot].listen(&mut self.scratch) {
+        let cluster = self.shared.credentials.cluster();
+        let outcome = match self.callers[slot].listen(cluster, &mut self.scratch) {
             Ok(Some(purpose)) => self.admit(slot, purpose),
             other => other.map(drop),
         };
         let outcome = match outcome {
             Err(LinkError::Refused(refusal)) => {
                 self.shared.counters.refused(address, &refusal);
-                self.callers[slot].refuse(refusal, &mut self.scratch)
+                if let Refusal::OtherCluster { .. } = refusal
+                    && let Some((role @ (Role::Client | Role::Server(_)), _)) = self.callers[slot].link.peer()
+                {
+                    let place = address.map(|it| format!(" at {}", it.ip())).unwrap_or_default();
+                    self.shared.counters.note_refused_node(format!("{role}{place}: {refusal}"));
+                }
+                self.callers[slot].refuse(refusal, cluster, &mut self.scratch)
             }
             other => other,
         };
@@ -171,12 +178,16 @@ impl Acceptor {
 
 impl Caller {
     /// What the caller wants, once it has said.
-    fn listen(&mut self, scratch: &mut Scratch) -> Result<Option<Purpose>, LinkError> {
+    fn listen(
+        &mut self,
+        cluster: ClusterIdentity,
+        scratch: &mut Scratch,
+    ) -> Result<Option<Purpose>, LinkError> {
         loop {
             if !self.refused
                 && let Some(frame) = self.link.next_frame(MAX_GREETING_BYTES)?
             {
-                return Ok(Some(Greeting::read(frame)?));
+                return Ok(Some(Greeting::read(frame, cluster)?));
             }
             if !if self.refused { self.link.discard(scratch)? } else { self.link.fill(scratch)? } {
                 self.link.flush()?;
@@ -190,11 +201,16 @@ impl Caller {
     }
 
     /// The caller stays until it hangs up: closing on unread input could reset the connection first.
-    fn refuse(&mut self, refusal: Refusal, scratch: &mut Scratch) -> Result<(), LinkError> {
+    fn refuse(
+        &mut self,
+        refusal: Refusal,
+        cluster: ClusterIdentity,
+        scratch: &mut Scratch,
+    ) -> Result<(), LinkError> {
         self.refused = true;
         self.link.send(&GreetingReply::new(Err(refusal)));
         self.link.flush()?;
         self.link.finish_writing()?;
-        self.listen(scratch).map(drop)
+        self.listen(cluster, scratch).map(drop)
     }
 }

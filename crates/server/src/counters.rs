@@ -11,6 +11,8 @@ use tracing::warn;
 
 /// Refusals are logged no more often than this, or a hostile client could fill the disk.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_millis(200);
+/// A node that needs this server calls again well within this.
+const REFUSED_NODE_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Counters {
@@ -20,9 +22,19 @@ pub(crate) struct Counters {
     pub(crate) dropped_peer_messages: AtomicU64,
     pub(crate) refusals: AtomicU64,
     last_logged_refusal: Mutex<Option<Instant>>,
+    refused_node: Mutex<Option<(Instant, String)>>,
 }
 
 impl Counters {
+    pub(crate) fn note_refused_node(&self, who_and_why: String) {
+        *self.refused_node.lock().unwrap() = Some((Instant::now(), who_and_why));
+    }
+
+    pub(crate) fn refused_node(&self) -> Option<String> {
+        let (at, who_and_why) = self.refused_node.lock().unwrap().clone()?;
+        (at.elapsed() < REFUSED_NODE_MEMORY).then_some(who_and_why)
+    }
+
     pub(crate) fn refused(&self, address: Option<SocketAddr>, reason: &dyn Display) {
         let total = self.refusals.fetch_add(1, Relaxed) + 1;
         let mut last = self.last_logged_refusal.lock().unwrap();

@@ -42,6 +42,7 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         peer_traffic: counters.peer_traffic.get(),
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
         store_failure: shared.marks.write_failure(),
+        refused_node: counters.refused_node(),
         roster: shared.membership.roster(),
     }
 }

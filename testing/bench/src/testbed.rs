@@ -63,7 +63,7 @@ impl Testbed {
         let half_the_cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
         Ok(Testbed {
             servers: Servers::new(&cluster),
-            credentials: Credentials::load(&cluster.client_credentials())?,
+            credentials: Credentials::load(&cluster.client_credentials(), cluster.identity())?,
             store: Store::open(&cluster)?,
             threads: options.threads.map_or(half_the_cores, NonZero::get),
             synchronous: options.sync,

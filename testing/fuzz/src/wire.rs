@@ -27,7 +27,7 @@ pub(crate) fn run(input: &[u8]) {
 }
 
 fn read(frame: &[u8]) {
-    let _ = (Greeting::read(frame), GreetingReply::read(frame));
+    let _ = (Greeting::read(frame, Default::default()), GreetingReply::read(frame));
     if let Some(ToServer { request: Request::Batch(batch) | Request::BatchToVet(batch), .. }) =
         round_trip(frame)
     {
@@ -47,7 +47,10 @@ fn round_trip<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    let mut seeds = vec![encode(&Greeting::new(Purpose::Sessions)), encode(&GreetingReply::new(Ok(())))];
+    let mut seeds = vec![
+        encode(&Greeting::new(Default::default(), Purpose::Sessions)),
+        encode(&GreetingReply::new(Ok(()))),
+    ];
     seeds.extend(Arena::samples().flat_map(|arena| arena.transcript.frames));
     let framed = |frame: &Vec<u8>| [&(frame.len() as u32).to_le_bytes()[..], frame].concat();
     let streams: Vec<_> = seeds.chunks(4).map(|frames| frames.iter().flat_map(framed).collect()).collect();

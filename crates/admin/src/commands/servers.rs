@@ -11,6 +11,8 @@ pub struct AddArgs {
     #[command(flatten)]
     pub cluster: ClusterOption,
     #[command(flatten)]
+    pub consent: Consent,
+    #[command(flatten)]
     pub newcomer: Newcomer,
 }
 
@@ -18,6 +20,8 @@ pub struct AddArgs {
 pub struct ReplaceArgs {
     #[command(flatten)]
     pub cluster: ClusterOption,
+    #[command(flatten)]
+    pub consent: Consent,
     /// The id of the server to replace, dead or alive
     pub old: u32,
     #[command(flatten)]
@@ -28,8 +32,19 @@ pub struct ReplaceArgs {
 pub struct RemoveArgs {
     #[command(flatten)]
     pub cluster: ClusterOption,
+    #[command(flatten)]
+    pub consent: Consent,
     /// The id of the server to remove, dead or alive
     pub old: u32,
+}
+
+#[derive(Default, clap::Args)]
+pub struct Consent {
+    // Gains a cluster on fewer servers; nothing to measure. Off since an old cluster.toml would erase replicas. Turn it
+    // on after lowering `replicas` on purpose. See journal/bug-old-description-erases-replicas.md.
+    /// Erase replicas, if cluster.toml asks for fewer than the shards have
+    #[arg(long)]
+    pub drop_replicas: bool,
 }
 
 #[derive(clap::Args)]
@@ -48,7 +63,7 @@ pub struct Newcomer {
 }
 
 pub fn add(args: AddArgs) -> anyhow::Result<()> {
-    let mut change = Change::begin(&args.cluster)?;
+    let mut change = Change::begin(&args.cluster, args.consent.drop_replicas)?;
     let server = args.newcomer.describe(&change);
     let id = server.id;
     change.admit(server)?;
@@ -58,7 +73,7 @@ pub fn add(args: AddArgs) -> anyhow::Result<()> {
 }
 
 pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
-    let mut change = Change::begin(&args.cluster)?;
+    let mut change = Change::begin(&args.cluster, args.consent.drop_replicas)?;
     let old = member(&change, args.old)?;
     let server = args.newcomer.describe(&change);
     let new = server.id;
@@ -75,7 +90,7 @@ pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
 }
 
 pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
-    let mut change = Change::begin(&args.cluster)?;
+    let mut change = Change::begin(&args.cluster, args.consent.drop_replicas)?;
     let old = member(&change, args.old)?;
     change.rebalance(Some(old))?;
     change.dismiss(old)?;

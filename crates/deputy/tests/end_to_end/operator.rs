@@ -243,3 +243,25 @@ fn status_says_so_while_an_idle_clusters_store_has_no_room_for_a_pack() {
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
     drop(small);
 }
+
+#[test]
+fn init_keeps_the_keys_of_a_cluster_whose_description_has_another_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = format!("{DEPUTY} init . --server 127.0.0.1:1 --store store");
+    let issue = format!("{DEPUTY} issue new.pem --cluster cluster.toml");
+    bash(
+        dir.path(),
+        &format!("{init}; mv cluster.toml live.toml; cp -a credentials before; {init}; {issue}"),
+    );
+    bash(dir.path(), "diff -r credentials before");
+    let authority = |file| bash(dir.path(), &format!("tail -n 4 {file}"));
+    assert_eq!(authority("credentials/client.pem"), authority("credentials/authority.pem"));
+    assert_ne!(authority("new.pem"), authority("credentials/authority.pem"));
+}
+
+#[test]
+fn status_names_a_shard_with_fewer_replicas_than_the_description_asks_for() {
+    let cluster = TestCluster::up("--mounts 0 --servers 2 --replicas 1");
+    bash(cluster.layout.root(), "sed -i 's/^replicas = 1/replicas = 2/' cluster.toml");
+    eventually("status says so", || fail(&mut cluster.command("status")).contains("has 1 of the 2 replicas"));
+}

@@ -34,7 +34,7 @@ fn under_load(cluster: &TestCluster, trouble: impl FnOnce() + Send) {
 }
 
 fn connect(cluster: &Cluster, server: ServerId) -> BlockingLink {
-    let credentials = Credentials::load(&cluster.client_credentials()).unwrap();
+    let credentials = Credentials::load(&cluster.client_credentials(), cluster.identity()).unwrap();
     let address = cluster.server(server).unwrap().address.to_string();
     BlockingLink::dial(&credentials, server, &address, Purpose::Sessions, PATIENCE).unwrap()
 }

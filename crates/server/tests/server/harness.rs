@@ -53,7 +53,7 @@ impl TestCluster {
         let authority = Authority::generate().unwrap();
         authority.save(&description.authority_file()).unwrap();
         authority.issue(Role::Admin).unwrap().save(&description.admin_credentials()).unwrap();
-        let client = authority.issue(Role::Client).unwrap();
+        let client = authority.issue(Role::Client).unwrap().in_cluster(description.identity());
         let cluster = TestCluster { running: BTreeMap::new(), description, option, client, adjust, dir };
         for id in cluster.description.server_ids() {
             authority
@@ -89,7 +89,8 @@ impl TestCluster {
     }
 
     pub(crate) fn issue(&self, role: Role) -> Credentials {
-        Authority::load(&self.description.authority_file()).unwrap().issue(role).unwrap()
+        let authority = Authority::load(&self.description.authority_file()).unwrap();
+        authority.issue(role).unwrap().in_cluster(self.description.identity())
     }
 
     pub(crate) fn address(&self, id: ServerId) -> String {

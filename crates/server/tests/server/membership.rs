@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{self, Duration};
 
-use deputy_admin::commands::servers::{self, AddArgs, Newcomer, RemoveArgs, ReplaceArgs};
+use deputy_admin::commands::servers::{self, AddArgs, Consent, Newcomer, RemoveArgs, ReplaceArgs};
 use deputy_admin::{AdminError, Call, Declined, LeaderCall};
 use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose};
 use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
@@ -145,7 +145,9 @@ fn an_added_server_takes_its_share() {
     let load = Load::start(&cluster);
     load.expect_progress();
     let option = cluster.option.clone();
-    with_newcomer(&mut cluster, ServerId(3), |newcomer| servers::add(AddArgs { cluster: option, newcomer }));
+    with_newcomer(&mut cluster, ServerId(3), |newcomer| {
+        servers::add(AddArgs { consent: Consent::default(), cluster: option, newcomer })
+    });
     let placements = placements(&cluster);
     for server in 0..4 {
         assert_eq!(placements.iter().filter(|each| each.contains(&server)).count(), 3, "{placements:?}");
@@ -157,9 +159,12 @@ fn an_added_server_takes_its_share() {
     cluster.restart(ServerId(1));
     assert_eq!(cluster.status(ServerId(1)).roster.addresses.len(), 4);
 
-    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 0 }).unwrap();
+    servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 0 })
+        .unwrap();
     cluster.stop(ServerId(0));
-    let too_few = servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 1 }).unwrap_err();
+    let too_few =
+        servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 1 })
+            .unwrap_err();
     assert_eq!(too_few.to_string(), "2 servers cannot keep 3 replicas of a shard");
     load.finish();
 }
@@ -172,14 +177,17 @@ fn every_server_in_turn_dies_and_is_replaced() {
         load.expect_progress();
         cluster.stop(ServerId(old));
         let option = cluster.option.clone();
-        let replace = move |newcomer| servers::replace(ReplaceArgs { cluster: option, old, newcomer });
+        let replace = move |newcomer| {
+            servers::replace(ReplaceArgs { consent: Consent::default(), cluster: option, old, newcomer })
+        };
         with_newcomer(&mut cluster, ServerId(old + 3), replace);
         assert_eq!(placements(&cluster), vec![BTreeSet::from([old + 1, old + 2, old + 3]); SHARDS.into()]);
     }
     let description = cluster.option.load().unwrap();
     assert_eq!(description.server_ids(), [3, 4, 5].map(ServerId));
 
-    let ghost = Credentials::load(&description.server_credentials(ServerId(0))).unwrap();
+    let ghost =
+        Credentials::load(&description.server_credentials(ServerId(0)), description.identity()).unwrap();
     let address = description.servers[0].address.to_string();
     let verdict = BlockingLink::dial(&ghost, ServerId(3), &address, Purpose::Peer, PATIENCE);
     assert!(matches!(verdict, Err(LinkError::Refused(Refusal::Forbidden))));
@@ -189,7 +197,9 @@ fn every_server_in_turn_dies_and_is_replaced() {
 
 fn replace(cluster: &mut TestCluster, old: u32, new: u32) {
     let option = cluster.option.clone();
-    let replace = move |newcomer| servers::replace(ReplaceArgs { cluster: option, old, newcomer });
+    let replace = move |newcomer| {
+        servers::replace(ReplaceArgs { consent: Consent::default(), cluster: option, old, newcomer })
+    };
     with_newcomer(cluster, ServerId(new), replace);
     cluster.running.remove(&ServerId(old));
 }
@@ -247,10 +257,15 @@ fn a_roster_that_cannot_be_saved_is_followed_and_saved_later() {
 #[test]
 fn the_newest_server_is_shut_out_too_once_it_has_been_removed() {
     let mut cluster = TestCluster::start(4, 1);
-    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 3 }).unwrap();
+    servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 3 })
+        .unwrap();
     cluster.stop(FIRST);
     cluster.restart(FIRST);
-    let ghost = Credentials::load(&cluster.description.server_credentials(ServerId(3))).unwrap();
+    let ghost = Credentials::load(
+        &cluster.description.server_credentials(ServerId(3)),
+        cluster.description.identity(),
+    )
+    .unwrap();
     for purpose in [Purpose::Peer, Purpose::Introduction] {
         let verdict = BlockingLink::dial(&ghost, FIRST, &cluster.address(FIRST), purpose, PATIENCE);
         assert!(matches!(verdict, Err(LinkError::Refused(Refusal::Forbidden))));
@@ -284,11 +299,14 @@ fn a_change_that_another_has_overtaken_gives_up() {
     let mut cluster = TestCluster::start(4, 2);
     let newcomer = Newcomer { address: cluster.free_address(), listen: None, metrics: None };
     let option = cluster.option.clone();
-    let first = thread::spawn(|| servers::replace(ReplaceArgs { cluster: option, old: 1, newcomer }));
+    let first = thread::spawn(|| {
+        servers::replace(ReplaceArgs { consent: Consent::default(), cluster: option, old: 1, newcomer })
+    });
     eventually("all know the newcomer", || {
         cluster.running.keys().all(|&id| cluster.status(id).roster.generation > 0).then_some(())
     });
-    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 2 }).unwrap();
+    servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 2 })
+        .unwrap();
     cluster.restart(ServerId(4));
     eventually("the first command ends", || first.is_finished().then_some(()));
     assert!(first.join().unwrap().unwrap_err().to_string().contains("someone else has changed"));
@@ -298,7 +316,8 @@ fn a_change_that_another_has_overtaken_gives_up() {
 #[test]
 fn no_shard_is_placed_on_a_server_that_has_left() {
     let cluster = TestCluster::start(4, 1);
-    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 3 }).unwrap();
+    servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 3 })
+        .unwrap();
     await_roster(&cluster, [0, 1, 2]);
     let place = Call::Leader(ShardId(0), LeaderCall::Place([0, 1, 3].map(ServerId).into()));
     let answer = cluster.admin().with_timeout(PATIENCE).call::<()>(FIRST, &place);
@@ -306,4 +325,30 @@ fn no_shard_is_placed_on_a_server_that_has_left() {
         matches!(&answer, Err(AdminError::Declined { reason: Declined::Busy(why), .. }) if why.contains("has left")),
         "{answer:?}"
     );
+}
+
+#[test]
+fn a_description_with_fewer_replicas_erases_none_without_consent() {
+    let cluster = TestCluster::start(3, 1);
+    let placed = || {
+        eventually("the shard has a leader", || {
+            Some(cluster.admin().cluster_status().leader(ShardId(0))?.1.replica.membership.placement.len())
+        })
+    };
+    assert_eq!(placed(), 3);
+    deputy_cluster::Cluster { replicas: 1, ..cluster.description.clone() }
+        .save(&cluster.option.path)
+        .unwrap();
+    let remove = |drop_replicas| {
+        servers::remove(RemoveArgs {
+            consent: Consent { drop_replicas },
+            cluster: cluster.option.clone(),
+            old: 2,
+        })
+    };
+    let complaint = remove(false).unwrap_err().to_string();
+    assert!(complaint.contains("the shards have 3 replicas"), "{complaint}");
+    assert_eq!(placed(), 3);
+    remove(true).unwrap();
+    assert_eq!(placed(), 1);
 }

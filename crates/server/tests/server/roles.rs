@@ -1,7 +1,7 @@
 //! What each certificate may do, and that it may do nothing else.
 
 use deputy_net::{Authority, BlockingLink, Credentials, LinkError, Purpose, Role};
-use deputy_proto::{Ino, Refusal, Request, ServerId};
+use deputy_proto::{ClusterIdentity, Ino, Refusal, Request, ServerId};
 use deputy_server::{Server, Settings};
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster};
@@ -46,9 +46,33 @@ fn another_clusters_certificate_fails_the_handshake() {
     let (_, our_authority) = pem(cluster.client.clone());
     std::fs::write(&path, foreign + &our_authority).unwrap();
 
-    let outcome = dial(&cluster, &Credentials::load(&path).unwrap(), Purpose::Admin);
+    let outcome =
+        dial(&cluster, &Credentials::load(&path, cluster.description.identity()).unwrap(), Purpose::Admin);
     assert!(matches!(outcome, Err(LinkError::Tls(_) | LinkError::Io(_))), "{outcome:?}");
     assert_eq!(cluster.status(FIRST).refusals, 1);
+}
+
+#[test]
+fn a_node_whose_description_has_another_id_or_number_of_shards_is_refused() {
+    let cluster = TestCluster::start(2, 2);
+    let ours = cluster.description.identity();
+    for (role, purpose) in [
+        (Role::Admin, Purpose::Admin),
+        (Role::Client, Purpose::Sessions),
+        (Role::Server(ServerId(1)), Purpose::Peer),
+        (Role::Server(ServerId(2)), Purpose::Introduction),
+    ] {
+        for theirs in [ClusterIdentity { id: [7; 16], ..ours }, ClusterIdentity { shards: 1, ..ours }] {
+            match dial(&cluster, &cluster.issue(role).in_cluster(theirs), purpose) {
+                Err(LinkError::Refused(refusal)) => {
+                    assert_eq!(refusal, Refusal::OtherCluster { theirs, ours })
+                }
+                other => panic!("{role}: {other:?}"),
+            }
+        }
+        // An operator has been told by the command itself.
+        assert_eq!(cluster.status(FIRST).refused_node.is_some(), role != Role::Admin);
+    }
 }
 
 #[test]
