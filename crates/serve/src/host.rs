@@ -181,8 +181,9 @@ pub trait Callers {
     /// Whether it sleeps as for a lock, and not as for a reply.
     fn awaits_lock(&self, thread: Tid) -> bool;
 
-    /// The parts of its buffers that are to get the bytes `read` of a file, and are seen to lie in this mount's shared mappings.
-    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer>;
+    /// The parts of its buffers that are to get the bytes `read` of a file, and lie in writable shared mappings of this mount's
+    /// files. There are none if the call is hidden. It waits until the thread is killed, and fails if the look does.
+    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>>;
 
     /// Whether it is seen to sleep in a drop of pages, which unlike a cut changes none.
     fn is_dropping_pages(&self, thread: Tid) -> bool;

@@ -38,6 +38,7 @@ mod patience;
 mod permissions;
 mod posix;
 mod promises;
+mod read_buffers;
 mod recovery;
 mod relay;
 mod remount;

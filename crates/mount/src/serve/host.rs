@@ -11,14 +11,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
+use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
-use deputy_serve::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
-    Runtime, Server,
-};
+use deputy_serve::{Cached, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
@@ -30,22 +27,12 @@ use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
 use super::read_ahead::ReadAhead;
-use super::read_call::ReadCall;
 use super::reader::Reader;
-use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
-};
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, Errand, OwnCalls};
+use crate::kernel::{Device, OwnCalls};
 use crate::placement::Placement;
 use crate::task::Task;
 
-const LOOK_INTERVAL: Duration = Duration::from_micros(50);
-const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
-/// Another of the caller's threads may have its memory locked while it waits for this mount.
-const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
-/// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
-const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
 /// The first whose `munmap` waits until its write-backs have been answered.
@@ -63,14 +50,14 @@ pub(crate) struct Linux {
     allows_stores: bool,
     /// It is set before the first request.
     pub(super) caches_reads: AtomicBool,
-    sees_calls: bool,
+    pub(super) sees_calls: bool,
     top_name: Option<Name>,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
-    pool: Arc<Pool>,
+    pub(super) pool: Arc<Pool>,
     file_clock: FileClock,
-    overdue: Overdue,
+    pub(super) overdue: Overdue,
     channel: OnceLock<Arc<Channel>>,
 }
 
@@ -138,7 +125,7 @@ impl Linux {
     /// On newer kernels a `syncfs` only starts to write mapped pages back, and leaves out as many as it likes.
     /// Fails if `thread` is being killed. A write-back that fails is a loss, which the sync itself reports.
     pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
-        let mut written = pin!(async {
+        let written = pin!(async {
             let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
             let leased: FxHashSet<u64> = match openers.is_empty() {
                 true => FxHashSet::default(),
@@ -153,33 +140,10 @@ impl Linux {
                 }
             }
         });
-        while let Either::Right(_) = select(written.as_mut(), pin!(self.sleep(SIGNAL_INTERVAL))).await {
-            if self.is_dying(thread) {
-                return Err(Errno::INTR);
-            }
+        match select(written, pin!(self.until_dying(thread))).await {
+            Either::Left(_) => Ok(()),
+            Either::Right(_) => Err(Errno::INTR),
         }
-        Ok(())
-    }
-
-    /// The kernel names it only once the thread has gone to sleep, as it is about to.
-    async fn system_call(&self, thread: Tid) -> String {
-        loop {
-            match Task::from(thread).call() {
-                Some(call) => return call,
-                None => self.sleep(LOOK_INTERVAL).await,
-            }
-        }
-    }
-
-    /// `None` if that fails, or takes too long.
-    async fn read_memory<T: Send + 'static>(
-        &self,
-        thread: Tid,
-        patience: Duration,
-        read: impl FnOnce(Task) -> Option<T> + Send + 'static,
-    ) -> Option<T> {
-        let task = Task::from(thread);
-        self.overdue.read(&self.pool, (thread, || task.belonging()), patience, move || read(task)).await
     }
 
     /// For an operation that may block in the kernel.
@@ -339,107 +303,5 @@ impl Kernel for Linux {
 
     async fn pass_lock(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.unblock(move |channel| channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))).await
-    }
-}
-
-impl Callers for Linux {
-    fn sees_calls(&self) -> bool {
-        self.sees_calls
-    }
-
-    fn is_dying(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dying()
-    }
-
-    fn is_exiting(&self, thread: Tid) -> bool {
-        Task::from(thread).is_exiting()
-    }
-
-    fn is_making_name(&self, thread: Tid) -> bool {
-        Task::from(thread).is_making_name()
-    }
-
-    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
-        has_pass_to_spare(&self.system_call(thread).await)
-    }
-
-    async fn is_revalidating(&self, thread: Tid) -> bool {
-        // Its stack too is shown only once it sleeps.
-        self.system_call(thread).await;
-        Task::from(thread).is_revalidating()
-    }
-
-    async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {
-        let addresses = paths_to_change(&self.system_call(thread).await);
-        if addresses.is_empty() {
-            return Vec::new();
-        }
-        let read = move |task: Task| Some(addresses.into_iter().filter_map(|it| task.path_at(it)).collect());
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
-    }
-
-    async fn append_flag(&self, thread: Tid) -> AppendFlag {
-        append_flag(&self.system_call(thread).await)
-    }
-
-    async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
-        let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let read = move |task: Task| batch.flag(&task.memory()?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
-    }
-
-    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
-        let lock = Flock::of(&self.system_call(thread).await)?;
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory()?)).await
-    }
-
-    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
-            return Pieces::NotSought;
-        };
-        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
-    }
-
-    async fn is_truncating(&self, thread: Tid) -> bool {
-        is_ftruncate(&self.system_call(thread).await)
-    }
-
-    fn is_awake(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('R')
-    }
-
-    fn awaits_lock(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('D')
-    }
-
-    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer> {
-        let Some(call) = ReadCall::of(&self.system_call(thread).await) else { return Vec::new() };
-        let (task, mount) = (Task::from(thread), self.own_calls().device_number());
-        let look = move || call.mapped_buffers(task, read, mount);
-        self.overdue
-            .read(&self.pool, (thread, || task.belonging()), PATIENCE_WITH_MEMORY, look)
-            .await
-            .unwrap_or_default()
-    }
-
-    fn is_dropping_pages(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dropping_pages()
-    }
-
-    fn may_be_cutting(&self, thread: Tid) -> bool {
-        self.is_awake(thread) || Task::from(thread).is_cutting()
-    }
-
-    fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
-        Task::from(thread).credentials(uid)
-    }
-
-    fn is_own(&self, thread: Tid) -> bool {
-        self.own_calls().errand(thread) == Some(Errand::Inode)
-    }
-
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
-        Task::from(thread).run_time()
     }
 }

@@ -1,5 +1,6 @@
 //! The shell around `deputy-serve`, which decides what each request is answered.
 
+mod callers;
 mod dispatch;
 mod file_clock;
 mod host;

@@ -1,14 +1,12 @@
 //! Reads of a caller's memory. A program can make one last for ever, and the thread that makes it can't be called back.
 //!
-//! While its caller waits, such a read costs the program a thread too. One that outlasts the mount's patience costs it
+//! While its caller waits, such a read costs the program a thread too. One that outlasts that wait costs it
 //! nothing, and may never end, so those are counted. There is no limit for all together, which one user could take from the rest.
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use deputy_kernel_cache::Tid;
-use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 
@@ -24,15 +22,15 @@ const MAX_FOR_USER: usize = 256;
 pub(super) struct Overdue(Mutex<Vec<(Tid, Belonging, Weak<()>)>>);
 
 impl Overdue {
-    /// Gives up at once if one for `thread` is overdue, since that may have a directory locked by now. `whose` is asked only if any is.
+    /// `None` if there is no room for it, or `patience` ends first. `whose` is asked only if any is overdue.
     pub(super) async fn read<T: Send + 'static>(
         &self,
         pool: &Pool,
         (thread, whose): (Tid, impl Fn() -> Option<Belonging>),
-        patience: Duration,
-        read: impl FnOnce() -> Option<T> + Send + 'static,
+        patience: impl Future<Output = ()>,
+        read: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        if self.has_any() && !self.has_room(thread, whose()?) {
+        if self.has_any() && !self.has_room(whose()?) {
             return None;
         }
         let token = Arc::new(());
@@ -41,8 +39,8 @@ impl Overdue {
             let _token = token;
             read()
         });
-        if let Either::Left((found, _)) = select(pin!(read), Delay::new(patience)).await {
-            return found;
+        if let Either::Left((found, _)) = select(pin!(read), pin!(patience)).await {
+            return Some(found);
         }
         let whose = whose()?;
         self.0.lock().push((thread, whose, watch));
@@ -55,11 +53,14 @@ impl Overdue {
         !reads.is_empty()
     }
 
-    fn has_room(&self, thread: Tid, Belonging { user, process }: Belonging) -> bool {
+    pub(super) fn has(&self, thread: Tid) -> bool {
+        self.has_any() && self.0.lock().iter().any(|(other, ..)| *other == thread)
+    }
+
+    fn has_room(&self, Belonging { user, process }: Belonging) -> bool {
         let reads = self.0.lock();
         let users = || reads.iter().filter(|(_, it, _)| it.user == user);
-        reads.iter().all(|(other, ..)| *other != thread)
-            && users().count() < MAX_FOR_USER
+        users().count() < MAX_FOR_USER
             && users().filter(|(_, it, _)| it.process == process).count() < MAX_FOR_PROCESS
     }
 }
@@ -67,7 +68,9 @@ impl Overdue {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::time::Duration;
 
+    use futures_timer::Delay;
     use parking_lot::RwLock;
 
     use super::super::tasks::run;
@@ -84,8 +87,8 @@ mod tests {
             let thread = Tid(last_thread.replace(last_thread.get() + 1));
             run(async move {
                 let whose = || Some(Belonging { user, process });
-                let read = move || Some(*gate.read());
-                sender.send(overdue.read(&pool, (thread, whose), patience, read).await).unwrap();
+                let read = move || *gate.read();
+                sender.send(overdue.read(&pool, (thread, whose), Delay::new(patience), read).await).unwrap();
             });
             found.recv().unwrap().is_some()
         };
@@ -99,8 +102,7 @@ mod tests {
         (0..2 * MAX_FOR_USER as i32).for_each(hang);
         assert_eq!(overdue.0.lock().len(), MAX_FOR_USER);
         assert_eq!([(1, -1), (2, -1)].map(is_read), [false, true]);
-        last_thread.set(0);
-        assert!(!is_read((2, -1)), "its thread has one overdue");
+        assert_eq!([0, last_thread.get() - 1].map(|thread| overdue.has(Tid(thread))), [true, false]);
         drop(closed);
         while overdue.has_any() {
             std::thread::sleep(Duration::from_millis(1));

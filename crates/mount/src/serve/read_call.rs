@@ -1,13 +1,12 @@
 //! Where a thread's `read` is to put its bytes, as `/proc` shows that.
 
 use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use deputy_proto::Ino;
 use deputy_serve::MappedBuffer;
-use procfs::FromRead;
-use procfs::process::{MMPermissions, MemoryMaps};
 
 use super::system_call::{argument, number};
 use crate::kernel::DeviceNumber;
@@ -38,7 +37,8 @@ impl ReadCall {
         };
         let offset = argument(call, 3).filter(|&it| has_offset && it != u64::MAX);
         let (descriptor, address, len) = (argument(call, 0)? as u32, argument(call, 1)?, argument(call, 2)?);
-        Some(ReadCall { descriptor, address, len, is_list, offset })
+        // A 32-bit program's `openat`, in which an overlay may copy a file, has the number of `preadv`.
+        (descriptor.cast_signed() >= 0).then_some(ReadCall { descriptor, address, len, is_list, offset })
     }
 
     /// For the request that brings the file's bytes `read`. This may block.
@@ -47,50 +47,94 @@ impl ReadCall {
         caller: Task,
         read: Range<u64>,
         mount: DeviceNumber,
-    ) -> Option<Vec<MappedBuffer>> {
-        let path = |name: &str| format!("/proc/{0}/task/{0}/{name}", caller.0);
+    ) -> io::Result<Vec<MappedBuffer>> {
         let buffers = self.buffers(caller)?;
         let is_whole = buffers.iter().fold(0, |sum: u64, it| sum.saturating_add(it.end - it.start))
             == read.end - read.start;
-        // A descriptor's offset moves only when the call ends.
-        let position = || {
-            let about = fs::read_to_string(path(&format!("fdinfo/{}", self.descriptor))).ok()?;
-            about.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
+        let began = match self.offset {
+            _ if is_whole => read.start,
+            Some(offset) => offset,
+            None => self.position(caller)?,
         };
-        let began = if is_whole { read.start } else { self.offset.or_else(position)? };
-        let parts = select(&buffers, read.start.checked_sub(began)?..read.end - began);
+        let skipped = read.start.checked_sub(began).ok_or_else(|| invalid("its descriptor has changed"))?;
+        let parts = select(&buffers, skipped..read.end - began);
         // A large program has thousands of mappings, and nearly all buffers are private.
-        let pagemap = File::open(path("pagemap")).ok()?;
-        if parts.iter().all(|(_, addresses)| is_private(&pagemap, addresses)) {
-            return None;
+        let pagemap = File::open(caller.path("pagemap"));
+        if pagemap.is_ok_and(|it| parts.iter().all(|(_, addresses)| is_private(&it, addresses))) {
+            return Ok(Vec::new());
         }
         let mut found = Vec::new();
-        for map in MemoryMaps::from_file(path("maps")).ok()? {
-            let is_ours = DeviceNumber::new(map.dev.0.cast_unsigned(), map.dev.1.cast_unsigned()) == mount;
-            for (skipped, addresses) in
-                parts.iter().filter(|_| is_ours && map.perms.contains(MMPermissions::SHARED))
-            {
-                let (start, end) = (addresses.start.max(map.address.0), addresses.end.min(map.address.1));
-                if start < end {
-                    let first = skipped + (start - addresses.start) as usize;
-                    let (ino, offset) = (Ino(map.inode), map.offset + (start - map.address.0));
-                    found.push(MappedBuffer { bytes: first..first + (end - start) as usize, ino, offset });
-                }
+        for line in BufReader::new(File::open(caller.path("maps"))?).split(b'\n') {
+            let mapping = Mapping::parse(&line?).ok_or_else(|| invalid("a mapping can't be parsed"))?;
+            if mapping.device == mount && mapping.takes_stores {
+                found.extend(
+                    parts.iter().filter_map(|(skipped, addresses)| mapping.share(*skipped, addresses)),
+                );
             }
         }
         found.sort_by_key(|it| it.bytes.start);
-        Some(found)
+        Ok(found)
     }
 
-    fn buffers(&self, caller: Task) -> Option<Vec<Range<u64>>> {
+    /// A descriptor's offset moves only when the call ends.
+    fn position(&self, caller: Task) -> io::Result<u64> {
+        let about = fs::read(caller.path(&format!("fdinfo/{}", self.descriptor)))?;
+        let about = String::from_utf8_lossy(&about);
+        let position = about.lines().next().and_then(|it| it.strip_prefix("pos:")?.trim().parse().ok());
+        position.ok_or_else(|| invalid("its descriptor has no offset"))
+    }
+
+    fn buffers(&self, caller: Task) -> io::Result<Vec<Range<u64>>> {
         let range = |&[start, len]: &[u64; 2]| start..start.saturating_add(len);
         if !self.is_list {
-            return Some(vec![range(&[self.address, self.len])]);
+            return Ok(vec![range(&[self.address, self.len])]);
         }
         let mut list = vec![0; 16 * (self.len as u32).min(libc::UIO_MAXIOV as u32) as usize];
-        caller.memory()?.read_exact_at(&mut list, self.address).ok()?;
+        caller.memory()?.read_exact_at(&mut list, self.address)?;
         let words = Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
-        Some(words.as_chunks().0.iter().map(range).collect())
+        Ok(words.as_chunks().0.iter().map(range).collect())
+    }
+}
+
+fn invalid(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+/// A line of `maps`.
+struct Mapping {
+    addresses: Range<u64>,
+    /// It is shared and writable. That is the proof that its program may change these bytes of the file.
+    takes_stores: bool,
+    offset: u64,
+    device: DeviceNumber,
+    ino: Ino,
+}
+
+impl Mapping {
+    /// The path at the line's end is any bytes that a user likes, and is not looked at.
+    fn parse(line: &[u8]) -> Option<Mapping> {
+        let mut fields = line.split(|&byte| byte == b' ');
+        let mut field = || str::from_utf8(fields.next()?).ok();
+        let (addresses, rights, offset, device, ino) = (field()?, field()?, field()?, field()?, field()?);
+        let ((start, end), (major, minor)) = (addresses.split_once('-')?, device.split_once(':')?);
+        let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        Some(Mapping {
+            addresses: hex(start)?..hex(end)?,
+            takes_stores: matches!(rights.as_bytes(), [_, b'w', _, b's']),
+            offset: hex(offset)?,
+            device: DeviceNumber::new(hex(major)?.try_into().ok()?, hex(minor)?.try_into().ok()?),
+            ino: Ino(ino.parse().ok()?),
+        })
+    }
+
+    /// What it has of a buffer, which is to get the reply's bytes after the first `skipped`.
+    fn share(&self, skipped: usize, buffer: &Range<u64>) -> Option<MappedBuffer> {
+        let (start, end) = (buffer.start.max(self.addresses.start), buffer.end.min(self.addresses.end));
+        (start < end).then(|| {
+            let first = skipped + (start - buffer.start) as usize;
+            let offset = self.offset.saturating_add(start - self.addresses.start);
+            MappedBuffer { bytes: first..first + (end - start) as usize, ino: self.ino, offset }
+        })
     }
 }
 
@@ -121,6 +165,20 @@ fn is_private(pagemap: &File, addresses: &Range<u64>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mapping_is_parsed_whatever_its_path_and_takes_stores_only_if_shared_and_writable() {
+        for path in [&b""[..], b" ", b"   /SYSV", b"   /caf\xe9 (deleted)", b"   [stack:x]"] {
+            let takes_stores = ["rw-s", "-w-s", "r--s", "rw-p"].map(|rights| {
+                let line = [format!("1000-3000 {rights} 0000a000 00:2f 77").as_bytes(), path].concat();
+                let mapping = Mapping::parse(&line).unwrap();
+                let share = MappedBuffer { bytes: 5..0x1005, ino: Ino(77), offset: 0xb000 };
+                assert_eq!(mapping.share(5, &(0x2000..u64::MAX)), Some(share));
+                mapping.takes_stores
+            });
+            assert_eq!(takes_stores, [true, true, false, false]);
+        }
+    }
 
     #[test]
     fn a_later_request_of_one_call_goes_on_where_the_last_one_ended() {

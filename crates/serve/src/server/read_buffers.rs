@@ -67,7 +67,7 @@ impl<H: Host> Server<H> {
     }
 
     async fn write_to_buffers(&self, origin: Origin, read: Range<u64>, pieces: &[Piece]) -> Result<()> {
-        let buffers = self.host.mapped_buffers(origin.request.thread, read).await;
+        let buffers = self.host.mapped_buffers(origin.request.thread, read).await?;
         let data = if buffers.is_empty() { Bytes::new() } else { join(pieces.to_vec()) };
         // It stands for stores, which the mapping allows.
         let origin = Origin { is_exempt: true, ..origin };

@@ -255,8 +255,8 @@ impl Callers for Daemon {
     }
 
     /// The model's reads have no buffers.
-    async fn mapped_buffers(&self, _: Tid, _: Range<u64>) -> Vec<MappedBuffer> {
-        Vec::new()
+    async fn mapped_buffers(&self, _: Tid, _: Range<u64>) -> Result<Vec<MappedBuffer>> {
+        Ok(Vec::new())
     }
 
     /// The model counts no such thread as a cutter.

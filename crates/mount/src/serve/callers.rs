@@ -1,0 +1,196 @@
+//! What `/proc` shows of the threads behind requests.
+//!
+//! A caller can change its memory and its mappings after the kernel has used them, and can keep them from being read. So nothing
+//! that is found there may give it a right that it lacks, and a look that fails or is late must give the cautious answer.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use deputy_client::Credentials;
+use deputy_kernel_cache::Tid;
+use deputy_serve::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime};
+
+use super::host::Linux;
+use super::read_call::ReadCall;
+use super::system_call::{
+    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
+};
+use crate::kernel::Errand;
+use crate::task::Task;
+
+const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
+/// Another of the caller's threads may have its memory locked while it waits for this mount.
+const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
+/// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
+const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
+
+impl Linux {
+    pub(super) async fn until_dying(&self, thread: Tid) {
+        self.sleep(SIGNAL_INTERVAL).await;
+        while !self.is_dying(thread) {
+            self.sleep(SIGNAL_INTERVAL).await;
+        }
+    }
+
+    /// The kernel names it only once the thread has gone to sleep, as it is about to.
+    async fn try_system_call(&self, thread: Tid) -> io::Result<String> {
+        loop {
+            match Task::from(thread).call()? {
+                Some(call) => return Ok(call),
+                None => self.sleep(LOOK_INTERVAL).await,
+            }
+        }
+    }
+
+    /// One that can't be read is empty, and so counts as hidden.
+    async fn system_call(&self, thread: Tid) -> String {
+        self.try_system_call(thread).await.unwrap_or_default()
+    }
+
+    /// `None` if `patience` ends first.
+    async fn look<T: Send + 'static>(
+        &self,
+        thread: Tid,
+        patience: impl Future<Output = ()>,
+        read: impl FnOnce(Task) -> T + Send + 'static,
+    ) -> Option<T> {
+        let task = Task::from(thread);
+        self.overdue.read(&self.pool, (thread, || task.belonging()), patience, move || read(task)).await
+    }
+
+    /// `None` if that fails, or takes too long. It gives up at once if a read for `thread` is overdue, since that may have a
+    /// directory locked by now.
+    async fn read_memory<T: Send + 'static>(
+        &self,
+        thread: Tid,
+        patience: Duration,
+        read: impl FnOnce(Task) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        if self.overdue.has(thread) {
+            return None;
+        }
+        self.look(thread, self.sleep(patience), read).await?
+    }
+
+    /// For what no answer is safe without. It waits until the caller is killed.
+    async fn await_memory<T: Send + 'static>(
+        &self,
+        thread: Tid,
+        read: impl FnOnce(Task) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match self.look(thread, self.until_dying(thread), read).await {
+            Some(found) => found.map_err(|error| unreadable(thread, &error)),
+            None if self.is_dying(thread) => Err(Errno::INTR),
+            None => Err(unreadable(thread, &io::Error::other("too many earlier looks have not ended"))),
+        }
+    }
+}
+
+fn unreadable(thread: Tid, error: &io::Error) -> Errno {
+    tracing::warn!(thread = thread.0, %error, "failing a call, since its caller can't be read in /proc");
+    Errno::IO
+}
+
+impl Callers for Linux {
+    fn sees_calls(&self) -> bool {
+        self.sees_calls
+    }
+
+    fn is_dying(&self, thread: Tid) -> bool {
+        Task::from(thread).is_dying()
+    }
+
+    fn is_exiting(&self, thread: Tid) -> bool {
+        Task::from(thread).is_exiting()
+    }
+
+    fn is_making_name(&self, thread: Tid) -> bool {
+        Task::from(thread).is_making_name()
+    }
+
+    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
+        has_pass_to_spare(&self.system_call(thread).await)
+    }
+
+    async fn is_revalidating(&self, thread: Tid) -> bool {
+        // Its stack too is shown only once it sleeps.
+        self.system_call(thread).await;
+        Task::from(thread).is_revalidating()
+    }
+
+    async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {
+        let addresses = paths_to_change(&self.system_call(thread).await);
+        if addresses.is_empty() {
+            return Vec::new();
+        }
+        let read = move |task: Task| Some(addresses.into_iter().filter_map(|it| task.path_at(it)).collect());
+        self.read_memory(thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
+    }
+
+    async fn append_flag(&self, thread: Tid) -> AppendFlag {
+        append_flag(&self.system_call(thread).await)
+    }
+
+    async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
+        let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
+        let read = move |task: Task| batch.flag(&task.memory().ok()?);
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
+    }
+
+    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
+        let lock = Flock::of(&self.system_call(thread).await)?;
+        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory().ok()?)).await
+    }
+
+    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
+        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
+            return Pieces::NotSought;
+        };
+        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
+    }
+
+    async fn is_truncating(&self, thread: Tid) -> bool {
+        is_ftruncate(&self.system_call(thread).await)
+    }
+
+    fn is_awake(&self, thread: Tid) -> bool {
+        Task::from(thread).state() == Some('R')
+    }
+
+    fn awaits_lock(&self, thread: Tid) -> bool {
+        Task::from(thread).state() == Some('D')
+    }
+
+    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>> {
+        let call = match self.try_system_call(thread).await {
+            Err(error) if self.sees_calls => return Err(unreadable(thread, &error)),
+            call => call.unwrap_or_default(),
+        };
+        let Some(call) = ReadCall::of(&call) else { return Ok(Vec::new()) };
+        let mount = self.own_calls().device_number();
+        self.await_memory(thread, move |task| call.mapped_buffers(task, read, mount)).await
+    }
+
+    fn is_dropping_pages(&self, thread: Tid) -> bool {
+        Task::from(thread).is_dropping_pages()
+    }
+
+    fn may_be_cutting(&self, thread: Tid) -> bool {
+        self.is_awake(thread) || Task::from(thread).is_cutting()
+    }
+
+    fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
+        Task::from(thread).credentials(uid)
+    }
+
+    fn is_own(&self, thread: Tid) -> bool {
+        self.own_calls().errand(thread) == Some(Errand::Inode)
+    }
+
+    fn run_time(&self, thread: Tid) -> Option<Duration> {
+        Task::from(thread).run_time()
+    }
+}
