@@ -35,6 +35,7 @@ impl Client {
                 }
                 self.poll_session(shard);
                 self.reclaimer.set_timer(&mut self.base.rt);
+                recall::regain_suspended(&mut self.base.writeback());
             }
             Inbound::TimersChanged => self.poll_session(shard),
             Inbound::Answer { query, answer } => self.on_answer(query, answer),
@@ -97,6 +98,7 @@ impl Client {
         };
         let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
         let wb = &mut self.base.writeback();
+        let suspended = wb.handles.suspended_files();
         match answer {
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
             Answer::Glimpse(_) => wb.cache.doubt_changing(ino),
@@ -124,6 +126,10 @@ impl Client {
             }
             answer => Some(answer),
         };
+        self.recalls.purges.begin_outdated(wb);
+        if wb.handles.suspended_files() < suspended {
+            recall::regain_suspended(wb);
+        }
         if for_owner.is_none() {
             if is_for_stat && wb.cache.get(ino).is_some_and(|node| node.whole().is_none()) {
                 // It has got only an anchor, since others are writing there.
@@ -148,6 +154,7 @@ impl Client {
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
         }
+        self.recalls.purges.begin_all(wb, shard);
         let mut stream = wb.sessions.remove(wb.rt, shard);
         wb.repoint(stream.take_saved_diversions());
         let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
@@ -176,7 +183,6 @@ impl Client {
             self.losses.announce(wb.rt);
         }
 
-        self.recalls.purges.begin_all(wb, shard);
         wb.cache.inodes_from(shard).into_iter().for_each(|ino| wb.discard(ino));
         wb.cache.forget_homes_on(shard);
         self.recalls.on_session_end(shard);
@@ -189,11 +195,36 @@ impl Client {
 mod tests {
     use std::time::Duration;
 
-    use deputy_proto::{Request, SessionId};
+    use deputy_proto::{Grant, Mode, OpenMode, Query, Request, SessionId};
 
     use super::*;
     use crate::api::{Call, CallId, Caller, FsError, LossId};
     use crate::fixtures::*;
+
+    #[test]
+    fn all_open_files_are_regained_after_an_eviction_with_no_wait_for_a_timer() {
+        let mut client = Client::new(config());
+        client.base.rt.set_now(at(0));
+        (10..5000).for_each(|ino| _ = client.base.handles.open_file(Ino(ino), OpenMode::READ));
+        client.drop_session(SHARD, Some(Seq(0)));
+        assert_eq!(client.base.handles.suspended_files(), 4990);
+        let (saved, lease) = (Seq(0), Duration::from_secs(5));
+        while let Some(event) = client.poll_event() {
+            let Event::Send { server, request, .. } = event else { continue };
+            let reply = match request {
+                Request::Hello { sent, .. } => {
+                    Reply::Welcome { sent, session: SessionId(1), saved, lease, term: 1, era: 0 }
+                }
+                Request::Query { id, query: Query::Right { ino, .. }, .. } => {
+                    let answer = Answer::Granted(vec![Grant { ino, ..file_grant(Mode::Read) }]);
+                    Reply::Answer { id, saved, at: Default::default(), parts: 0, answer }
+                }
+                _ => continue,
+            };
+            client.on_reply(at(0), server, SHARD, reply);
+        }
+        assert_eq!(client.base.handles.suspended_files(), 0);
+    }
 
     #[test]
     fn a_loss_is_announced_again_when_it_can_be_accepted_at_last() {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Extents, Ino, Instant, LockOwner, OpenMode, ShardId};
+use deputy_proto::{Attr, Extents, Ino, Instant, LockOwner, OpenMode, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -31,6 +31,8 @@ pub(crate) struct Handles {
     /// Those of `files` whose rights must be regained: a forfeit has suspended their modes, or their session has ended.
     suspended: BTreeMap<Ino, Suspended>,
     next_suspended: Option<Ino>,
+    /// Those that have kept their pages meanwhile, and have come back with other bytes.
+    outdated: Vec<Ino>,
     watches: Watches,
     last: u64,
     /// How many of `descriptors` allow stores through a mapping.
@@ -228,7 +230,7 @@ impl Handles {
         &mut self,
         ino: Ino,
         extents: &Extents,
-        size: u64,
+        &Attr { size, nlink, .. }: &Attr,
         elsewhere: OpenMode,
     ) -> bool {
         let Some(file) = self.files.get_mut(&ino) else { return false };
@@ -236,11 +238,16 @@ impl Handles {
         let program = file.program.take();
         let Some(suspended) = self.suspended.remove(&ino) else { return false };
         let is_rewritten = program.is_some_and(|was| was.1 != size || !was.0.iter().eq(extents.iter()));
+        self.outdated.extend((is_rewritten && nlink == 0).then_some(ino));
         let violated = suspended.resume(&mut file.modes, is_rewritten, elsewhere);
         violated
             .iter()
             .for_each(|handle| self.descriptors.get_mut(handle).expect("it has a mode").has_lost = true);
         !violated.is_empty()
+    }
+
+    pub(crate) fn take_outdated(&mut self) -> Vec<Ino> {
+        std::mem::take(&mut self.outdated)
     }
 
     /// A forfeit has left only the modes that write. Suspends the others, unless the file `is_written` by this client
@@ -262,9 +269,9 @@ impl Handles {
         pins
     }
 
-    /// After a forfeit, others may have changed the files that were watched under a right alone. Those must be regained too.
+    /// After a forfeit, all watched files must be regained too. Even one whose watch the shard has may have gone to a writer before that arrived.
     pub(crate) fn suspend_watches(&mut self, shard: ShardId, is_written: impl Fn(Ino) -> bool) {
-        for ino in self.watches.unknown_to(shard).filter(|&ino| !is_written(ino)) {
+        for ino in self.watches.on(shard).filter(|&ino| !is_written(ino)) {
             self.suspended.entry(ino).or_default();
         }
     }
@@ -286,6 +293,10 @@ impl Handles {
     /// For an inode that its shard has freed, or whose right is back and that has no modes.
     pub(crate) fn stop_regaining(&mut self, ino: Ino) {
         self.suspended.remove(&ino);
+    }
+
+    pub(crate) fn suspended_files(&self) -> usize {
+        self.suspended.len()
     }
 
     /// Up to `count` of the files whose rights must be regained. Each call goes on where the last one stopped.

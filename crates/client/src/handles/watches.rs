@@ -37,10 +37,8 @@ impl Watches {
         self.0.get_mut(&ino).is_some_and(|it| !std::mem::replace(&mut it.is_known_to_shard, true))
     }
 
-    /// Those of `shard` that it does not know of.
-    pub(super) fn unknown_to(&self, shard: ShardId) -> impl Iterator<Item = Ino> {
-        let unknown = self.0.iter().filter(move |(ino, it)| ino.origin() == shard && !it.is_known_to_shard);
-        unknown.map(|(&ino, _)| ino)
+    pub(super) fn on(&self, shard: ShardId) -> impl Iterator<Item = Ino> {
+        self.0.keys().copied().filter(move |ino| ino.origin() == shard)
     }
 
     pub(super) fn on_session_end(&mut self, shard: ShardId) {

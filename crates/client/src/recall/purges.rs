@@ -49,14 +49,16 @@ impl Purges {
         *end
     }
 
-    /// The rights from `shard` may be taken, or have been, with no recall.
+    /// The rights from `shard` may be taken, or have been, with no recall. Call before its session is forgotten.
     pub(crate) fn begin_all(&mut self, wb: &mut Writeback<'_>, shard: ShardId) {
         if !wb.cache.has_kernel() || wb.sessions.is_closing() {
             return;
         }
         let until = wb.rt.now() + UNASKED_WAIT;
-        // After an eviction, the pages of a removed file may be all that is left of it.
-        let may_change = |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes;
+        // After an eviction, the pages of a removed file may be all that is left of it. But a removal that is lost brings it back.
+        let saved = wb.stream(shard).saved();
+        let may_change =
+            |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes || node.last_batch() > saved;
         for ino in wb.handles.open_files() {
             // A file that was reserved has kept its pages without a right.
             let has_kept_pages = || ino.origin() == shard && wb.handles.may_have_stores_in(ino);
@@ -68,7 +70,15 @@ impl Purges {
         }
     }
 
-    /// Does that for each lease that has run out. A mount that is cut off hears of nothing else.
+    /// For the files that have kept their pages through that, and turn out to have other bytes by now.
+    pub(crate) fn begin_outdated(&mut self, wb: &mut Writeback<'_>) {
+        let until = wb.rt.now() + UNASKED_WAIT;
+        for ino in wb.handles.take_outdated().into_iter().filter(|_| wb.cache.has_kernel()) {
+            self.begin(wb.rt, ino, until);
+        }
+    }
+
+    /// Purges all for each lease that has run out. A mount that is cut off hears of nothing else.
     pub(crate) fn on_timer(&mut self, wb: &mut Writeback<'_>) {
         if !wb.cache.has_kernel() || wb.handles.open_files().next().is_none() {
             return;

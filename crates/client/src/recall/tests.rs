@@ -121,6 +121,37 @@ fn a_program_keeps_its_pages_and_so_does_a_removed_file_that_nobody_writes() {
 }
 
 #[test]
+fn a_removed_file_that_has_kept_its_pages_is_purged_if_it_comes_back_with_other_bytes() {
+    for size in [0, 1] {
+        let mut grant = file_grant(Mode::Read);
+        grant.attr.nlink = 0;
+        let mut rig = Rig::holding_with(Config { has_kernel: true, ..config() }, grant.clone());
+        let wb = &mut rig.writeback();
+        wb.handles.open_file(FILE, OpenMode::MAP_READ);
+        wb.handles.on_session_end(SHARD, ms(0));
+        wb.discard(FILE);
+        grant.attr.size = size;
+        assert!(wb.install_grants(SHARD, vec![grant]));
+        Recalls::default().purges.begin_outdated(wb);
+        let is_purged = std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::Purge(_)));
+        assert_eq!(is_purged, size > 0);
+    }
+}
+
+/// A writer may have got the file by that forfeit, and so know of no watcher.
+#[test]
+fn a_file_is_regained_after_a_forfeit_although_its_watch_had_been_sent() {
+    let mut rig = Rig::holding(file_grant(Mode::Read));
+    let handle = rig.writeback().handles.open_file(FILE, OpenMode::READ);
+    rig.writeback().handles.watches().add(FILE, handle);
+    recall(&mut rig, RecallKind::Revoke);
+    let wb = &mut rig.writeback();
+    assert_eq!(outgoing(wb.rt), ["handback Pin Watch Release RecallAck"]);
+    on_forfeit(wb, SHARD, 1);
+    assert!(wb.handles.may_have_missed_size(FILE));
+}
+
+#[test]
 fn a_right_that_never_arrived_is_released_all_the_same() {
     let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &[]));
     recall(&mut rig, RecallKind::Revoke);

@@ -101,7 +101,12 @@ impl Queries {
     }
 
     pub(crate) fn is_half_empty(&self) -> bool {
-        self.open.len() < MAX_QUERIES / 2
+        self.room_in_background() > 0
+    }
+
+    /// How many more may be sent that no call waits for.
+    pub(crate) fn room_in_background(&self) -> usize {
+        (MAX_QUERIES / 2).saturating_sub(self.open.len())
     }
 
     pub(crate) fn has_room(&self) -> bool {

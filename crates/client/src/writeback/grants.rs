@@ -67,7 +67,7 @@ impl Writeback<'_> {
         let (ino, saved) = (grant.ino, self.stream(shard).saved());
         let may_have_missed_size = self.handles.may_have_missed_size(ino);
         if let Body::File(extents) = &grant.body
-            && self.handles.on_regained(ino, extents, grant.attr.size, grant.open_elsewhere)
+            && self.handles.on_regained(ino, extents, &grant.attr, grant.open_elsewhere)
         {
             self.rt.emit(Event::DescriptorFailed { ino });
         }
