@@ -77,7 +77,7 @@ struct Inode {
     /// When this mount last changed it.
     changed_at: Option<Instant>,
     ends: Ends,
-    /// Another mount has changed it since the kernel's essentials were last known to be right.
+    /// Another mount, or a call that failed, has changed it since the kernel's essentials were last known to be right.
     has_news: bool,
     may_have_pages: bool,
     /// The client core keeps other mounts from changing its bytes.
@@ -160,6 +160,11 @@ impl Inodes {
 
     pub(crate) fn has_news(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.has_news)
+    }
+
+    /// Returns whether the kernel has the inode.
+    pub(crate) fn note_news(&mut self, node: NodeId) -> bool {
+        self.0.get_mut(&node).map(|inode| inode.has_news = true).is_some()
     }
 
     pub(crate) fn forget_news(&mut self, node: NodeId) {

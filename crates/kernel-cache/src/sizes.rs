@@ -25,6 +25,15 @@ impl KernelCache {
         self.hold_for_size(ino)
     }
 
+    /// A call of this mount's has failed, and may have changed the size or owner all the same. Returns the same kind of ticket.
+    pub fn may_have_changed(&mut self, ino: Ino) -> Option<Ticket> {
+        let node = NodeId::of(ino);
+        let essentials = self.inodes.note_news(node);
+        self.doubt(node, Doubts { essentials, pages: false });
+        self.unsettled.set_latest(node, None);
+        self.hold_for_size(ino)
+    }
+
     /// A ticket, if the kernel's size may be wrong.
     pub fn hold_for_size(&self, ino: Ino) -> Option<Ticket> {
         let node = NodeId::of(ino);

@@ -8,13 +8,37 @@
 use std::ops::Range;
 
 use deputy_client::{CallId, Purge};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::Ino;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
-/// Has the files that have a purge, or a request that keeps pages locked.
 #[derive(Default)]
-pub(crate) struct Purges(FxHashMap<Ino, File>);
+pub(crate) struct Purges {
+    /// Those that have a purge, or a request that keeps pages locked.
+    files: FxHashMap<Ino, File>,
+    pub(crate) doubted: Doubted,
+}
+
+/// The pages that must go although the right stays. Has the files for which a task is dropping them, since each takes a thread.
+#[derive(Default)]
+pub(crate) struct Doubted(FxHashMap<NodeId, RangeSet<u64>>);
+
+impl Doubted {
+    /// Returns whether that task must be started.
+    pub(crate) fn add(&mut self, node: NodeId, pages: Range<u64>) -> bool {
+        let is_first = !self.0.contains_key(&node);
+        self.0.entry(node).or_default().extend(Some(pages).filter(|it| !it.is_empty()));
+        is_first
+    }
+
+    /// After `None` the task must end.
+    pub(crate) fn take(&mut self, node: NodeId) -> Option<RangeSet<u64>> {
+        let pages = self.0.remove(&node).filter(|it| !it.is_empty())?;
+        self.0.insert(node, RangeSet::new());
+        Some(pages)
+    }
+}
 
 #[derive(Default)]
 struct File {
@@ -43,10 +67,10 @@ impl File {
 
 impl Purges {
     fn with<T>(&mut self, ino: Ino, act: impl FnOnce(&mut File) -> T) -> T {
-        let file = self.0.entry(ino).or_default();
+        let file = self.files.entry(ino).or_default();
         let result = act(file);
         if file.purge.is_none() && file.requests.is_empty() {
-            self.0.remove(&ino);
+            self.files.remove(&ino);
         }
         result
     }
@@ -64,7 +88,7 @@ impl Purges {
     }
 
     pub(crate) fn is_purged(&self, ino: Ino) -> bool {
-        self.0.get(&ino).is_some_and(|file| file.purge.is_some())
+        self.files.get(&ino).is_some_and(|file| file.purge.is_some())
     }
 
     /// Returns whether it is held.
@@ -103,7 +127,7 @@ impl Purges {
 
     /// Whether the drop that was planned at so many `obstacles` has missed nothing.
     pub(crate) fn try_finish(&mut self, purge: Purge, obstacles: u64) -> bool {
-        let Some(file) = self.0.get_mut(&purge.ino).filter(|file| file.purge == Some(purge)) else {
+        let Some(file) = self.files.get_mut(&purge.ino).filter(|file| file.purge == Some(purge)) else {
             return true;
         };
         file.is_dropped = file.obstacles == obstacles;
@@ -120,7 +144,7 @@ impl Purges {
     }
 
     pub(crate) fn overtake(&mut self, purge: Purge) {
-        self.0
+        self.files
             .get_mut(&purge.ino)
             .filter(|file| file.purge == Some(purge))
             .into_iter()
@@ -129,12 +153,12 @@ impl Purges {
 
     /// `None` once the purge is over.
     pub(crate) fn obstacles(&self, purge: Purge) -> Option<u64> {
-        self.0.get(&purge.ino).filter(|file| file.purge == Some(purge)).map(|file| file.obstacles)
+        self.files.get(&purge.ino).filter(|file| file.purge == Some(purge)).map(|file| file.obstacles)
     }
 
     /// The obstacles so far, and the pages that none of those has.
     pub(crate) fn plan(&self, purge: Purge) -> (u64, Vec<Range<u64>>) {
-        let file = self.0.get(&purge.ino).filter(|file| file.purge == Some(purge));
+        let file = self.files.get(&purge.ino).filter(|file| file.purge == Some(purge));
         let in_way = file.into_iter().flat_map(|file| file.requests.values()).filter(|it| it.is_in_way);
         let locked = RangeSet::from_iter(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
         (file.map_or(0, |file| file.obstacles), locked.gaps(&(0..u64::MAX)).collect())
@@ -164,7 +188,7 @@ mod tests {
             assert!(purges.try_pass(FILE, id, false) && purges.try_answer(FILE, id));
         }
         purges.leave(FILE, CallId(3));
-        assert!(purges.0.is_empty());
+        assert!(purges.files.is_empty());
     }
 
     #[test]

@@ -1,1 +1,125 @@
 //! After a call that was killed, a loss or a gap in a lease, the kernel's pages and size are put right with no request from it.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use deputy_local::Node;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{Errno, ioctl_fionread};
+use rustix::mm::ProtFlags;
+
+use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, succeed, syncfs};
+use crate::loss::{cluster_with, lose, without_store};
+use crate::open_files::{Mapping, open_both_ways};
+
+fn three_mounts() -> TestCluster {
+    TestCluster::up_uploading_all(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
+}
+
+/// Runs `first` in `dir`, and becomes the program `then` once its input is closed.
+fn start(dir: &Path, first: &str, then: &str) -> Child {
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", &format!("{first}; echo; cat >/dev/null; exec {then}")]).current_dir(dir);
+    let mut child = bash.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    child
+}
+
+/// Its first byte, or `None` where a load would give `SIGBUS`.
+fn first_byte(mapping: &Mapping) -> Option<u8> {
+    let ((mut reader, mut writer), mut byte) = (io::pipe().unwrap(), [0]);
+    writer.write_all(&mapping.bytes()[..1]).ok()?;
+    reader.read_exact(&mut byte).unwrap();
+    Some(byte[0])
+}
+
+/// Mount 1 has `f` open and is paused, so the change that gives it this `size` is saved, and can't return.
+fn kill_after_its_change(cluster: &TestCluster, mut victim: Child, size: u64) {
+    eventually("the change is saved", || fs::metadata(cluster.mount(2).join("f")).unwrap().len() == size);
+    victim.kill().unwrap();
+    assert_eq!(victim.wait().unwrap().code(), None);
+    cluster.resume(&[Node::Mount(1)]);
+}
+
+#[test]
+fn a_store_is_saved_to_a_page_that_was_asked_for_during_a_copy_that_was_killed() {
+    let cluster = three_mounts();
+    bash(&cluster.mount(2), "seq 10000 >source; truncate -s 4096 f; sync -f .");
+    let mut watcher = start(&cluster.mount(1), "exec 3<f", "true");
+    let copy = "python3 -c 'import os; os.copy_file_range(3, 4, 8192)'";
+    let mut copier = start(&cluster.mount(0), "exec 3<source 4<>f", copy);
+    let file = open_both_ways(&cluster.mount(0).join("f"));
+    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    cluster.pause_every_thread(Node::Mount(1));
+    without_store(&cluster, || {
+        drop(copier.stdin.take());
+        eventually("the copy waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
+        fadvise(&file, 0, None, Advice::WillNeed).unwrap();
+    });
+    kill_after_its_change(&cluster, copier, 8192);
+
+    let shown = mapping.load(0);
+    mapping.store(0, b'S');
+    mapping.sync().unwrap();
+    assert_eq!((shown, &fs::read(cluster.mount(2).join("f")).unwrap()[..3]), (b'1', &b"S\n2"[..]));
+    watcher.wait().unwrap();
+}
+
+#[test]
+fn the_size_that_a_killed_call_has_left_reaches_its_own_kernel() {
+    let cluster = three_mounts();
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let mut watcher = start(&cluster.mount(1), "exec 3<f", "true");
+    let reader = File::open(cluster.mount(0).join("f")).unwrap();
+    let changes = [
+        ("truncate -s 5000 f", 5000),
+        ("dd if=/dev/zero of=f bs=3000 seek=1 count=1 conv=notrunc", 6000),
+        ("fallocate -l 7000 f", 7000),
+        ("truncate -s 2 f", 2),
+    ];
+    for (change, size) in changes {
+        let mut changer = start(&cluster.mount(0), "exec 3>>f", change);
+        cluster.pause_every_thread(Node::Mount(1));
+        drop(changer.stdin.take());
+        kill_after_its_change(&cluster, changer, size);
+        eventually("the kernel has the size", || ioctl_fionread(&reader) == Ok(size));
+    }
+    watcher.wait().unwrap();
+}
+
+#[test]
+fn a_store_that_could_not_be_written_back_shows_no_longer() {
+    let cluster = cluster_with("echo old >f");
+    let (mount, path) = (cluster.mount(0), cluster.mount(0).join("f"));
+    lose(&cluster, 0, "echo lost >other");
+    let mapping = Mapping::new(&open_both_ways(&path), ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    mapping.store(0, b'L');
+    assert_eq!(mapping.sync(), Err(Errno::IO));
+    eventually("the page has gone", || first_byte(&mapping).is_none());
+    drop(mapping);
+
+    accept_loss(&mount);
+    let (copy, mut byte) = (tempfile::tempfile().unwrap(), [0]);
+    assert_eq!(rustix::fs::sendfile(&copy, File::open(&path).unwrap(), None, 1), Ok(1));
+    copy.read_exact_at(&mut byte, 0).unwrap();
+    assert_eq!(byte, *b"o");
+}
+
+#[test]
+fn lost_bytes_leave_the_pages_of_a_file_whose_removal_is_lost_too() {
+    let cluster = cluster_with("echo old >f");
+    let (mount, path) = (cluster.mount(0), cluster.mount(0).join("f"));
+    let mapping = Mapping::new(&File::open(&path).unwrap(), ProtFlags::READ).unwrap();
+    without_store(&cluster, || {
+        bash(&mount, "echo new 1<>f; rm f");
+        assert_eq!(first_byte(&mapping), Some(b'n'));
+        succeed(&mut cluster.command("evict --label mount-0"));
+        eventually("the page has gone", || first_byte(&mapping).is_none());
+    });
+    accept_loss(&mount);
+    syncfs(&mount).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"old\n");
+}

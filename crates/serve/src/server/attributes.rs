@@ -6,7 +6,7 @@ use deputy_proto::Space;
 
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
-use crate::host::{Host, Job};
+use crate::host::Host;
 use crate::reply::{AttrReply, Cacheable};
 
 /// What a typical file adds to the servers' tree.
@@ -102,10 +102,14 @@ impl<H: Host> Server<H> {
             self.await_cuts(origin, ino, set.size.unwrap_or(0)).await;
             // One that fails may have taken effect all the same.
             let stat = self.call(origin, op::SetAttr { ino, handle, set }).await;
-            if stat.is_err() && set.size.is_some() && self.inspect_cache(|cache| cache.may_have_pages(ino)) {
-                self.host.start(Job::DropPages(node));
+            if let Err(errno) = stat {
+                self.changed(origin, ino);
+                if set.size.is_some() && self.inspect_cache(|cache| cache.may_have_pages(ino)) {
+                    self.doubt_pages(node, 0..u64::MAX);
+                }
+                self.settle_after_failure(ino, errno).await;
             }
-            stat.inspect_err(|_| self.changed(origin, ino))?
+            stat?
         };
         Box::pin(self.let_readers_pass(ino)).await;
         let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat.attr.size))).await;

@@ -26,6 +26,9 @@ impl<H: Host> Server<H> {
         self.copy_targets.lock().insert(ino);
         let outcome = self.copy_past_pages(origin, read, (ino, handle, offset)).await;
         self.changed(origin, ino);
+        if let Err(errno) = outcome {
+            self.settle_after_failure(ino, errno).await;
+        }
         let reply = match outcome {
             Ok(len @ 1..) => {
                 let write = Write { offset, len: len.into(), appends: false };

@@ -1,6 +1,6 @@
 //! Drives the [`KernelCache`], which keeps the kernel's caches from giving stale answers.
 
-use deputy_kernel_cache::{KernelCache, Reply, Tid};
+use deputy_kernel_cache::{KernelCache, Reply};
 use deputy_proto::Ino;
 
 use super::{Origin, Server};
@@ -17,10 +17,7 @@ impl<H: Host> Server<H> {
         match job {
             Job::Settle(round) => self.settle(round).await,
             Job::BringSize(node, larger, _token) => self.bring_size_for_pages(node, larger).await,
-            Job::DropPages(node) => {
-                self.await_cutters(self.ino(node), Tid(0), u64::MAX).await;
-                self.host.drop_pages(node, 0..u64::MAX).await
-            }
+            Job::DropPages(node) => self.drop_doubted(node).await,
             Job::Purge(purge) => self.purge(purge).await,
             Job::Resize(resize) => self.resize(*resize).await,
             Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,

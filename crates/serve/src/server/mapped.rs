@@ -42,6 +42,7 @@ impl<H: Host> Server<H> {
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
         let end = pages.end;
         let read = || async {
+            self.await_copy(origin, ino).await?;
             let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
             self.purges.lock().note_bytes(ino, origin.id);
             self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
@@ -54,6 +55,18 @@ impl<H: Host> Server<H> {
         Ok(pieces)
     }
 
+    /// The kernel discards a copy's pages only if it succeeds, so no bytes from before one may be filled in. A later copy finds
+    /// that the file may have pages, and is left to the kernel.
+    async fn await_copy(&self, origin: Origin, ino: Ino) -> Result<()> {
+        while self.copy_targets.lock().contains(&ino) {
+            if self.host.is_dying(origin.request.thread) {
+                return Err(Errno::INTR);
+            }
+            self.host.sleep(LONGEST_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// For pages up to `end`, with bytes up to `filled`. A failure unlocks them for whoever they hold up. The kernel asks several
     /// times before a `SIGBUS`.
     async fn await_size(&self, origin: Origin, ino: Ino, filled: u64, end: u64) -> Result<()> {
@@ -62,7 +75,6 @@ impl<H: Host> Server<H> {
         let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
         let mut has_invalidated = false;
         while stuck < PATIENCE && stats <= MAX_STATS {
-            let is_copied_to = self.copy_targets.lock().contains(&ino);
             let stat = self.call(origin, op::GetAttr { ino }).await?;
             let may_lack =
                 self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await;
@@ -79,15 +91,14 @@ impl<H: Host> Server<H> {
                 known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
             let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
-            if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {
+            if !self.keep_cutters(&mut cutters).await && !lacks_size {
                 return Ok(());
             }
             // One that is dropping pages has made its cut, or will drop the last page before it does.
             let is_dropping =
                 |it: &Recipient| self.are_stuck(&[*it]) && self.host.is_dropping_pages(it.thread);
-            if !lacks_size && !is_copied_to && !self.storers.has(ino) && cutters.iter().all(is_dropping) {
-                self.cache.lock().doubt_pages(node);
-                self.host.start(Job::DropPages(node));
+            if !lacks_size && !self.storers.has(ino) && cutters.iter().all(is_dropping) {
+                self.doubt_pages(node, 0..u64::MAX);
                 return Ok(());
             }
             let is_on_its_way = last_stat.as_ref().is_some_and(|(token, size, began)| {
@@ -194,11 +205,31 @@ impl<H: Host> Server<H> {
         if let Err(errno) = outcome {
             // The program may never call msync.
             tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
+            // The kernel takes these pages for clean from now on.
+            self.doubt_pages(NodeId::of(ino), self.pages(offset, len));
         }
         self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
         self.write_backs.end(origin.id);
         // `msync` passes this on, and it is a loss.
         outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
+    }
+
+    /// Starts to drop `pages`, which the caller's request may have locked. No `stat` or `open` gets by until they have gone.
+    pub(super) fn doubt_pages(&self, node: NodeId, pages: Range<u64>) {
+        self.cache.lock().doubt_pages(node);
+        if self.purges.lock().doubted.add(node, pages) {
+            self.host.start(Job::DropPages(node));
+        }
+    }
+
+    pub(super) async fn drop_doubted(&self, node: NodeId) {
+        let next = || self.purges.lock().doubted.take(node);
+        while let Some(doubted) = next() {
+            self.await_cutters(self.ino(node), Tid(0), u64::MAX).await;
+            for pages in doubted {
+                self.host.drop_pages(node, pages).await;
+            }
+        }
     }
 
     /// Before a change is answered. It holds no page's lock, so this can't wait for it.

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{Origin, Server};
+use crate::errno::Errno;
 use crate::host::{Host, Job};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -119,6 +120,16 @@ impl<H: Host> Server<H> {
             let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
         }
         true
+    }
+
+    /// A call that is killed, or meets a loss, while it waits to be saved has made its change. The kernel takes it to have made none.
+    pub(super) async fn settle_after_failure(&self, ino: Ino, errno: Errno) {
+        if matches!(errno, Errno::INTR | Errno::IO)
+            && self.sizes.is_watched(ino)
+            && let Some(ticket) = self.with(|cache| cache.may_have_changed(ino)).await
+        {
+            self.host.start(Job::LowerSize(ino, ticket));
+        }
     }
 
     /// The kernel raises its size to the end of a write, even one that another mount has cut off since.
