@@ -5,6 +5,8 @@
 //! - While names in a directory are held for writing, its true times are not known without asking every
 //!   writer. A client that does not hold all of it then shows the current time, and never the same one twice.
 //! - Each change is stamped later than the times that came with the right to make it.
+//! - Times merge by maximum, so an unsaved change that is older than another client's leaves the mtime as it was. If it is
+//!   lost, that mtime stands for other entries. So its client shows the current time until it is saved.
 //! - If a silent client's right to read is taken, the shard postdates what that client has yet to save.
 //!
 //! The kernel asks in the same way for a `stat` and for a path that leads through, so no `stat` asks the writers. The true
@@ -14,7 +16,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Timestamp};
+use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Seq, Timestamp};
 
 use super::Cache;
 use super::node::Node;
@@ -89,6 +91,19 @@ impl Cache {
 }
 
 impl Node {
+    /// The batch that must be saved before this directory's mtime stands for its entries here, and for no others.
+    pub(crate) fn mtime_awaits(&self) -> Seq {
+        self.dir().map_or(Seq(0), |dir| dir.mtime_awaits)
+    }
+
+    /// Ends that wait, for a change that sends the shard all of the attributes and so can give it another mtime.
+    pub(crate) fn disambiguate_mtime(&mut self) {
+        self.dir_mut().into_iter().for_each(|dir| dir.mtime_awaits = Seq(0));
+        // Less than a step, so that no change which takes the place of a lost one gets it.
+        self.attr.mtime = Timestamp(self.attr.mtime.0.saturating_add(Timestamp::STEP_NANOS / 2));
+        self.attr.changed(self.attr.mtime);
+    }
+
     /// The time for a change of entries in this directory.
     pub(crate) fn next_change_time(&self, rt: &Runtime) -> Timestamp {
         let earliest = self.attr.ctime.next();
@@ -100,10 +115,4 @@ impl Node {
         let extra = rt.now().since(self.changed_at).as_nanos() / 2 % MAX_EXTRA_NANOS;
         Timestamp(earliest.0.saturating_add(extra as i64))
     }
-}
-
-/// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
-/// which stands for the directory without them, and will again if they are lost.
-pub(super) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
-    own.max(Timestamp(saved.0.saturating_add(Timestamp::STEP_NANOS / 2)))
 }

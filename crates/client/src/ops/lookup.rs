@@ -76,11 +76,11 @@ pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Depa
 pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
     if at.lost_names(ino).is_some() {
         probe::reached("showed a directory beside a lost transaction");
-        let stat = at.wb.cache[ino].stat(ino);
-        return Ok(Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat });
+        return Ok(held_as_changing(at, ino));
     }
-    if at.cached(ino)?.is_some_and(|node| node.holds(Mode::Read)) {
-        return Ok(at.wb.cache[ino].stat(ino));
+    if let Some(node) = at.cached(ino)?.filter(|node| node.holds(Mode::Read)) {
+        let (stat, home, awaited) = (node.stat(ino), node.home(), node.mtime_awaits());
+        return Ok(if at.wb.ensure_saved(home, awaited).is_ok() { stat } else { held_as_changing(at, ino) });
     }
     let cached_acl = || at.wb.cache.get(ino).map(|node| node.xattrs().acl_digest());
     let acl = at.call.glimpse(ino).map(|glimpse| glimpse.xattrs.acl_digest()).or_else(cached_acl);
@@ -93,6 +93,11 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
     };
     let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
     Ok(Stat { holes, acl: acl.unwrap_or_default(), ..unheld(at, ino, attr, ino) })
+}
+
+fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
+    let stat = at.wb.cache[dir].stat(dir);
+    Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat }
 }
 
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.

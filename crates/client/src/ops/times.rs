@@ -21,8 +21,11 @@ pub(super) fn learn(at: &mut Attempt<'_>, dir: Ino) -> OpResult<()> {
         return Ok(());
     }
     at.call.also_wake_on(Wait::Time(gives_up_at));
-    let is_held = at.cached(dir)?.is_some_and(|node| node.holds(Mode::Read));
-    if is_held || at.call.glimpse(dir).is_some() { Ok(()) } else { Err(at.query(dir, Intent::ExactStat)) }
+    if let Some(node) = at.cached(dir)?.filter(|node| node.holds(Mode::Read)) {
+        let (home, awaited) = (node.home(), node.mtime_awaits());
+        return at.wb.ensure_saved(home, awaited);
+    }
+    if at.call.glimpse(dir).is_some() { Ok(()) } else { Err(at.query(dir, Intent::ExactStat)) }
 }
 
 /// For a sync that has saved all earlier work: gives back the names in its directories, and has their shards tell others.

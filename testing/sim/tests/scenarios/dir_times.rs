@@ -237,3 +237,34 @@ fn a_time_that_is_set_on_a_shared_directory_reads_back() {
     assert_eq!([a, b, b, a].map(|client| attr(&mut world, client).mtime), [mtime; 4]);
     world.audit();
 }
+
+/// Has `early` make a name that it can't save, and `late` then make one and sync. `early` is then granted all of `d`.
+/// Returns whether the shard's time hides the first name, which takes a clock that is not ahead.
+fn look_with_an_older_name_unsaved(world: &mut World, (early, late): (ClientId, ClientId)) -> bool {
+    share(world, [early, late]);
+    must(world, early, async |fs| fs.save().await);
+    world.set_store_stalled(true);
+    must(world, early, async |fs| fs.put("d/early", vec![1; 100_000]).await);
+    must(world, late, async |fs| fs.touch("d/late").await.and(fs.syncfs().await));
+    world.run_for(deputy_proto::CHANGING_FOR);
+    attr(world, early);
+    let queries = world.counters(early).queries;
+    assert_eq!((ls(world, early, "d").len(), world.counters(early).queries), (9, queries));
+    let is_hidden = attr(world, early).nlink == 1;
+    world.set_store_stalled(false);
+    is_hidden
+}
+
+#[test]
+fn clients_agree_on_the_times_of_a_directory_that_one_got_whole_with_an_older_name_unsaved() {
+    let were_hidden = [false, true].map(|is_swapped| {
+        let (mut world, a, b) = cluster();
+        let is_hidden = look_with_an_older_name_unsaved(&mut world, if is_swapped { (b, a) } else { (a, b) });
+        [a, b].into_iter().for_each(|client| syncfs(&mut world, client).unwrap());
+        let seen = attr(&mut world, a);
+        assert_eq!((seen.nlink, seen), (8, attr(&mut world, b)));
+        world.audit();
+        is_hidden
+    });
+    assert!(were_hidden.contains(&true));
+}
