@@ -348,6 +348,8 @@ pub enum Answer {
     OpenElsewhere(OpenMode),
     /// Nobody takes the directory to be changing any more, unless it is.
     Finished,
+    /// What other clients had done to the directory before the query is saved, or lost.
+    Flushed,
     /// The directory has been relocated to that shard.
     Moved(ShardId),
     /// There is no such inode, and never will be again.

@@ -75,6 +75,9 @@ pub enum Intent {
     /// Have every client show a directory's true times from now on, unless somebody still writes names there.
     /// The answer is [`Answer::Finished`](crate::Answer::Finished).
     Finish,
+    /// Have every other client save the changes that it has made to a directory or its names. They keep the rights that they use.
+    /// The answer is [`Answer::Flushed`](crate::Answer::Flushed).
+    Flush,
 }
 
 /// A right, with the state that it covers.

@@ -147,6 +147,7 @@ impl Paths {
             }
             Intent::ExactStat => format!("true times of {}", self.path(ino)),
             Intent::Finish => format!("finish {}", self.path(ino)),
+            Intent::Flush => format!("have the writers of {} flush", self.path(ino)),
             Intent::Open(_) => format!("who has {} open", self.path(ino)),
         }
     }
@@ -248,6 +249,7 @@ impl Paths {
             Answer::Glimpse(_) => "glimpse".to_owned(),
             Answer::Moved(home) => format!("moved to shard{home}"),
             Answer::Finished => "finished".to_owned(),
+            Answer::Flushed => "flushed".to_owned(),
             Answer::Gone => "gone".to_owned(),
             Answer::Numbers(range) => format!("{} inode numbers", range.end.0 - range.start.0),
             Answer::Conflict(None) => "no lock in the way".to_owned(),

@@ -27,6 +27,8 @@ pub(crate) struct Syncing {
     pub(crate) awaited: Vec<(ShardId, Seq)>,
     /// Whether it has met a loss. Accepting that meanwhile does not take the error away.
     pub(crate) has_lost: bool,
+    /// The directory of an `fsync`, until other clients have saved their changes to it.
+    pub(crate) unflushed: Option<Ino>,
     pub(crate) finishing: Option<Finishing>,
     pub(crate) announcement: Option<Announcement>,
 }

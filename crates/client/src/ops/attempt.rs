@@ -309,7 +309,8 @@ impl<'a> Attempt<'a> {
             | Intent::List
             | Intent::Whole(_)
             | Intent::Open(_)
-            | Intent::Finish => Span::Whole,
+            | Intent::Finish
+            | Intent::Flush => Span::Whole,
         })
     }
 }

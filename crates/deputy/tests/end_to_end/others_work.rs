@@ -5,7 +5,7 @@ use std::io::Write;
 
 use deputy_local::Node::Mount;
 
-use crate::harness::{TestCluster, bash, syncfs};
+use crate::harness::{TestCluster, bash};
 
 /// The first mount sends no change unless something waits for it.
 fn cluster() -> TestCluster {
@@ -38,8 +38,7 @@ fn is_saved_by(cluster: &TestCluster, name: &str, sync: impl FnOnce()) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another mount's names")]
-fn so_it_does_with_a_name_in_a_directory_that_both_write() {
+fn fsync_of_a_directory_that_both_write_saves_another_mounts_name() {
     // A recall may happen to save it.
     for _ in 0..5 {
         let cluster = cluster();
@@ -47,8 +46,8 @@ fn so_it_does_with_a_name_in_a_directory_that_both_write() {
         for n in 0..40 {
             File::create(cluster.mount(n % 2).join(format!("dir/{}-{n}", n % 2))).unwrap();
         }
-        let sync = || dir.sync_all().and_then(|()| syncfs(&cluster.mount(1))).unwrap();
-        assert!(is_saved_by(&cluster, "dir/0-result", sync), "known issue: another mount's names");
+        let sync = || dir.sync_all().unwrap();
+        assert!(is_saved_by(&cluster, "dir/0-result", sync));
     }
 }
 
@@ -58,4 +57,25 @@ fn and_with_one_in_a_directory_that_the_other_has_to_itself() {
     bash(&cluster.mount(0), "mkdir job; sync -f .");
     let dir = File::open(cluster.mount(1).join("job")).unwrap();
     assert!(is_saved_by(&cluster, "job/result", || dir.sync_all().unwrap()));
+}
+
+#[test]
+fn each_of_many_fsyncs_of_a_directory_saves_its_only_writers_names() {
+    let cluster = cluster();
+    let dir = File::open(cluster.mount(1).join("dir")).unwrap();
+    for n in 0..10 {
+        File::create(cluster.mount(0).join(format!("dir/{n}"))).unwrap();
+        dir.sync_all().unwrap();
+    }
+    cluster.kill(&[Mount(0)]);
+    assert_eq!(fs::read_dir(cluster.mount(1).join("dir")).unwrap().count(), 10);
+}
+
+#[test]
+fn fsync_of_a_directory_does_not_fail_for_a_dead_mounts_loss() {
+    let cluster = cluster();
+    let dir = File::open(cluster.mount(1).join("dir")).unwrap();
+    File::create(cluster.mount(0).join("dir/unsaved")).unwrap();
+    cluster.kill(&[Mount(0)]);
+    dir.sync_all().unwrap();
 }

@@ -103,6 +103,10 @@ impl<H: Host> Server<H> {
         Ok(handle)
     }
 
+    pub async fn fsyncdir(&self, origin: Origin, handle: Handle) -> Result<()> {
+        self.call(origin, op::Fsync { handle }).await
+    }
+
     /// For a getattr of `node` that has found `stat`. One that follows an `opendir` is nearly always an `fstat`, which `tar` and
     /// its like compare with later ones. So that is worth a question to each writer. Returns whether it has asked them.
     pub(super) async fn learn_times(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {

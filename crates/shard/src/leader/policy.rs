@@ -152,9 +152,12 @@ impl Chooser {
             if is_shared { Right::on_name(ino, mode, name) } else { Right::whole(ino, mode) }
         };
         match intent {
-            Intent::Stat | Intent::ExactStat | Intent::List | Intent::Open(_) | Intent::Finish => {
-                Right::whole(ino, Mode::Read)
-            }
+            Intent::Stat
+            | Intent::ExactStat
+            | Intent::List
+            | Intent::Open(_)
+            | Intent::Finish
+            | Intent::Flush => Right::whole(ino, Mode::Read),
             Intent::Whole(mode) => Right::whole(ino, *mode),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),

@@ -128,7 +128,8 @@ impl Stage {
             | Intent::List
             | Intent::Lookup { opening: false, .. }
             | Intent::Open(_)
-            | Intent::Finish => Stage::Glimpsing,
+            | Intent::Finish
+            | Intent::Flush => Stage::Glimpsing,
             Intent::Anchor
             | Intent::Lookup { opening: true, .. }
             | Intent::Whole(_)

@@ -276,7 +276,11 @@ impl Oracle {
     fn judge_sync(&self, pending: &Pending) {
         let Pending { client, op, stamp, .. } = pending;
         let mut earlier = self.history.unsaved.iter().filter(|it| it.returned.is_some_and(|at| at < *stamp));
-        if let Some(change) = earlier.find(|change| change.client == *client && covers(op.open, change)) {
+        let speaks_for = |change: &&Change| match change.client == *client {
+            true => covers(op.open, change),
+            false => op.open.is_some_and(|dir| change.print.dirs.contains(&dir)),
+        };
+        if let Some(change) = earlier.find(speaks_for) {
             broken!(Saved, "{op:?} succeeded before any shard had applied {change:?}");
         }
         if let Some(account) = self.accounts.get(client) {
