@@ -96,8 +96,10 @@ fn may_need_the_store(round: &Round, op: &Op) -> bool {
         // Other rounds change that directory too.
         Call::Lookup { at, .. } if matches!(at.name, Name::Round(_)) => true,
         Call::Lookup { at, .. } => {
-            // The kernel locks a directory for as long as a change in it lasts.
+            // The kernel locks a directory for as long as a change in it lasts, or an `fsync` of it.
+            let syncs = unsaved.iter().filter(|other| other.call == Call::Fsync { ino: at.dir });
             let is_locked = changes_in(at.dir)
+                .chain(syncs)
                 .any(|other| other.actor.worker == op.actor.worker && op.start <= other.end);
             is_locked || is_name_touched(at) || round.tree.inodes(at).chain([at.dir]).any(is_inode_touched)
         }
