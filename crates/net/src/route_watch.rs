@@ -12,6 +12,8 @@ use crate::retransmission::{Delivery, LONGEST_PAUSE_FOR_CLIENTS, TcpInfo};
 
 /// TCP's timeout is at least 0.2 s above the round trip. With less than this, three round trips fit in a holder's patience.
 const LONG_TIMEOUT: Duration = Duration::from_millis(800);
+/// Three round trips of the farthest client that can work.
+const LONGEST_EXCHANGE: Duration = Duration::from_millis(5400);
 /// More than a client's renewals and acknowledgements come to in a round trip, and less than TCP's first window.
 const BULK_BYTES: u64 = 8 << 10;
 
@@ -19,6 +21,8 @@ const BULK_BYTES: u64 = 8 << 10;
 pub struct RouteWatch {
     /// By then TCP has had an acknowledgement of the latest such message, or has begun to retransmit.
     until: Instant,
+    /// When the latest urgent message was sent.
+    urged_at: Option<Instant>,
     is_retransmitting: bool,
     /// The bytes acknowledged and received, at the first look or the latest report.
     counts: Option<(u64, u64)>,
@@ -42,11 +46,23 @@ pub enum Sighting {
 impl RouteWatch {
     /// Unless it is prolonged, it ends at the first look that finds the route short.
     pub fn new(now: Instant) -> RouteWatch {
-        RouteWatch { until: now, is_retransmitting: false, counts: None, held_back_at: None, bulk_from: None }
+        RouteWatch {
+            until: now,
+            urged_at: None,
+            is_retransmitting: false,
+            counts: None,
+            held_back_at: None,
+            bulk_from: None,
+        }
     }
 
     /// An urgent message has been sent.
     pub fn prolong(&mut self, now: Instant) {
+        self.urged_at = Some(now);
+        self.keep_watching(now);
+    }
+
+    fn keep_watching(&mut self, now: Instant) {
         self.until = now + LONGEST_PAUSE_FOR_CLIENTS;
     }
 
@@ -61,7 +77,7 @@ impl RouteWatch {
             std::mem::replace(&mut self.is_retransmitting, is_retransmitting) && !is_retransmitting;
         if has_resumed {
             // The message may have been behind the late packet, and be leaving only now.
-            self.prolong(now);
+            self.keep_watching(now);
         }
         // The kernel of a paused process acknowledges but sends no bytes, and a deaf one sends but acknowledges none.
         let counts = (tcp.bytes_acked, tcp.bytes_received);
@@ -73,8 +89,10 @@ impl RouteWatch {
         let is_long = tcp.timeout >= LONG_TIMEOUT;
         let is_first_look = self.bulk_from.is_none();
         let has_backlog = self.has_backlog_moved(now, tcp) && is_long;
-        if has_backlog || is_long && is_first_look {
-            self.prolong(now);
+        // Bytes come in bursts, a round trip apart, and the answer may be in the third.
+        let awaits_answer = self.urged_at.is_some_and(|at| now < at + LONGEST_EXCHANGE);
+        if has_backlog || is_long && (is_first_look || is_talking && awaits_answer) {
+            self.keep_watching(now);
         }
         if has_backlog {
             Sighting::Backlog
@@ -149,6 +167,13 @@ mod tests {
             [Nothing, Backlog, Nothing, Backlog, Backlog, Backlog, Nothing, Clear]
         );
         assert!(!seen_with_unsent(200, looks).contains(&Backlog));
+    }
+
+    #[test]
+    fn a_long_route_that_talks_is_watched_for_three_round_trips_after_an_urgent_message() {
+        let seen = seen(1700, [0, 1, 1, 2, 2, 3, 4, 4].map(|bursts| (Working, bursts, bursts)));
+        assert_eq!(seen[..6], [Nothing, SlowButWorking, Nothing, SlowButWorking, Nothing, SlowButWorking]);
+        assert_eq!(seen[7], Clear);
     }
 
     #[test]
