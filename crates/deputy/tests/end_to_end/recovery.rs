@@ -101,6 +101,30 @@ fn a_server_recovers_from_a_log_damaged_in_the_middle() {
     });
 }
 
+/// Builds of format 7 could set whole logs aside, and begin empty ones.
+#[test]
+fn the_guides_step_gets_back_logs_that_were_set_aside() {
+    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let section = guide.lines().skip_while(|line| *line != "### A log that was set aside");
+    let commands = section.skip_while(|line| !line.starts_with("    ")).take_while(|line| !line.is_empty());
+    let step = Vec::from_iter(commands).join("\n");
+
+    let cluster = TestCluster::up("--mounts 2");
+    let tree = save(&cluster, "tree", 200);
+    let on_each_disk = |script: &str| [0, 1, 2].map(|server| bash(&cluster.layout.disk(server), script));
+    cluster.kill(&[Mount(0), Mount(1), Server(0), Server(1), Server(2)]);
+    on_each_disk("mv log log.damaged");
+    fail(&mut cluster.up_command());
+    assert_eq!(cluster.status()["available"], false);
+
+    cluster.kill(&cluster.servers());
+    let newer = on_each_disk("cat log/* | cksum");
+    on_each_disk(&step);
+    cluster.revive();
+    tree.check_in(&cluster.mount(1));
+    assert_eq!(on_each_disk("test -d log.damaged; cat log.newer.*/* | cksum"), newer);
+}
+
 #[test]
 fn a_server_recovers_from_a_damaged_checkpoint() {
     survives(|_| {

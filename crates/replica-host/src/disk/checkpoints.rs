@@ -154,8 +154,7 @@ impl Checkpoints {
     }
 
     pub(super) fn discard(&self) -> Result<(), DiskError> {
-        files::remove(&self.path)?;
-        files::sync_dir(self.path.parent().unwrap_or(&self.path))
+        files::remove_for_good(&self.path)
     }
 }
 

@@ -36,6 +36,7 @@ pub(super) fn claim(dir: &Path, expected: Identity) -> Result<File, DiskError> {
             .at(&new)?;
         files::publish(&file, &new, &path)?;
     }
+    files::sync_path(&path)?;
     Ok(lock)
 }
 

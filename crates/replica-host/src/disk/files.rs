@@ -2,20 +2,25 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use super::error::{At, DiskError};
+use super::patient::persist;
+use super::steps::{self, Step};
 
 const PRIVATE: u32 = 0o700;
 
 /// Stops the process if the sync fails.
 pub(super) fn sync(file: &File, path: &Path) {
-    file.sync_all().at(path).unwrap_or_else(|error| error.stop());
+    steps::take(Step::Sync, path)
+        .and_then(|()| file.sync_all())
+        .at(path)
+        .unwrap_or_else(|error| error.stop());
 }
 
-pub(super) fn sync_dir(dir: &Path) -> Result<(), DiskError> {
-    sync(&File::open(dir).at(dir)?, dir);
+pub(super) fn sync_path(path: &Path) -> Result<(), DiskError> {
+    sync(&File::open(path).at(path)?, path);
     Ok(())
 }
 
@@ -24,7 +29,7 @@ pub(super) fn create_dir(dir: &Path) -> Result<(), DiskError> {
     let dir = std::path::absolute(dir).at(dir)?;
     let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(PRIVATE).create(&dir).at(&dir)?;
-    dir.ancestors().take(missing + 1).try_for_each(sync_dir)
+    dir.ancestors().take(missing + 1).try_for_each(sync_path)
 }
 
 /// Closes `dir` to other users, if it is there. A restore from a backup may have opened it.
@@ -50,6 +55,65 @@ pub(super) fn remove(path: &Path) -> Result<(), DiskError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome.at(path),
     }
+}
+
+pub(super) fn remove_for_good(path: &Path) -> Result<(), DiskError> {
+    steps::take(Step::Change, path).at(path)?;
+    remove(path)?;
+    sync_parent(path)
+}
+
+/// Within one directory.
+pub(super) fn rename_for_good(from: &Path, to: &Path) -> Result<(), DiskError> {
+    steps::take(Step::Change, to).and_then(|()| fs::rename(from, to)).at(to)?;
+    sync_parent(to)
+}
+
+/// Makes an empty file, for good.
+pub(super) fn create_empty(path: &Path) -> Result<(), DiskError> {
+    steps::take(Step::Change, path).and_then(|()| persist(path, || File::create(path))).at(path)?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> Result<(), DiskError> {
+    sync_path(path.parent().unwrap_or(path))
+}
+
+/// Cuts a file down to `len` bytes, for good.
+pub(super) fn cut(path: &Path, len: u64) -> Result<(), DiskError> {
+    let file = File::options().write(true).open(path).at(path)?;
+    steps::take(Step::Change, path).and_then(|()| file.set_len(len)).at(path)?;
+    sync(&file, path);
+    Ok(())
+}
+
+/// Syncs the files in `dir`, if that is there.
+pub(super) fn sync_files(dir: &Path) -> Result<(), DiskError> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries.at(dir)?,
+    };
+    for entry in entries {
+        let path = entry.at(dir)?.path();
+        if path.is_file() {
+            sync_path(&path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Has later reads of a file show what the disk holds. A sync alone does not: the kernel keeps the pages of one that
+/// failed, as clean, and never writes them.
+pub(super) fn drop_from_cache(path: &Path) -> Result<(), DiskError> {
+    let file = File::open(path).at(path)?;
+    sync(&file, path);
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from).at(path)
+}
+
+/// The bytes that the files in `dir` take, as far as they can be read.
+pub(super) fn usage(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
 }
 
 /// Whether the file system of `file` has `bytes` free. If it won't say, the write itself will.

@@ -3,7 +3,7 @@
 //! The engine knows a log by a group number, and expects a number not to be used again once its log is
 //! deleted. So a shard moves to a new group whenever its log is cleared.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,19 +16,20 @@ use raft_proto::eraftpb::{Entry as Record, EntryType};
 
 use super::error::{At, DiskError};
 use super::files;
-use super::log_files::{LogFiles, forgotten_files};
+use super::group_commit::GroupCommit;
+use super::log_files::LogFiles;
+use super::salvage;
 
 pub(super) const DIR: &str = "log";
-pub(super) const DAMAGED_DIR: &str = "log.damaged";
 /// Writes wait while less than this is free, so that a purge usually has room to work, and the server to start.
 pub(super) const RESERVE_BYTES: u64 = 32 << 20;
-const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
-/// Dead files are kept, for reuse, until the log is this large.
-const PURGE_SIZE: ReadableSize = ReadableSize::mb(128);
+pub(super) const FILE_BYTES: u64 = 32 << 20;
+/// The engine purges only a log of more files than this.
+const UNPURGED_FILES: u64 = 4;
 const STATE_KEY: &[u8] = b"standing";
 /// A group number is a shard's number, plus this for each time that its log was cleared.
 const GENERATION: u64 = 1 << 16;
-/// A group that no shard uses.
+/// A group that no shard uses. Formats 6 and 7 wrote to it.
 const SCRATCH_GROUP: u64 = u64::MAX;
 
 /// The engine stores only protobuf messages, and this is the one that it is made for.
@@ -48,6 +49,7 @@ pub(crate) struct Log(Arc<Shared>);
 struct Shared {
     path: PathBuf,
     engine: Engine<LogFiles>,
+    writers: GroupCommit,
     /// The engine can panic if a read meets a purge, so a purge holds this for writing.
     reading: RwLock<()>,
     /// The disk's directory, locked.
@@ -55,23 +57,18 @@ struct Shared {
 }
 
 impl Log {
-    pub(super) fn open(disk: &Path, lock: File) -> Result<Log, DiskError> {
+    /// Everything that it holds is then on the disk.
+    pub(super) fn open(disk: &Path, lock: File, file_bytes: u64) -> Result<Log, DiskError> {
         let path = disk.join(DIR);
-        let engine = match open_engine(&path) {
-            Err(DiskError::Log { error, .. }) if is_damage(&error) => {
-                let aside = disk.join(DAMAGED_DIR);
-                tracing::error!(%error, aside = %aside.display(), "the log is damaged; it must be fetched from other servers");
-                fs::remove_dir_all(&aside).ok();
-                fs::rename(&path, &aside).at(&aside)?;
-                open_engine(&path)?
-            }
-            outcome => outcome?,
-        };
-        // A process that was killed may have left writes that we can read, but that are not yet on the disk.
-        let mut batch = LogBatch::default();
-        batch.delete(SCRATCH_GROUP, STATE_KEY.to_vec());
-        engine.write(&mut batch, true).at(&path)?;
-        Ok(Log(Arc::new(Shared { path, engine, reading: RwLock::new(()), disk: lock })))
+        salvage::prepare(&path)?;
+        let engine = open_engine(&path, file_bytes)?;
+        let partial = path.join(salvage::PARTIAL);
+        if partial.try_exists().at(&partial)? {
+            mark_damaged(&engine).at(&path)?;
+            files::remove_for_good(&partial)?;
+        }
+        let (writers, reading) = Default::default();
+        Ok(Log(Arc::new(Shared { path, engine, writers, reading, disk: lock })))
     }
 
     fn group(&self, shard: ShardId) -> Option<u64> {
@@ -81,7 +78,7 @@ impl Log {
 
     pub(super) fn is_blank(&self, shard: ShardId) -> bool {
         let state = self.reader(shard).load(u64::MAX).0;
-        !state.members.is_known() && !self.0.path.with_file_name(DAMAGED_DIR).exists()
+        !state.members.is_known()
     }
 
     /// A shard has one writer at a time.
@@ -108,28 +105,33 @@ impl Log {
     }
 }
 
-fn open_engine(path: &Path) -> Result<Engine<LogFiles>, DiskError> {
-    files::create_dir(path)?;
+fn open_engine(path: &Path, file_bytes: u64) -> Result<Engine<LogFiles>, DiskError> {
     let dir = path.to_str().ok_or_else(|| io::Error::other("the path is not UTF-8")).at(path)?;
     let config = raft_engine::Config {
         dir: dir.to_owned(),
-        target_file_size: FILE_SIZE,
-        purge_threshold: PURGE_SIZE,
+        target_file_size: ReadableSize(file_bytes),
+        purge_threshold: ReadableSize(UNPURGED_FILES * file_bytes),
         batch_compression_threshold: ReadableSize(0),
+        // After a crash, dead files that were kept for reuse can't be told from live ones.
+        enable_log_recycle: false,
         ..raft_engine::Config::default()
     };
-    let engine =
-        Engine::open_with_file_system(config, Arc::new(LogFiles::survey(path).at(path)?)).at(path)?;
-    forgotten_files(path).at(path)?.iter().try_for_each(|file| files::remove(file))?;
-    Ok(engine)
+    Engine::open_with_file_system(config, Arc::new(LogFiles)).at(path)
 }
 
-fn is_damage(error: &raft_engine::Error) -> bool {
-    match error {
-        raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => true,
-        raft_engine::Error::Io(error) => error.kind() == io::ErrorKind::InvalidData,
-        _ => false,
+/// Records that any shard may have lost entries.
+fn mark_damaged(engine: &Engine<LogFiles>) -> raft_engine::Result<()> {
+    let mut batch = LogBatch::default();
+    for group in engine.raft_groups() {
+        if let Some(state) = hard_state(engine, group) {
+            batch.put(group, STATE_KEY.to_vec(), encode(&HardState { is_intact: false, ..state }))?;
+        }
     }
+    engine.write(&mut batch, true).map(drop)
+}
+
+fn hard_state(engine: &Engine<LogFiles>, group: u64) -> Option<HardState> {
+    decode(&engine.get(group, STATE_KEY)?).ok()
 }
 
 pub(crate) struct LogWriter {
@@ -146,7 +148,7 @@ impl LogWriter {
 
     /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
     pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
-        let Shared { path, engine, .. } = &*self.log.0;
+        let Shared { path, engine, writers, .. } = &*self.log.0;
         let Some(state) = writes.last().map(|write| encode(&write.state)) else { return Ok(()) };
         let mut batch = LogBatch::default();
         for write in writes {
@@ -161,7 +163,7 @@ impl LogWriter {
             }
         }
         batch.put(self.group, STATE_KEY.to_vec(), state).at(path)?;
-        engine.write(&mut batch, true).map(drop).at(path)
+        writers.commit(batch, |merged| engine.write(merged, true)).at(path)
     }
 }
 
@@ -176,8 +178,7 @@ impl LogReader {
     pub(super) fn load(&self, first: u64) -> (HardState, Vec<Entry>) {
         let Some(group) = self.log.group(self.shard) else { return Default::default() };
         let engine = &self.log.0.engine;
-        let state = engine.get(group, STATE_KEY).and_then(|bytes| decode(&bytes).ok());
-        let mut state: HardState = state.unwrap_or_default();
+        let mut state = hard_state(engine, group).unwrap_or_default();
         let mut entries = Vec::new();
         let first = first.max(engine.first_index(group).unwrap_or(1));
         for index in first..=engine.last_index(group).unwrap_or(0) {
@@ -232,10 +233,7 @@ fn decompress(record: Record) -> io::Result<Entry> {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use deputy_proto::ServerId;
-
     use super::*;
-    use crate::disk::{self, Identity};
 
     /// A megabyte that does not compress.
     pub(crate) fn entry(index: u64) -> Entry {
@@ -246,37 +244,5 @@ pub(super) mod tests {
 
     pub(crate) fn append(index: u64) -> Vec<LogWrite> {
         vec![LogWrite { entries: vec![entry(index)], ..LogWrite::default() }]
-    }
-
-    #[test]
-    fn dead_files_that_a_crash_left_before_a_gap_are_deleted() {
-        let dir = tempfile::tempdir().unwrap();
-        let identity = Identity { cluster: 7, server: ServerId(0), shards: 1 };
-        let log = disk::open(dir.path(), identity).unwrap();
-        let mut writer = log.writer(ShardId(0));
-        for index in 1..=300 {
-            writer.write(append(index)).unwrap();
-        }
-        writer.write(vec![LogWrite { trim: Some(260), ..LogWrite::default() }]).unwrap();
-        log.purge().unwrap();
-
-        // The engine tidies up when it is dropped. The links keep the files as a crash would leave them.
-        let crashed = tempfile::tempdir().unwrap();
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-al").arg(dir.path().join(".")).arg(crashed.path()).status().unwrap().success());
-        drop((log, writer));
-        let has_gap = || {
-            let names = fs::read_dir(crashed.path().join(DIR)).unwrap().map(|it| it.unwrap().file_name());
-            let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".raftlog")?.parse().ok());
-            let numbers: std::collections::BTreeSet<usize> = numbers.collect();
-            numbers.last().unwrap() - numbers.first().unwrap() >= numbers.len()
-        };
-        assert!(has_gap(), "the purge kept no file for reuse");
-
-        for _ in 0..2 {
-            let (_, entries) = disk::open(crashed.path(), identity).unwrap().reader(ShardId(0)).load(0);
-            assert!(entries.into_iter().eq((261..=300).map(entry)));
-            assert!(!has_gap());
-        }
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! identity              whose disk this is, and the version of its formats
 //! log/                  every shard's log and hard state, in one raft-engine
+//! log.damaged[.N]/      logs that were found damaged, as they were; only an operator removes them
 //! checkpoints/N         shard N's checkpoint; beside it N.new while it is replaced, N.incoming while fetched
 //! ```
 //!
@@ -13,16 +14,22 @@ mod checkpoints;
 mod claim;
 mod error;
 mod files;
+mod group_commit;
 mod identity;
+mod inspection;
+mod layout;
 mod log;
 mod log_files;
 mod patient;
 mod placed;
+mod salvage;
+mod steps;
+#[cfg(test)]
+mod tests;
 #[cfg(test)]
 #[path = "../../tests/host/tmpfs.rs"]
 mod tmpfs;
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use deputy_proto::{ServerId, ShardId};
@@ -36,9 +43,7 @@ pub(crate) use self::patient::FULL_DISK_PAUSE;
 
 /// The bytes that logs and checkpoints take on the disk in `dir`, as far as they can be read.
 pub fn disk_usage(dir: &Path) -> u64 {
-    let dirs = [log::DIR, checkpoints::DIR].map(|name| std::fs::read_dir(dir.join(name)));
-    let files = dirs.into_iter().flatten().flatten().flatten();
-    files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
+    [log::DIR, checkpoints::DIR].into_iter().map(|name| files::usage(&dir.join(name))).sum()
 }
 
 /// Keeps room on the disk in `dir` for the next checkpoint of `shard`, if that can be spared. Returns how much is kept.
@@ -57,6 +62,9 @@ pub fn format(
     replicas: usize,
 ) -> Result<(), DiskError> {
     let log = open(dir, identity)?;
+    if !salvage::logs_aside(dir)?.is_empty() {
+        return Ok(());
+    }
     for shard in (0..identity.shards).map(ShardId) {
         let placement = initial_placement(shard, servers, replicas);
         let mut writer = log.writer(shard);
@@ -74,11 +82,14 @@ pub fn format(
 pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
     let lock = claim::claim(dir, identity)?;
     // They hold every name and the bytes of small writes. `dir` itself is the operator's, and may have other uses.
-    for name in [log::DIR, log::DAMAGED_DIR, checkpoints::DIR] {
-        files::make_private(&dir.join(name))?;
+    for path in [dir.join(log::DIR), dir.join(checkpoints::DIR)].into_iter().chain(salvage::logs_aside(dir)?)
+    {
+        files::make_private(&path)?;
     }
+    // An operator may just have copied them here.
+    [log::DIR, checkpoints::DIR].into_iter().try_for_each(|name| files::sync_files(&dir.join(name)))?;
     checkpoints::prepare(dir)?;
-    Log::open(dir, lock)
+    Log::open(dir, lock, log::FILE_BYTES)
 }
 
 pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints) -> Stored<M> {
