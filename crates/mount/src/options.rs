@@ -1,11 +1,16 @@
 //! The options that a job's mount takes over from the machine's.
 
+mod environment;
+
 use std::io;
 use std::path::{PathBuf, absolute};
 use std::time::Duration;
 
 use deputy_cluster::ClusterOption;
 use serde::{Deserialize, Serialize};
+
+use self::environment::Environment;
+pub(crate) use self::environment::Limits;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub(crate) struct Options {
@@ -43,6 +48,8 @@ pub(crate) struct Options {
     /// How long umount and SIGTERM wait for pending changes to be saved
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     pub(crate) save_timeout: Duration,
+    #[arg(skip = Environment::own())]
+    pub(crate) environment: Environment,
 }
 
 impl Options {

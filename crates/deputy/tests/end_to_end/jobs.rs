@@ -241,6 +241,20 @@ fn the_death_of_a_jobs_supervisor_ends_an_orphan_in_a_mount_namespace_of_its_own
 }
 
 #[test]
+fn the_death_of_a_jobs_supervisor_ends_an_orphan_in_a_chroot() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"exec unshare --mount python3 -c "
+import os, time
+os.chroot('.')
+if not os.fork(): print(os.getpid(), flush=True)
+time.sleep(1000)""#;
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+    let orphan = job.processes()[0];
+    kill_process(job.supervisor(), Signal::KILL).unwrap();
+    eventually("it is ended", || !is_running(orphan));
+}
+
+#[test]
 fn processes_that_outlive_the_command_are_ended_and_what_they_wrote_is_saved() {
     let cluster = cluster_with("mkdir job");
     let script = format!(
@@ -287,6 +301,24 @@ fn a_command_inherits_descriptors_limits_and_ignored_signals_as_if_it_were_start
     on_another_machine(&cluster, script);
 }
 
+/// The first would fail the making of a loop device, and every upload of a pack.
+#[test]
+fn a_jobs_limits_bind_its_command_but_not_its_daemon() {
+    let cluster = cluster_with("true");
+    let script =
+        "echo $(ulimit -Sf) $(ulimit -St) $(ulimit -Sv); for n in {1..9}; do printf %900s >$n; done; read";
+    let mut limited = Command::new("bash");
+    limited.args(["-c", r#"ulimit -S -f 1 -t 1000 -v 100000000; exec "$0" "$@""#, DEPUTY]);
+    let mut job = Job::start(job_arguments(&mut limited, &cluster.mount(0).join("job"), script));
+    assert_eq!(job.line(), "1 1000 100000000");
+    let machines = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let [own, machines] = [job.daemon().as_raw_pid(), machines]
+        .map(|it| fs::read_to_string(format!("/proc/{it}/limits")).unwrap());
+    assert_eq!(own, machines);
+    job.go_on();
+    assert_eq!(job.end().0, Some(0));
+}
+
 /// As under a scheduler that takes its signals from a descriptor.
 #[test]
 fn a_job_that_is_started_with_all_signals_blocked_ends_with_its_command() {
@@ -307,6 +339,10 @@ while 'ready' not in lines.readline(): pass
 os.write(terminal, b'\x03')
 print(lines.readline().strip(), os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))"#;
 
+fn on_a_terminal(dir: &Path, arguments: &[&str]) -> String {
+    succeed(Command::new("python3").args(["-c", TERMINAL, DEPUTY, "run"]).arg(dir).args(arguments))
+}
+
 #[test]
 fn a_command_reads_its_terminal_and_gets_ctrl_c_once() {
     const COUNT: &str = "
@@ -318,10 +354,39 @@ signal.sigwait([signal.SIGINT])
 print('again' if signal.sigtimedwait([signal.SIGINT], 1) else 'once', flush=True)
 sys.exit(5)";
     let cluster = cluster_with("true");
-    let mut python = Command::new("python3");
-    python.args(["-c", TERMINAL, DEPUTY, "run"]).arg(cluster.mount(0)).args(["--", "python3", "-c", COUNT]);
-    assert_eq!(succeed(&mut python), "^Conce 5\n");
+    assert_eq!(on_a_terminal(&cluster.mount(0), &["--", "python3", "-c", COUNT]), "^Conce 5\n");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("out")).unwrap(), "typed");
+}
+
+/// As `timeout` does.
+#[test]
+fn ctrl_c_reaches_a_command_that_has_left_its_process_group() {
+    const WAIT: &str = "
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+os.setpgid(0, 0); print('ready', flush=True)
+print('heard' if signal.sigtimedwait([signal.SIGINT], 150) else 'missed', flush=True)";
+    let cluster = cluster_with("true");
+    assert_eq!(
+        on_a_terminal(&cluster.mount(0), &["--", "python3", "-c", WAIT]).replace("^C", ""),
+        "heard 0\n"
+    );
+}
+
+#[test]
+fn another_users_job_cannot_type_into_the_terminal_but_has_dev_tty_and_ctrl_c() {
+    const TYPE: &str = r"
+import ctypes, errno, signal, termios
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+libc, terminal = ctypes.CDLL(None, use_errno=True), open('/dev/tty', 'r+b', 0)
+def ask(request):
+    failed = libc.ioctl(terminal.fileno(), ctypes.c_ulong(request), b'x')
+    return errno.errorcode[ctypes.get_errno()] if failed else 'done'
+seen = [terminal.readline().decode().strip(), *map(ask, [termios.TIOCSTI, termios.TIOCSTI | 1 << 32, termios.TIOCLINUX])]
+terminal.write(b'ready\n'); signal.sigwait([signal.SIGINT]); print(*seen)";
+    let cluster = cluster_with("true");
+    let seen = on_a_terminal(&cluster.mount(0), &["--user", "4321", "--", "/usr/bin/python3", "-c", TYPE]);
+    assert_eq!(seen.replace("^C", ""), "typed EPERM EPERM EPERM 0\n");
 }
 
 /// As by Ctrl-Z.
@@ -349,6 +414,14 @@ fn a_job_runs_as_the_given_user_who_owns_only_a_directory_that_is_new() {
     let nobody = bash("/".as_ref(), "id nobody");
     let expected = format!("{nobody}nobody\nCapEff:\t0000000000000000\n4321\n4321\n0\n65534\n65534\n0\n");
     assert_eq!(on_another_machine(&cluster, script), expected);
+}
+
+#[test]
+fn an_unknown_user_is_a_failure_to_start_and_no_status_of_the_commands() {
+    let output =
+        Command::new(DEPUTY).args(["run", "/", "--user", "no-such-user", "--", "true"]).output().unwrap();
+    assert_eq!(output.status.code(), LOST);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("there is no such user"));
 }
 
 #[test]
@@ -430,6 +503,17 @@ fn an_unbindable_mount_below_the_machines_stays() {
         mount -t tmpfs --make-unbindable none mnt0/tmp; touch mnt0/tmp/local
         "$0" run mnt0 -- ls tmp"#;
     assert_eq!(on_another_machine(&cluster_with("mkdir tmp"), script), "local\n");
+}
+
+/// As on btrfs. So it is for a file of an overlay whose layers are on two file systems.
+#[test]
+fn a_mount_below_the_machines_stays_though_its_files_show_another_device() {
+    let script = r#"
+        for layer in a b; do mount --mkdir -t tmpfs none $layer; done; echo local >a/file
+        mount --mkdir -t overlay -o lowerdir=a:b,xino=off none both; mount --bind both/file mnt0/file
+        [[ $(stat -c %d mnt0/file) != $(stat -c %d both) ]]
+        "$0" run mnt0 -- cat file"#;
+    assert_eq!(on_another_machine(&cluster_with("echo covered >file"), script), "local\n");
 }
 
 #[test]

@@ -1,21 +1,22 @@
 //! The job with its contents in a real S3 service.
 
 use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
 use std::thread;
 
 use deputy_garage::{ACCESS_KEY_ID, BUCKET, Garage, REGION, SECRET_ACCESS_KEY};
 use deputy_local::Node;
 
-use crate::harness::{TestCluster, fail, succeed, syncfs};
+use crate::harness::{DEPUTY, TestCluster, eventually, fail, succeed, syncfs};
+use crate::jobs::{Job, job_arguments};
+use crate::syncfs::is_running;
 use crate::tree::Tree;
 
-#[test]
-fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
-    let mut garage = Garage::of_nodes(3, 3);
+fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
-    up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);
-    up.args(["--small-write-bytes", "0"]);
+    up.args(options.split(' ')).args(["--small-write-bytes", "0"]);
     up.args([
         "--store",
         &format!("s3://{BUCKET}"),
@@ -25,6 +26,54 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
         &garage.endpoint(),
     ]);
     succeed(up.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]));
+    cluster
+}
+
+#[test]
+fn another_users_job_inherits_any_keys_but_those_of_its_mount() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+    let seen = |id: &str, secret: &str| {
+        let mut job = Command::new(DEPUTY);
+        job.arg("run").arg(cluster.mount(0)).args(["--user", "4321", "--", "sh", "-c"]);
+        job.arg("echo $AWS_ACCESS_KEY_ID,$AWS_SECRET_ACCESS_KEY,$URL,$AWS_REGION");
+        job.envs([("AWS_ACCESS_KEY_ID", id), ("AWS_SECRET_ACCESS_KEY", secret), ("AWS_REGION", "near")]);
+        succeed(job.env("URL", format!("{secret}@host")))
+    };
+    let check = || {
+        assert_eq!(seen(ACCESS_KEY_ID, SECRET_ACCESS_KEY), ",,,near\n");
+        assert_eq!(seen("own", "secret"), "own,secret,secret@host,near\n");
+    };
+    check();
+    // The mount then has them from its environment alone.
+    succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+    fs::remove_file(cluster.description().store_keys_file()).unwrap();
+    let keys = [("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)];
+    succeed(cluster.up_command().envs(keys));
+    check();
+}
+
+#[test]
+fn a_jobs_proxy_is_not_its_mounts() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let (url, mut command) = (format!("http://{}", proxy.local_addr().unwrap()), Command::new(DEPUTY));
+    command.env("http_proxy", &url).env_remove("no_proxy").env_remove("NO_PROXY");
+    let mut job = Job::start(job_arguments(&mut command, &cluster.mount(0), "echo $http_proxy >out"));
+    eventually("the job has ended", || {
+        assert!(proxy.accept().is_err(), "the mount uses the job's proxy");
+        !is_running(job.supervisor())
+    });
+    assert_eq!(job.end().0, Some(0));
+    assert_eq!(fs::read_to_string(cluster.mount(0).join("out")).unwrap().trim(), url);
+}
+
+#[test]
+fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
+    let mut garage = Garage::of_nodes(3, 3);
+    let cluster = cluster_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
     let tree = Tree::new("tree", 2000);
     tree.unpack_in(&cluster.mount(0));
     syncfs(&cluster.mount(0)).unwrap();

@@ -12,7 +12,7 @@ use rustix::mount::{
     mount_remount, move_mount, open_tree, unmount,
 };
 
-use crate::kernel::{DeviceNumber, MountEntry, MountTable};
+use crate::kernel::{MountEntry, MountTable};
 
 /// What is to be mounted in the place of `old`, from the bottom up.
 struct Graft<'a> {
@@ -29,12 +29,8 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
     let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
     let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
     affected.sort_by_key(|mount| &mount.mountpoint);
-    // The machine may have unmounted some since the table was read.
-    let open_top = |mount: &'_ MountEntry| {
-        let top = find(CWD, &mount.mountpoint).ok()?;
-        Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
-    };
-    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
+    let open = |mount| Some(open_top(mount).transpose()?.map(|top| (mount, top)));
+    let affected = affected.into_iter().filter_map(open).collect::<Result<Vec<_>>>()?;
 
     // Before Linux 6.15 only a mount that is attached can be cloned.
     attach(root, &home.mountpoint)?;
@@ -86,6 +82,22 @@ impl Graft<'_> {
             self.flags.map(|flags| mount_remount(top, MountFlags::BIND | flags, "")).transpose()?;
         }
         Ok(())
+    }
+}
+
+/// `None` if it has been unmounted or covered since the table was read.
+fn open_top(mount: &MountEntry) -> Result<Option<OwnedFd>> {
+    let path = &mount.mountpoint;
+    let open = || {
+        let top = find(CWD, path)?;
+        // It comes unasked, and a user's FUSE mount refuses root all that is asked. On btrfs the device would not match.
+        let stat = statx(&top, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        ensure!(stat.stx_mnt_id == mount.id, "the path leads to another mount");
+        Ok(top)
+    };
+    match open() {
+        Err(_) if MountTable::own()?.walk(path).is_none_or(|it| it.id != mount.id) => Ok(None),
+        top => top.map(Some).with_context(|| format!("cannot give the job {}", path.display())),
     }
 }
 

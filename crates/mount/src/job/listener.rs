@@ -3,32 +3,18 @@
 //! A seccomp filter hands each call to this process, which asks the mount that the descriptor is on. Once this process has
 //! died, the kernel fails every call with `ENOSYS`, for good. So no death lets a call succeed.
 
-use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
 use std::{io, thread};
 
-use libc::{seccomp_data, seccomp_notif, seccomp_notif_resp, sock_filter, sock_fprog};
-use linux_raw_sys::ptrace as audit;
+use libc::{seccomp_notif, seccomp_notif_resp};
 use rustix::fs::{Mode, OFlags, open};
 use rustix::io::Errno;
 
+use super::seccomp::Filter;
 use crate::kernel::request_syncfs;
 
-/// The number of `syncfs` in each way of making system calls that this kernel may have.
-#[cfg(target_arch = "x86_64")]
-const CALLS: &[(u32, u32)] = &[
-    (audit::AUDIT_ARCH_X86_64, 306),
-    (audit::AUDIT_ARCH_X86_64, 1 << 30 | 306),
-    (audit::AUDIT_ARCH_I386, 344),
-];
-#[cfg(target_arch = "aarch64")]
-const CALLS: &[(u32, u32)] = &[(audit::AUDIT_ARCH_AARCH64, 267), (audit::AUDIT_ARCH_ARM, 373)];
-/// Mounts then hear nothing, and run synchronously.
-#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-const CALLS: &[(u32, u32)] = &[];
-
-/// Filters this thread, and all that it starts from now on. It sets no `no_new_privs`, and so takes `CAP_SYS_ADMIN`.
+/// Filters this thread, and all that it starts from now on.
 pub(super) fn start() -> io::Result<()> {
     let listener = Arc::new(Listener::install()?);
     let listen = move || {
@@ -56,42 +42,14 @@ fn save(call: &seccomp_notif) -> Result<(), Errno> {
     }
 }
 
-fn program() -> Vec<sock_filter> {
-    let instruction = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
-    let load = |offset: usize| instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0);
-    let skip_unless = |value, count| instruction(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, value, count);
-    let decide = |action| instruction(libc::BPF_RET | libc::BPF_K, action, 0);
-    let hand_over = |&(architecture, number)| {
-        [
-            load(offset_of!(seccomp_data, arch)),
-            skip_unless(architecture, 3),
-            load(offset_of!(seccomp_data, nr)),
-            skip_unless(number, 1),
-            decide(libc::SECCOMP_RET_USER_NOTIF),
-        ]
-    };
-    CALLS.iter().flat_map(hand_over).chain([decide(libc::SECCOMP_RET_ALLOW)]).collect()
-}
-
 struct Listener(OwnedFd);
 
 #[allow(unsafe_code)]
 impl Listener {
     fn install() -> io::Result<Listener> {
-        // Older kernels would slow the job down with defences against speculation. A call that has been received ends at no
-        // signal that its caller survives.
-        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
-            | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW
-            | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        let mut program = program();
-        let filter = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
-        // SAFETY: the call reads as many instructions as there are.
-        let listener = unsafe {
-            libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const filter)
-        };
-        if listener < 0 {
-            return Err(io::Error::last_os_error());
-        }
+        // A call that has been received ends at no signal that its caller survives.
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+        let listener = Filter::for_syncfs()?.install(flags)?;
         // SAFETY: the descriptor is new. It is closed on `exec`.
         Ok(Listener(unsafe { OwnedFd::from_raw_fd(listener as i32) }))
     }

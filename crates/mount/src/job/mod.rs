@@ -1,15 +1,17 @@
 //! `deputy run`: a job on a mount of its own, in a mount namespace of its own.
 //!
 //! The command's process makes the namespace, starts the mount's [`daemon`], and then [supervises](supervisor) the job. The daemon
-//! [takes the place](graft) of the machine's mount, whose options it copies. Where the kernel keeps `syncfs` from FUSE, both it
+//! [takes the place](graft) of the machine's mount, whose options and environment it copies. Where the kernel keeps `syncfs` from FUSE, both it
 //! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
 //! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
 
 pub mod daemon;
 mod graft;
+mod keys;
 mod link;
 mod listener;
 mod processes;
+mod seccomp;
 mod supervisor;
 mod user;
 mod workplace;
@@ -22,22 +24,26 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
+use deputy_cluster::ClusterId;
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Signal, fchdir, getpid, getppid, set_parent_process_death_signal};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use self::seccomp::Filter;
 use self::supervisor::{FAILURE, Supervisor, say};
 use self::user::User;
 use self::workplace::{Destination, inherited_files};
+use crate::control::{self, Request};
 use crate::kernel::{choose_transport, has_own_mount_namespace};
+use crate::options::{Limits, Options};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the command starts: a directory on a mount, which is made if it is missing
     dir: PathBuf,
     /// Run the command as this user, by name or number, who then owns a new DIR
-    #[arg(long, value_parser = User::find)]
-    user: Option<User>,
+    #[arg(long)]
+    user: Option<String>,
     /// The program and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -52,8 +58,16 @@ pub fn run(args: Args, daemon: Command) -> ExitCode {
 }
 
 fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
-    let destination = Destination::find(&args.dir, args.user.is_some());
+    let find_user = |name| User::find(name).with_context(|| format!("--user {name}"));
+    let user = args.user.as_deref().map(find_user).transpose()?;
+    let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
+    let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
+    let mut command = command(&args.command, user.clone(), &options)?;
+    options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
+    // How it logs is for the job to say.
+    let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
+    daemon.env_clear().envs(options.environment.variables.into_iter().filter(|(name, _)| !is_for_log(name)));
     let inherited = inherited_files()?;
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
@@ -65,15 +79,14 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     }
     daemon.arg(&destination.existing).arg(&destination.dir);
     let (mut supervisor, device) = Supervisor::start(daemon)?;
-    let workplace = match destination.make(device, args.user.as_ref(), inherited) {
+    let workplace = match destination.make(device, user.as_ref(), inherited) {
         Ok(workplace) => workplace,
         Err(error) => {
             supervisor.dismiss_daemon();
             return Err(error.context(args.dir.display().to_string()));
         }
     };
-    let mut command = command(args, workplace.dir().try_clone_to_owned()?);
-    command.env("PWD", &destination.dir);
+    start_in(command.env("PWD", &destination.dir), workplace.dir().try_clone_to_owned()?);
     supervisor.run(command, workplace)
 }
 
@@ -93,15 +106,22 @@ fn enter_namespace() -> io::Result<()> {
     Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
 }
 
+/// It gets the limits that this process has now.
 #[allow(unsafe_code)]
-fn command(args: &Args, dir: OwnedFd) -> Command {
-    let mut command = Command::new(&args.command[0]);
-    command.args(&args.command[1..]).envs(args.user.iter().flat_map(User::environment));
-    let (user, supervisor) = (args.user.clone(), getpid());
+fn command(words: &[OsString], user: Option<User>, options: &Options) -> Result<Command> {
+    let mut command = Command::new(&words[0]);
+    let mut filter = None;
+    if user.as_ref().is_some_and(|user| !user.uid.is_root()) {
+        keys::variables(options)?.into_iter().for_each(|name| _ = command.env_remove(name));
+        filter = Some(Filter::against_typing().context("cannot keep the job from typing into the terminal")?);
+    }
+    command.args(&words[1..]).envs(user.iter().flat_map(User::environment));
+    let (limits, supervisor) = (Limits::own(), getpid());
     let prepare = move || {
-        fchdir(&dir)?;
         // SAFETY: the table of descriptors is left alone.
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+        filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
+        limits.impose()?;
         user.iter().try_for_each(User::assume)?;
         // Only now, since a change of user cancels it.
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -109,5 +129,11 @@ fn command(args: &Args, dir: OwnedFd) -> Command {
     };
     // SAFETY: it makes only system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(prepare) };
-    command
+    Ok(command)
+}
+
+#[allow(unsafe_code)]
+fn start_in(command: &mut Command, dir: OwnedFd) {
+    // SAFETY: one system call, which neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(fchdir(&dir)?)) };
 }

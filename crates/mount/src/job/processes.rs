@@ -1,10 +1,15 @@
 //! Finding a job's processes. Those in the daemon's session are the mount's own, and never count.
 
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::thread;
 
 use nix::unistd::{self, getsid};
+use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use crate::kernel::{DeviceNumber, MountTable};
 
@@ -18,10 +23,29 @@ pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Vec<Pid>
 /// Those that have the daemon's mount, which has `device`, with their descendants.
 pub(super) fn with_mount(device: DeviceNumber) -> io::Result<Vec<Pid>> {
     let has_mount = |process: &Pid| {
-        MountTable::of(*process).is_ok_and(|table| table.iter().any(|mount| mount.device == device))
+        mounts_of(*process).is_ok_and(|table| table.iter().any(|mount| mount.device == device))
     };
     let all = fs::read_dir("/proc")?.flatten().filter_map(|entry| parse(entry.file_name().to_str()?));
     Ok(with_descendants(all.filter(has_mount).collect(), getpid()))
+}
+
+/// All that its namespace has. A process's own table has only those below its root.
+#[allow(unsafe_code)]
+fn mounts_of(process: Pid) -> io::Result<MountTable> {
+    if !fs::read_link(format!("/proc/{process}/root")).is_ok_and(|root| root != Path::new("/")) {
+        return MountTable::of(process);
+    }
+    let visit = || {
+        let (namespace, own) =
+            (File::open(format!("/proc/{process}/ns/mnt"))?, File::open("/proc/thread-self")?);
+        // SAFETY: the table of descriptors stays shared.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Mount))?;
+        let mut text = Vec::new();
+        File::from(openat(own, "mountinfo", OFlags::CLOEXEC, Mode::empty())?).read_to_end(&mut text)?;
+        Ok(MountTable::parse(&text))
+    };
+    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, visit)?.join().expect("a panic aborts"))
 }
 
 pub(super) fn signal(processes: &[Pid], signal: Signal) {

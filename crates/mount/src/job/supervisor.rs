@@ -15,7 +15,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::SigSet;
-use rustix::process::{Pid, Signal, WaitOptions, getpid, set_child_subreaper, setsid, wait};
+use nix::unistd;
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, setsid, wait,
+};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
@@ -198,11 +201,7 @@ impl Supervisor {
         match event {
             Event::ChildEnded => self.reap(),
             Event::Signal { number, is_from_terminal } => match self.command {
-                // The command is in the same process group, and has had it too.
-                Some(_) if is_from_terminal => {}
-                Some(command) => {
-                    processes::signal(&[command], Signal::from_named_raw(number).expect("it is forwarded"))
-                }
+                Some(command) => pass_on(number, command, is_from_terminal),
                 None if matches!(number, SIGUSR1 | SIGUSR2) => {}
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
@@ -220,6 +219,18 @@ impl Supervisor {
                 self.status = status.map(|it| it as u8);
             }
         }
+    }
+}
+
+/// A terminal signals this process's whole group, which the command may have left.
+fn pass_on(number: i32, command: Pid, is_from_terminal: bool) {
+    let signal = Signal::from_named_raw(number).expect("it is forwarded");
+    // Not rustix's, which has no way to name a group outside this PID namespace.
+    let process = unistd::Pid::from_raw(command.as_raw_pid());
+    match unistd::getpgid(Some(process)).ok().filter(|_| is_from_terminal) {
+        Some(group) if group == unistd::getpgrp() => {}
+        Some(group) if group == process => _ = kill_process_group(command, signal),
+        _ => processes::signal(&[command], signal),
     }
 }
 

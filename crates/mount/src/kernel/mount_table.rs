@@ -77,7 +77,7 @@ impl MountTable {
         fs::read(format!("/proc/{process}/mountinfo")).map(|text| MountTable::parse(&text))
     }
 
-    fn parse(text: &[u8]) -> MountTable {
+    pub(crate) fn parse(text: &[u8]) -> MountTable {
         MountTable(text.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect())
     }
 
