@@ -18,6 +18,7 @@
 //! mistyped bucket. Nothing counts as saved there, and nothing as missing.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
@@ -28,6 +29,9 @@ pub(crate) const MARKER: &str = "deputy-store";
 pub(crate) const MARKS: ShardId = ShardId(u16::MAX - 1);
 
 pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without this file it waits.\n";
+
+/// It bounds how many deletions of failed tries can be under way.
+pub(crate) const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Part of an object.
 pub(crate) struct Slice {

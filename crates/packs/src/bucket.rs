@@ -11,10 +11,11 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker};
+use crate::backend::{DISCARD_PATIENCE, MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker};
 use crate::http::Connector;
 use crate::key::{Key, tries_dir};
 use crate::listing::Listing;
+use crate::read_back::{ReadBack, compare};
 
 type Result<T> = std::io::Result<T>;
 
@@ -68,15 +69,29 @@ impl Bucket {
         }
     }
 
-    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>) -> Result<()> {
+    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
         if !self.has_seen_marker.load(Ordering::Relaxed) {
             self.probe().await?;
         }
-        self.writer.put(&self.path(key), parts.into_iter().collect()).await?;
+        self.writer.put(&self.path(key), parts.iter().cloned().collect()).await?;
         // The service may have started again without its disk, and made the bucket anew.
-        let probed = self.probe().await;
+        let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
-        probed
+        probed?;
+        let Err(error) = checked else { return Ok(()) };
+        // Readers and collectors would take it for a try that the store can't serve just now.
+        let _ = tokio::time::timeout(DISCARD_PATIENCE, self.delete(key.pack.shard, vec![key.name()])).await;
+        Err(std::io::Error::new(
+            error.kind(),
+            format!("it confirms writes that can't be read back; is it full? {error}"),
+        ))
+    }
+
+    async fn check(&self, key: Key, parts: &[Bytes], read_back: ReadBack) -> Result<()> {
+        let ranges = read_back.ranges(parts.iter().map(|part| part.len() as u64).sum());
+        let check =
+            |range: Range<u64>| async move { compare(parts, range.clone(), self.get(key, range).await?) };
+        future::try_join_all(ranges.map(check)).await.map(drop)
     }
 
     pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>> {

@@ -22,6 +22,7 @@ mod marks;
 mod noticeboard;
 mod packs;
 mod parts;
+mod read_back;
 mod retry;
 mod rewrite;
 mod round;

@@ -11,13 +11,14 @@ use deputy_cluster::Cluster;
 use deputy_proto::{PackId, ShardId};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::backend::Slice;
+use crate::backend::{DISCARD_PATIENCE, Slice};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
+use crate::read_back::ReadBack;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -25,8 +26,8 @@ const MAX_FILE_THREADS: usize = 128;
 /// A thread keeps the memory that it has read packs into until it ends. They take calls in turn, so as many live on
 /// as there are calls in this time.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
-/// It bounds how many deletions of failed tries can be under way.
-const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
+/// No collector is quick enough to delete so many objects in a row, each between its write and its read.
+const GARBAGE_ATTEMPTS: u32 = 3;
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -160,14 +161,24 @@ impl Objects {
         })
     }
 
-    /// On success the object is durable. On failure it may be there all the same, now or later, and for any length of time.
+    /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
+    /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
+        self.name_in_error(self.write(new, parts, ReadBack::Whole).await)
+    }
+
+    /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
+    pub(crate) async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
+        self.name_in_error(self.write(new, parts, ReadBack::Samples).await)
+    }
+
+    async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Key> {
         let key = new.key();
-        let written = match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await,
-            Backend::Bucket(bucket) => bucket.put(key, parts).await,
-        };
-        self.name_in_error(written.map(|()| key))
+        match &self.backend {
+            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await?,
+            Backend::Bucket(bucket) => bucket.put(key, parts, read_back).await?,
+        }
+        Ok(key)
     }
 
     /// Deletes, if it can, the caller's own try that has failed, on which nobody relies. A store may keep every write and confirm
@@ -181,14 +192,25 @@ impl Objects {
         }
     }
 
-    /// Like `put`, for an object that the collector may delete before it is in place, which is no failure.
-    pub(crate) async fn put_garbage(&self, new: NewKey, bytes: Bytes) -> Result<(), StoreError> {
-        let Backend::Directory(directory) = &self.backend else {
-            return self.put(new, vec![bytes]).await.map(drop);
-        };
-        match in_thread(directory, move |it| it.put(new.key(), &[bytes])).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => self.name_in_error(result),
+    /// Like `upload`, for a try of a `pack` that the collector may delete at any moment, which is no failure. Adds the keys
+    /// that it uses to `garbage`.
+    pub(crate) async fn upload_garbage(
+        &self,
+        pack: PackId,
+        bytes: Bytes,
+        garbage: &mut Vec<Key>,
+    ) -> Result<(), StoreError> {
+        let mut attempts = 0;
+        loop {
+            let new = NewKey::later(pack, &[]);
+            garbage.push(new.key());
+            attempts += 1;
+            match self.write(new, vec![bytes.clone()], ReadBack::Samples).await {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.error(error)),
+                Err(_) if matches!(self.backend, Backend::Directory(_)) => return Ok(()),
+                Err(_) if attempts < GARBAGE_ATTEMPTS => {}
+                result => return self.name_in_error(result.map(drop)),
+            }
         }
     }
 

@@ -36,7 +36,7 @@ impl Encoded {
         parts: &Parts,
     ) -> Result<Encoded, StoreError> {
         let encoded = Encoded::new(objects, new.key(), parts);
-        objects.put(new, encoded.object.clone()).await.inspect_err(|_| objects.discard(encoded.key))?;
+        objects.upload(new, encoded.object.clone()).await.inspect_err(|_| objects.discard(encoded.key))?;
         Ok(encoded)
     }
 

@@ -3,6 +3,7 @@
 mod collection;
 mod faults;
 mod gateway;
+mod lost_writes;
 mod reading;
 mod sharing;
 mod site;

@@ -133,8 +133,14 @@ fn an_upload_and_a_read_that_meet_no_trouble_list_nothing() {
     (0..2).for_each(|segment| read(&reader, pack(1), segment * MIB, MIB).unwrap());
     // It also reads ahead, into a pack that is not there.
     eventually(|| reader.counters().fetches == 3);
-    let methods = Vec::from_iter(garage.requests().split_off(before).into_iter().map(|(method, _)| method));
-    assert!(methods == ["PUT", "HEAD", "GET", "GET", "GET"] || reader.counters().repeats > 0, "{methods:?}");
+    let mut methods =
+        Vec::from_iter(garage.requests().split_off(before).into_iter().map(|(method, _)| method));
+    // The ends of the pack's three blocks are read back beside the check of the marker.
+    methods[1..5].sort();
+    assert!(
+        methods == ["PUT", "GET", "GET", "GET", "HEAD", "GET", "GET", "GET"] || reader.counters().repeats > 0,
+        "{methods:?}"
+    );
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! A service may confirm a write and lose some of its bytes, as Garage 2.2 does once its disks are full.
+
+use std::ops::Range;
+use std::sync::mpsc::channel;
+
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sharer, Store, StoreTester, Sweeper};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, Resident, ServerId};
+use parking_lot::Mutex;
+
+use crate::gateway::{behind, reply};
+use crate::site::{MIB, SHARD, SHARDS, Shard, Site, contents, pack, read, start_upload, wait};
+
+/// Neither the start nor the end of any object here.
+const MIDDLE: Range<u32> = 5000..5001;
+
+/// Reads fail that touch the `lost` bytes of the first `count` objects that are written through it.
+fn losing(site: &Site, lost: Range<u32>, count: usize) -> Store {
+    let spoilt = Mutex::new(Vec::new());
+    behind(site, move |request, service| {
+        let ((method, target), answer) = (request.split_once(' ').unwrap(), service());
+        let mut spoilt = spoilt.lock();
+        if method == "PUT" && spoilt.len() < count {
+            spoilt.push(target.to_owned());
+        }
+        let is_lost = range_of(&answer).is_some_and(|sent| sent.start < lost.end && lost.start < sent.end);
+        if is_lost && spoilt.iter().any(|it| it == target) { reply("500 Internal Error", "") } else { answer }
+    })
+}
+
+fn range_of(answer: &[u8]) -> Option<Range<u32>> {
+    let text = String::from_utf8_lossy(answer);
+    let (first, last) = text.split_once("content-range: bytes ")?.1.split_once('/')?.0.split_once('-')?;
+    Some(first.parse().ok()?..last.parse::<u32>().ok()? + 1)
+}
+
+#[test]
+fn an_upload_that_has_lost_any_of_its_blocks_is_deleted_and_made_again() {
+    let site = Site::garage();
+    for block in 0..3 {
+        let (pack, store) = (pack(block.into()), losing(&site, block * MIB..(block + 1) * MIB, 1));
+        wait(start_upload(&Packs::new(store.clone(), DEFAULT_CACHE_BYTES), pack, 2 * MIB));
+        assert!(matches!(&site.tries(pack)[..], [only] if *only != site.name(pack)), "block {block}");
+        assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack, 0, 2 * MIB), Ok(()));
+    }
+}
+
+#[test]
+fn compaction_keeps_the_old_copy_if_the_new_one_cannot_be_read_whole() {
+    let (site, shard) = (Site::garage(), Shard::new(1, &[(1, 0, 20_000)]));
+    site.write(pack(1), MIB);
+    let compacts = |store| {
+        let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+        (0..2).any(|_| sweeper.sweep(&mut shard.clone()).is_ok_and(|round| round.compacted == 1))
+    };
+    assert!(!compacts(losing(&site, MIDDLE, usize::MAX)));
+    assert_eq!(site.tries(pack(1)), [site.name(pack(1))]);
+    assert!(compacts(site.store()));
+}
+
+#[test]
+fn a_shelving_counts_only_if_it_can_be_read_whole() {
+    let (site, pack) = (Site::garage(), pack(1).resident());
+    let store = losing(&site, MIDDLE, 1);
+    let outcomes = [true, false].map(|is_first| {
+        let ((done, is_durable), bytes) = (channel(), contents(pack, 0, 20_000));
+        store.shelve(pack, is_first, vec![Resident { pack, offset: 0, bytes }], move |it| {
+            done.send(it).unwrap()
+        });
+        wait(is_durable)
+    });
+    assert_eq!(outcomes, [false, true]);
+}
+
+#[test]
+fn a_shared_pack_is_made_or_mended_only_if_it_can_be_read_whole() {
+    let site = Site::garage();
+    site.write(pack(1), 20_000);
+    let chunk = Chunk { hash: ChunkHash::of([&contents(pack(1), 0, 20_000)[..]]), offset: 0, len: 20_000 };
+    let [bad, good] = [losing(&site, MIDDLE, usize::MAX), site.store()].map(Sharer);
+    let copy = |sharer: &Sharer, to| {
+        let (done, list) = channel();
+        sharer.copy(pack(1), to, [chunk].into(), move |list| done.send(list).unwrap());
+        wait(list)
+    };
+    let shared = PackId::shared(1, 1);
+    assert_eq!(copy(&bad, PackId::shared(1, 0)), None);
+    let list = copy(&good, shared).unwrap();
+
+    site.tamper(shared, |object| *object.last_mut().unwrap() ^= 1);
+    let mends = |sharer: &Sharer| {
+        let (done, health) = channel();
+        let checkup = Checkup { pack: shared, list: list.clone(), spares: vec![(pack(1), chunk)] };
+        sharer.check(checkup, move |health| done.send(health).unwrap());
+        wait(health) == Health::Sound
+    };
+    assert_eq!((mends(&bad), site.tries(shared)), (false, vec![site.name(shared)]));
+    assert!(mends(&good));
+}
+
+#[test]
+fn a_store_that_loses_what_it_confirms_fails_its_test_but_a_collected_object_does_not_fail_it() {
+    let site = Site::garage();
+    let dropping = |count: u32| {
+        let left = Mutex::new(0..count);
+        behind(&site, move |request, service| {
+            if request.starts_with("PUT") && left.lock().next().is_some() {
+                reply("200 OK", "")
+            } else {
+                service()
+            }
+        })
+    };
+    let verdicts = [losing(&site, MIB..2 * MIB, 1), dropping(u32::MAX), dropping(1)].map(|store| {
+        let ((done, has_passed), tester) = (channel(), StoreTester::new(store, SHARD, ServerId(1)));
+        tester.test(2 * MIB, move |it| done.send(it).unwrap());
+        wait(has_passed)
+    });
+    assert_eq!(verdicts, [false, false, true]);
+}
