@@ -37,7 +37,7 @@ pub enum Job {
     Settle(Settle),
     /// Gives the kernel a file's size, after raising its own to the one here. The token is dropped when that is over.
     BringSize(NodeId, Option<NonZeroU64>, Arc<()>),
-    /// After the cuts that are to come, or a truncation that may have been made without the kernel's knowing.
+    /// Those that are in doubt, after the cuts that are to come.
     DropPages(NodeId),
     Purge(Purge),
     Resize(Box<Resize>),
@@ -84,6 +84,10 @@ pub trait Kernel {
 
     /// The same, and has the pages that hold `range` written back and dropped. It waits for those that are being read.
     async fn drop_pages(&self, node: NodeId, range: Range<u64>);
+
+    /// Has it send a file's stores, and keep the pages. It takes no lock of the inode's, and an old kernel does not wait for the answers.
+    /// Fails if `thread` is being killed.
+    async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()>;
 
     /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
     async fn raise_size(&self, node: NodeId, size: NonZeroU64);

@@ -552,7 +552,9 @@ fn syncfs_is_not_held_up_by_a_program_with_many_threads_and_descriptors() {
 import ctypes, os, threading
 others, opened = [os.open('/dev/null', os.O_RDONLY) for _ in range(400)], threading.Semaphore(0)
 def hold(name):
-    os.open(name, os.O_RDWR | os.O_CREAT)
+    file = os.open(name, os.O_RDWR | os.O_CREAT)
+    os.ftruncate(file, 1)
+    os.posix_fadvise(file, 0, 1, os.POSIX_FADV_WILLNEED)
     opened.release()
     threading.Event().wait()
 for n in range(40):
@@ -767,4 +769,24 @@ fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_stor
     fs::rename(&away, &store).unwrap();
     assert!(looked.success());
     assert!(slow.wait().unwrap().success());
+}
+
+#[test]
+fn an_mtime_that_is_set_after_a_store_outlasts_munmap_but_not_a_later_store() {
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let (path, time) = (cluster.mount(0).join("f"), std::time::UNIX_EPOCH + Duration::from_secs(1 << 30));
+    fs::write(&path, [0; 8192]).unwrap();
+    for stores_again in [false, true] {
+        let file = open_both_ways(&path);
+        let mapping = Mapping::new(&file, ProtFlags::WRITE).unwrap();
+        mapping.store(0, 1);
+        file.set_modified(time).unwrap();
+        if stores_again {
+            mapping.store(1, 2);
+        }
+        drop(mapping);
+        file.sync_all().unwrap();
+        assert_eq!(file.metadata().unwrap().modified().unwrap() > time, stores_again);
+    }
+    assert_eq!(fs::read(&path).unwrap()[..2], [1, 2]);
 }

@@ -94,24 +94,14 @@ impl OwnCalls {
         })
     }
 
-    /// Returns when the daemon has answered the write-backs of a file's mapped pages.
+    /// Opens a file for a `call` that writes its mapped pages back.
     ///
     /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
-    /// mount is no longer in its place. It breaks a lease on the file, and waits for that unless `flags` has `O_NONBLOCK`.
-    pub(crate) fn await_pages(&self, node: NodeId, flags: i32) -> io::Result<()> {
+    /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
+    pub(crate) fn with_pages(&self, node: NodeId, call: fn(&File) -> io::Result<()>) -> io::Result<()> {
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
-        self.with_pages(top, node, flags, File::sync_all)
-    }
-
-    fn with_pages(
-        &self,
-        top: OwnedFd,
-        node: NodeId,
-        flags: i32,
-        call: impl FnOnce(&File) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let anchor = self.open_anchor(top.as_fd())?;
-        self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, libc::O_RDONLY | flags)?.into()))
+        let (anchor, flags) = (self.open_anchor(top.as_fd())?, libc::O_RDONLY | libc::O_NONBLOCK);
+        self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, flags)?.into()))
     }
 
     fn with_inode<T>(

@@ -1,9 +1,10 @@
 //! The real clock, client and kernel behind a [`Server`].
 
+use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
@@ -125,15 +126,25 @@ impl Linux {
     /// On newer kernels a `syncfs` only starts to write mapped pages back, and leaves out as many as it likes.
     /// Fails if `thread` is being killed. A write-back that fails is a loss, which the sync itself reports.
     pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
+        let mut nodes = self.mappable_files.nodes();
+        nodes.retain(|node| self.mount.wait().inspect_cache(|cache| cache.may_hide_data(cache.ino(*node))));
+        self.write_pages_back(nodes, File::sync_all, thread).await
+    }
+
+    async fn write_pages_back(
+        &self,
+        nodes: FxHashSet<NodeId>,
+        call: fn(&File) -> io::Result<()>,
+        thread: Tid,
+    ) -> Result<()> {
         let written = pin!(async {
-            let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
+            let openers = self.mappable_files.sole_openers(&nodes);
             let leased: FxHashSet<u64> = match openers.is_empty() {
                 true => FxHashSet::default(),
                 false => self.pool.unblock(|| leases_of(openers)).await,
             };
             for node in nodes {
-                let opened =
-                    self.unblock(move |channel| channel.own_calls.await_pages(node, libc::O_NONBLOCK));
+                let opened = self.unblock(move |channel| channel.own_calls.with_pages(node, call));
                 // A drop writes them back too, breaks no lease, and works wherever the mount is.
                 if leased.contains(&node.0) || opened.await.is_err() {
                     self.drop_pages(node, 0..u64::MAX).await;
@@ -164,6 +175,16 @@ fn leases_of(threads: FxHashSet<Task>) -> FxHashSet<u64> {
     let is_new = |thread: &Task| thread.belonging().is_some_and(|it| processes.insert(it.process));
     let each_once = threads.into_iter().take(MAX_THREADS).filter(is_new);
     each_once.flat_map(Task::leased_inodes).take(MAX_DESCRIPTORS).flatten().collect()
+}
+
+/// Unlike `fsync` it takes no lock of the inode's.
+#[allow(unsafe_code)]
+fn sync_pages(file: &File) -> io::Result<()> {
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it is given no memory.
+    let has_failed = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } < 0;
+    if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 fn kernel_version() -> [u32; 2] {
@@ -279,6 +300,10 @@ impl Kernel for Linux {
         };
         // It fails only if the kernel has no such inode, or the connection has ended.
         let _ = self.unblock(drop).await;
+    }
+
+    async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {
+        self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, thread).await
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {

@@ -46,10 +46,11 @@ impl MappableFiles {
         }
     }
 
-    /// Of the files that have one handle. No other can have a lease.
-    pub(super) fn sole_openers(&self) -> FxHashSet<Task> {
+    /// Of those `nodes` that have one handle. No other can have a lease.
+    pub(super) fn sole_openers(&self, nodes: &FxHashSet<NodeId>) -> FxHashSet<Task> {
         let state = self.0.lock();
-        state.handles.values().filter(|(node, _)| state.files[node].handles == 1).map(|it| it.1).collect()
+        let is_sole = |node| nodes.contains(node) && state.files[node].handles == 1;
+        state.handles.values().filter(|(node, _)| is_sole(node)).map(|it| it.1).collect()
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {

@@ -91,6 +91,9 @@ impl<H: Host> Server<H> {
             return Box::pin(self.answer_own(origin, node, true)).await;
         }
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));
+        if set.mtime.is_some() && set.size.is_none() {
+            Box::pin(self.follow_stores(origin, ino)).await?;
+        }
         let _unstable = set.size.map(|_| self.sizes.unstable(origin, ino));
         let stat = if Box::pin(self.may_undo_write(origin, request)).await {
             let stat = self.call(origin, op::GetAttr { ino }).await?;

@@ -8,6 +8,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use deputy_client::CallId;
+use deputy_kernel_cache::NodeId;
+use deputy_proto::Ino;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 
@@ -49,13 +51,24 @@ impl<H: Host> Server<H> {
         if !self.write_backs.has_any_before(origin.id) {
             return Ok(());
         }
-        Box::pin(self.await_write_backs(origin)).await
+        Box::pin(self.await_write_backs(origin, origin.id)).await
     }
 
-    async fn await_write_backs(&self, origin: Origin) -> Result<()> {
+    /// Before a change that the write-back of an earlier store would undo. A truncation holds write-backs up, and so can't use this.
+    pub(super) async fn follow_stores(&self, origin: Origin, ino: Ino) -> Result<()> {
+        if !self.inspect_cache(|cache| cache.may_hide_data(ino)) {
+            return Ok(());
+        }
+        self.host.send_stores(NodeId::of(ino), origin.request.thread).await?;
+        self.host.await_unread_requests().await;
+        let Some(last) = self.write_backs.under_way.lock().last().copied() else { return Ok(()) };
+        self.await_write_backs(origin, CallId(last.0 + 1)).await
+    }
+
+    async fn await_write_backs(&self, origin: Origin, before: CallId) -> Result<()> {
         loop {
             let progress = self.write_backs.waiters.next_progress();
-            if !self.write_backs.has_any_before(origin.id) {
+            if !self.write_backs.has_any_before(before) {
                 return Ok(());
             }
             if let Either::Right(_) = select(progress, pin!(self.host.sleep(WAIT_INTERVAL))).await

@@ -35,6 +35,9 @@ impl<H: Host> Server<H> {
     /// `setxattr` or `removexattr`.
     pub async fn change_xattr(&self, origin: Origin, node: NodeId, change: XattrChange) -> Result<()> {
         let ino = self.ino(node);
+        if change.name == Xattrs::CAPABILITIES {
+            Box::pin(self.follow_stores(origin, ino)).await?;
+        }
         let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
         self.changed(origin, ino);
         outcome

@@ -142,6 +142,16 @@ impl Kernel for Daemon {
         .await;
     }
 
+    async fn send_stores(&self, node: NodeId, _: Tid) -> Result<()> {
+        self.in_kernel(async move |thread| {
+            if let Some(inode) = thread.machine.vfs.inode(node) {
+                thread.write_and_wait(&inode).await;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
         self.in_kernel(async move |thread| {
             let Some(inode) = thread.machine.vfs.inode(node).filter(|it| it.attr().size < size.get()) else {
