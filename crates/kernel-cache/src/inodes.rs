@@ -80,6 +80,8 @@ struct Inode {
     /// Another mount, or a call that failed, has changed it since the kernel's essentials were last known to be right.
     has_news: bool,
     may_have_pages: bool,
+    /// None has been filled since a time when it had no descriptor. So none is mapped for stores, since `mmap` drops those that it finds.
+    has_only_idle_pages: bool,
     /// The client core keeps other mounts from changing its bytes.
     is_reserved: bool,
     /// Only a read brings a page of a hole into the cache.
@@ -279,10 +281,13 @@ impl Inodes {
     }
 
     pub(crate) fn fill_pages(&mut self, node: NodeId) {
-        self.0
-            .get_mut(&node)
-            .into_iter()
-            .for_each(|inode| (inode.may_have_pages, inode.has_read_pages) = (true, true));
+        if let Some(inode) = self.0.get_mut(&node) {
+            (inode.may_have_pages, inode.has_read_pages, inode.has_only_idle_pages) = (true, true, false);
+        }
+    }
+
+    pub(crate) fn has_only_idle_pages(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.may_have_pages && inode.has_only_idle_pages)
     }
 
     pub(crate) fn may_have_pages(&self, node: NodeId) -> bool {
@@ -331,6 +336,7 @@ impl Inodes {
             *count = count.saturating_sub(1);
             inode.storers = inode.storers.saturating_sub(u32::from(reads && writes));
             inode.is_reserved &= inode.storers > 0;
+            inode.has_only_idle_pages |= inode.readers + inode.writers == 0;
         }
     }
 }

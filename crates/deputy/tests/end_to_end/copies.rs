@@ -145,3 +145,21 @@ fn copies_go_on_from_the_old_end_to_what_another_mount_has_added() {
         assert_eq!(fs::read_to_string(path).unwrap(), " and new");
     }
 }
+
+/// The kernel's own copy would go through the source's pages, and so reserve that.
+#[test]
+fn a_copy_to_a_file_that_was_once_mapped_keeps_no_other_mount_from_writing_its_source() {
+    let (cluster, source) = overwritten_source("new");
+    let path = cluster.mount(0).join("copy");
+    fs::write(&path, "old").unwrap();
+    let first_byte = |file| Mapping::new(&file, ProtFlags::READ).unwrap().load(0);
+    let reader = File::open(&path).unwrap();
+    reader.lock().unwrap();
+    assert_eq!(first_byte(reader), b'o');
+    // That lock ends when the mount hears that the file is closed.
+    File::open(cluster.mount(1).join("copy")).unwrap().lock().unwrap();
+    let copy = File::options().write(true).open(&path).unwrap();
+    assert_eq!(copy_file_range(&source, Some(&mut 0), &copy, None, 3), Ok(3));
+    assert_eq!(first_byte(File::open(&path).unwrap()), b'n');
+    fs::write(cluster.mount(1).join("source"), "newer").unwrap();
+}

@@ -22,6 +22,10 @@ impl<H: Host> Server<H> {
         if let Err(errno) = self.prepare_copy(origin, source, read.handle, ino).await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
         }
+        if self.inspect_cache(|cache| cache.has_only_idle_pages(ino)) {
+            self.drop_bypassed(ino, 0..u64::MAX).await;
+            self.cache.lock().dropped_idle_pages(ino);
+        }
         // Copies to one file take turns under its lock.
         self.copy_targets.lock().insert(ino);
         let outcome = self.copy_past_pages(origin, read, (ino, handle, offset)).await;
