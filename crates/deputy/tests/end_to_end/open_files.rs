@@ -379,6 +379,33 @@ fn a_library_that_another_mount_has_open_can_be_overwritten_only_if_it_is_small(
 }
 
 #[test]
+fn a_library_that_was_opened_while_the_store_was_away_cannot_be_overwritten_once_it_has_been_read() {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
+    write_library(&there, 128 << 10);
+    syncfs(&cluster.mount(1)).unwrap();
+    let library = crate::loss::without_store(&cluster, || File::open(&here).unwrap());
+    library.read_exact_at(&mut [0; 832], 0).unwrap();
+    let overwrite = || errno_of(File::options().write(true).open(&there));
+    assert_eq!(overwrite(), Some(Errno::TXTBSY));
+    drop(library);
+    eventually("it can be written", || overwrite().is_none());
+}
+
+#[test]
+fn a_position_independent_program_that_another_mount_only_reads_can_be_overwritten_unlike_a_library() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    for (kind, refusal) in [("pie", None), ("shared", Some(Errno::TXTBSY))] {
+        let source = "char table[200000] = {1}; int main() {}";
+        bash(&cluster.mount(1), &format!("gcc -fPIC -{kind} -o {kind} -xc - <<<'{source}'"));
+        await_closes(&cluster, 1);
+        let reader = File::open(cluster.mount(0).join(kind)).unwrap();
+        reader.read_exact_at(&mut [0; 832], 0).unwrap();
+        assert_eq!(errno_of(File::options().write(true).open(cluster.mount(1).join(kind))), refusal);
+    }
+}
+
+#[test]
 fn a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open_files() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let root = cluster.layout.root();
@@ -558,4 +585,22 @@ fn another_mounts_write_to_one_page_is_no_harm_to_a_store_to_another() {
         drop((view, mapping));
         await_closes(&cluster, 0);
     }
+}
+
+/// Counts the daemon's reads, since times depend on the machine. To visit a file takes at least six.
+#[test]
+fn syncfs_visits_no_file_that_is_merely_open_for_reading_and_writing() {
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "touch {1..900}");
+    let files = Vec::from_iter((1..=900).map(|n| open_both_ways(&cluster.mount(0).join(n.to_string()))));
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let reads = || {
+        let counts = fs::read_to_string(format!("/proc/{daemon}/io")).unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("syscr: ")).unwrap().parse::<usize>().unwrap()
+    };
+    syncfs(&cluster.mount(0)).unwrap();
+    let before = reads();
+    syncfs(&cluster.mount(0)).unwrap();
+    let count = reads() - before;
+    assert!(count < 2 * files.len(), "{count} reads");
 }

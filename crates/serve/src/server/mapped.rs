@@ -43,6 +43,7 @@ impl<H: Host> Server<H> {
         let end = pages.end;
         let read = || async {
             self.await_copy(origin, ino).await?;
+            let handle = self.reader_for(origin, ino, handle, offset).await?;
             let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
             self.purges.lock().note_bytes(ino, origin.id);
             self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
