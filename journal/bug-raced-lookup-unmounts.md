@@ -61,4 +61,4 @@ So a thread had passed for having filed its reply when it had not. One way is kn
 But asking for 200 ms still left 3 failures in 31, so there is another, which is not traced.
 
 Those threads now need 50 ms. And the old defence is back, behind the rule: a lookup that finds the old name absent gets the same node if its stack shows a revalidation. A mount that can't read stacks has only the rule.
-That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. Matching by parent alone is the thing to try.
+That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. [It was right](bug-woken-thread-passes-for-asleep.md), and the other way is traced there.

@@ -14,7 +14,7 @@
 //! revalidation, and is given the same node. That is no stale answer, since its caller came in before another mount could use the name.
 //!
 //! Steps 2 and 3 go by how threads look in `/proc`, which can mislead. So a later lookup that finds the name absent is given that
-//! node too, if its thread's stack shows a revalidation.
+//! node too, if its thread's stack shows a revalidation. Before 6.14 that may come with the old parent and the new name.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +34,8 @@ pub(crate) struct Departures {
     latest: FxHashMap<NodeId, Departure>,
     /// By old name and the time of the answer, for lookups that are slow to end.
     answered: BTreeMap<(Dentry, Instant), (NodeId, Ino)>,
+    /// By each name that a late revalidation may come with, the latest, and when it was answered.
+    left: BTreeMap<Dentry, ((NodeId, Ino), Instant)>,
 }
 
 #[derive(Clone)]
@@ -89,11 +91,19 @@ impl Departures {
     }
 
     /// The rename is about to be answered.
-    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry) {
+    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
+        self.refill(to);
         if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
             departure.stage = Stage::Answered;
             self.answered.insert((from.clone(), now), departure.dir);
+            let names = [from.clone(), Dentry { parent: from.parent, name: to.name.clone() }];
+            self.left.extend(names.into_iter().filter(|it| it != to).map(|it| (it, (departure.dir, now))));
         }
+    }
+
+    /// The kernel has a dentry under that name again. If another mount takes the name away, a revalidation must say so.
+    pub(crate) fn refill(&mut self, dentry: &Dentry) {
+        self.left.remove(dentry);
     }
 
     /// The kernel has moved the dentry at `from`.
@@ -106,14 +116,23 @@ impl Departures {
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.answered.retain(|&(_, answered), _| now.since(answered) < SILENCE);
+        self.left.retain(|_, &mut (_, answered)| now.since(answered) < SILENCE);
     }
 
-    pub(crate) fn shut(&mut self, recipients: &Recipients, from: &Dentry) -> Option<Vec<Recipient>> {
-        let departure = self.latest.get_mut(&from.parent)?;
-        matches!(departure.stage, Stage::Asked(_)).then(|| {
-            departure.stage = Stage::Shut;
-            recipients.searching(from.parent)
-        })
+    pub(crate) fn shut(
+        &mut self,
+        recipients: &Recipients,
+        from: &Dentry,
+        moved: Ino,
+    ) -> Option<Vec<Recipient>> {
+        let departure = self.latest.get_mut(&from.parent).filter(|it| matches!(it.stage, Stage::Asked(_)))?;
+        // Another mount had put something else under that name, so the dentry is stale and must go.
+        if departure.dir.1 != moved {
+            self.fail(from);
+            return None;
+        }
+        departure.stage = Stage::Shut;
+        Some(recipients.searching(from.parent))
     }
 
     pub(crate) fn admission(&self, recipients: &Recipients, dir: NodeId) -> Admission {
@@ -131,8 +150,7 @@ impl Departures {
     }
 
     pub(crate) fn lately_left(&self, dentry: &Dentry) -> Option<(NodeId, Ino)> {
-        let all = self.answered.range((dentry.clone(), Instant::default())..);
-        all.take_while(|((from, _), _)| from == dentry).last().map(|(_, &dir)| dir)
+        self.left.get(dentry).map(|&(dir, _)| dir)
     }
 
     pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {

@@ -179,7 +179,7 @@ pub trait Callers {
     /// Whether it is seen to wait in `ftruncate`.
     async fn is_truncating(&self, thread: Tid) -> bool;
 
-    /// Whether it runs, or waits for a processor.
+    /// Whether it runs, waits for a processor, or can't be looked at.
     fn is_awake(&self, thread: Tid) -> bool;
 
     /// Whether it sleeps as for a lock, and not as for a reply.
@@ -192,7 +192,7 @@ pub trait Callers {
     /// Whether it is seen to sleep in a drop of pages, which unlike a cut changes none.
     fn is_dropping_pages(&self, thread: Tid) -> bool;
 
-    /// Whether it is awake, or is seen to sleep in the cutting of a file's pages.
+    /// Unless it is known to have gone, or to sleep elsewhere than in the cutting of a file's pages.
     fn may_be_cutting(&self, thread: Tid) -> bool;
 
     /// What it has besides the `uid` that its request names.
@@ -202,7 +202,8 @@ pub trait Callers {
     fn is_own(&self, thread: Tid) -> bool;
 
     /// How long it has run in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
-    fn run_time(&self, thread: Tid) -> Option<Duration>;
+    /// It fails if that can't be told.
+    fn run_time(&self, thread: Tid) -> Result<Option<Duration>>;
 }
 
 /// Where some `bytes` of a reply are to go.

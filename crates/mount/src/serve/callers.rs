@@ -17,7 +17,7 @@ use super::system_call::{
     Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
 };
 use crate::kernel::Errand;
-use crate::task::Task;
+use crate::task::{Activity, Sleep, Task};
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
@@ -157,11 +157,11 @@ impl Callers for Linux {
     }
 
     fn is_awake(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('R')
+        Task::from(thread).may_be_awake()
     }
 
     fn awaits_lock(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('D')
+        matches!(Task::from(thread).activity(), Ok(Activity::Asleep(Sleep { state: 'D', .. })))
     }
 
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>> {
@@ -179,7 +179,7 @@ impl Callers for Linux {
     }
 
     fn may_be_cutting(&self, thread: Tid) -> bool {
-        self.is_awake(thread) || Task::from(thread).is_cutting()
+        Task::from(thread).may_be_cutting()
     }
 
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
@@ -190,7 +190,7 @@ impl Callers for Linux {
         self.own_calls().errand(thread) == Some(Errand::Inode)
     }
 
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
-        Task::from(thread).run_time()
+    fn run_time(&self, thread: Tid) -> Result<Option<Duration>> {
+        Task::from(thread).run_time().map_err(|_| Errno::IO)
     }
 }

@@ -13,6 +13,7 @@ use std::{io, thread};
 use async_task::Runnable;
 use futures_timer::Delay;
 
+use super::system_call::number;
 use super::workers::Workers;
 use crate::load::{has_requests, spin};
 use crate::placement::Placement;
@@ -101,9 +102,11 @@ impl Reader {
         while has_requests(self.device) && count() < until {
             Delay::new(LOOK_INTERVAL).await;
         }
-        // It may have one in hand, which is behind it once it sleeps or has counted the next.
+        // It may have one in hand, which is behind it once it sleeps in `read`, and not for a lock, or has counted the next.
+        let is_reading =
+            |it: &Task| it.call().ok().flatten().is_some_and(|call| number(&call) == Some(libc::SYS_read));
         let until = count() + 2;
-        while count() < until && self.thread.get().is_some_and(|reader| reader.state() != Some('S')) {
+        while count() < until && !self.thread.get().is_none_or(is_reading) {
             Delay::new(LOOK_INTERVAL).await;
         }
     }

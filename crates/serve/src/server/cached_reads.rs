@@ -56,16 +56,19 @@ impl CachedReads {
 impl<H: Host> Server<H> {
     /// After a drop. Returns when each reader has slept, run for a moment, or begun another read. This has no limit.
     pub(super) async fn let_readers_pass(&self, ino: Ino) {
-        // One that waits for a page has none in hand, and may be waiting for us.
-        let run_time = |thread| self.host.run_time(thread).filter(|_| self.host.is_awake(thread));
+        let has_passed = |thread, first: &mut Option<Duration>| match self.host.run_time(thread) {
+            // One that waits for a page has none in hand, and may be waiting for us.
+            Ok(Some(time)) => !self.host.is_awake(thread) || time >= *first.get_or_insert(time) + STEP_TIME,
+            Ok(None) => true,
+            Err(_) => false,
+        };
         let readers = self.cached_reads.latest(ino).into_iter().filter(|_| Defence::AwaitReaders.is_on());
-        let mut awake = Vec::from_iter(readers.filter_map(|read| Some((read, run_time(read.1)?))));
+        let mut awake = Vec::from_iter(readers.map(|read| (read, None)));
+        awake.retain_mut(|(read, first)| !has_passed(read.1, first));
         while !awake.is_empty() {
             self.host.sleep(LOOK_INTERVAL).await;
             let latest = self.cached_reads.latest(ino);
-            awake.retain(|(read, before)| {
-                latest.contains(read) && run_time(read.1).is_some_and(|time| time < *before + STEP_TIME)
-            });
+            awake.retain_mut(|(read, first)| latest.contains(read) && !has_passed(read.1, first));
         }
     }
 }

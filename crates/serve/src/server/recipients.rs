@@ -35,8 +35,9 @@ impl<H: Host> Server<H> {
     /// Takes one look at each.
     pub(super) async fn keep_unfiled(&self, recipients: &mut Vec<Recipient>) {
         for &recipient in &*recipients {
-            if self.inspect_cache(|cache| cache.can_check(recipient)) {
-                let run_time = self.host.run_time(recipient.thread);
+            if self.inspect_cache(|cache| cache.can_check(recipient))
+                && let Ok(run_time) = self.host.run_time(recipient.thread)
+            {
                 self.with(|cache| cache.checked(recipient, run_time)).await;
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_client::{Departure, LookupResult, Stat, op};
 use deputy_kernel_cache::{Admission, Dentry, NodeId, OldName, Rename, Reply};
-use deputy_proto::Instant;
+use deputy_proto::{Ino, Instant};
 
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
@@ -16,8 +16,8 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(500);
 
 impl<H: Host> Server<H> {
     /// Before a rename is answered: sees to it that no lookup is on its way when the kernel moves a directory's dentry.
-    pub(super) async fn clear_the_way(&self, rename: &Rename) {
-        if let Some(searchers) = self.with(|cache| cache.shut(rename)).await {
+    pub(super) async fn clear_the_way(&self, rename: &Rename, moved: Ino) {
+        if let Some(searchers) = self.with(|cache| cache.shut(rename, moved)).await {
             self.await_recipients(&searchers).await;
             self.host.await_unread_requests().await;
         }

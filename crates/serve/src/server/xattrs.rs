@@ -6,11 +6,17 @@ use deputy_kernel_cache::NodeId;
 use deputy_proto::Xattrs;
 
 use super::{Origin, Server};
-use crate::errno::{Errno, Result};
+use crate::errno::Result;
 use crate::host::Host;
+use crate::reply::{Cacheable, Receipt};
 
 impl<H: Host> Server<H> {
-    pub async fn getxattr(&self, origin: Origin, node: NodeId, name: Bytes) -> Result<Bytes> {
+    pub async fn getxattr(
+        &self,
+        origin: Origin,
+        node: NodeId,
+        name: Bytes,
+    ) -> Result<Cacheable<Option<Bytes>>> {
         let xattrs =
             self.xattrs(Origin { reads: name.starts_with(Xattrs::OF_USERS), ..origin }, node).await?;
         if name == Xattrs::ACCESS_ACL {
@@ -21,7 +27,17 @@ impl<H: Host> Server<H> {
             // request and our reply, it uses the reply once and keeps nothing.
             self.host.invalidate_attributes(node).await;
         }
-        xattrs.get(&name).cloned().ok_or(Errno::NODATA)
+        let value = xattrs.get(&name).cloned();
+        // Whoever does not own a directory asks for this between its getattr and its lookup.
+        if name == Xattrs::ACCESS_ACL
+            && self.host.drops_names_at_once()
+            && self.inspect_cache(|cache| cache.is_dir(node))
+        {
+            let admitted =
+                Box::pin(self.reply_when_open(origin, node, |cache| cache.lets_search(node))).await?;
+            return Ok(admitted.map(|()| value));
+        }
+        Ok(Cacheable { reply: value, receipt: Receipt::default() })
     }
 
     /// The names, each with a zero byte after it.

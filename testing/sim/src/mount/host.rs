@@ -287,7 +287,7 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_own)
     }
 
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
-        self.machine().threads.borrow().get(&thread).filter(|it| !it.is_asleep).map(|it| it.run_time)
+    fn run_time(&self, thread: Tid) -> Result<Option<Duration>> {
+        Ok(self.machine().threads.borrow().get(&thread).filter(|it| !it.is_asleep).map(|it| it.run_time))
     }
 }
