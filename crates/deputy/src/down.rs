@@ -1,5 +1,7 @@
 //! `deputy down`: stops what `deputy up` started, whatever state it is in, and keeps the data.
 
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -31,11 +33,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let pids: Vec<_> = nodes.iter().map(|&node| layout.process(node).pid()).collect::<Result<_>>()?;
     let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| matches!(node, Node::Mount(_)));
-    let is_alive = |node: &Node| {
-        layout.process(*node).condition().is_ok_and(|it| matches!(it, Condition::Running | Condition::Paused))
-    };
-    let live_mounts: Vec<_> = mounts.iter().copied().filter(is_alive).collect();
-    let began = SystemTime::now();
+    let stopping =
+        Vec::from_iter(mounts.iter().filter_map(|&mount| Some((mount, note_stop(&layout, mount)?))));
     let mut can_save = false;
     for &server in &servers {
         let process = layout.process(server);
@@ -54,13 +53,32 @@ pub(crate) fn run(args: Args) -> Result<()> {
     while pids.iter().flatten().any(is_listed) && Instant::now() < deadline {
         sleep(Duration::from_millis(10));
     }
-    ensure_nothing_is_lost(&layout, &live_mounts, began)
+    let verdict = ensure_nothing_is_lost(&layout, &stopping);
+    for &node in &nodes {
+        // Most have none.
+        let _ = fs::remove_file(layout.stop_file(node));
+        layout.process(node).forget()?;
+    }
+    verdict
+}
+
+/// When `mount` was told to stop, by this run or by one that was interrupted. `None` if it had died before, which was loud.
+fn note_stop(layout: &Layout, mount: Node) -> Option<SystemTime> {
+    let (file, now) = (layout.stop_file(mount), SystemTime::now());
+    let is_alive = matches!(layout.process(mount).condition(), Ok(Condition::Running | Condition::Paused));
+    if is_alive
+        && let Err(error) = File::create_new(&file)
+        && error.kind() != ErrorKind::AlreadyExists
+    {
+        eprintln!("deputy: {}: {error}; if this is interrupted, a loss may go unmentioned", file.display());
+    }
+    fs::metadata(&file).and_then(|it| it.modified()).ok().or(is_alive.then_some(now))
 }
 
 /// The mount points are bare now, and a sync there succeeds. So this is the last chance to tell.
-fn ensure_nothing_is_lost(layout: &Layout, mounts: &[Node], began: SystemTime) -> Result<()> {
+fn ensure_nothing_is_lost(layout: &Layout, mounts: &[(Node, SystemTime)]) -> Result<()> {
     let mut losers = Vec::new();
-    for &node in mounts {
+    for &(node, began) in mounts {
         if let Node::Mount(k) = node
             && deputy_mount::has_left_work(
                 Cluster::load(&layout.cluster_file())?.id,
@@ -96,7 +114,6 @@ fn stop(layout: &Layout, nodes: &[Node], timeout: Duration) -> Result<Vec<Node>>
     }
     for &node in nodes {
         await_death(layout, node, mountpoint::clear)?;
-        layout.process(node).forget()?;
     }
     Ok(killed)
 }

@@ -86,6 +86,11 @@ impl Layout {
         self.root.join(format!("nodes/{node}.env"))
     }
 
+    /// It exists from when `node` is told to stop until its operator has been told how that went.
+    pub fn stop_file(&self, node: Node) -> PathBuf {
+        self.root.join(format!("run/{node}.stopping"))
+    }
+
     pub fn process(&self, node: Node) -> NodeProcess {
         NodeProcess::new(self.root.join(format!("run/{node}.pid")))
     }

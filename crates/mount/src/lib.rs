@@ -26,5 +26,5 @@ mod task;
 mod view;
 
 pub use command::{Args, is_running, run};
-pub use control::loss as loss_command;
+pub use control::{has_daemon, loss as loss_command};
 pub use loss::ledger::has_left_work;

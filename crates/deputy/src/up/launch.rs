@@ -49,10 +49,19 @@ impl<'a> Launcher<'a> {
         self.started.values_mut().try_for_each(Daemon::check)
     }
 
-    /// Those that we started and that have yet to say that they serve.
-    pub(super) fn unready_mounts(&mut self) -> Vec<Node> {
-        let mounts = self.started.iter_mut().filter(|(node, _)| matches!(node, Node::Mount(_)));
-        mounts.filter_map(|(&node, daemon)| (!daemon.is_ready()).then_some(node)).collect()
+    /// Those that we started and that have yet to say that they serve, and others that are not on their mount points.
+    /// Those are still starting, or have been unmounted while a program is inside.
+    pub(super) fn unready_mounts(&mut self) -> Result<Vec<Node>> {
+        let mut unready = Vec::new();
+        for k in 0..self.mounts.count() {
+            let (node, path) = (Node::Mount(k), self.layout.mountpoint(k));
+            let is_ready = match self.started.get_mut(&node) {
+                Some(daemon) => daemon.is_ready(),
+                None => mountpoint::is_mounted(&path)? && deputy_mount::has_daemon(&path),
+            };
+            unready.extend((!is_ready).then_some(node));
+        }
+        Ok(unready)
     }
 
     fn start(&self, node: Node) -> Result<Daemon> {

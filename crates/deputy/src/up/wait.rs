@@ -30,7 +30,7 @@ pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Res
         let health = Health::assess(launcher.cluster, &admin.cluster_status());
         launcher.check_on_children()?;
         let paused = paused_servers(launcher)?;
-        let mounts = launcher.unready_mounts();
+        let mounts = launcher.unready_mounts()?;
 
         let all_answer = health.servers.iter().all(|server| server.up || paused.contains(&server.id));
         let all_caught_up = health.replicas().all(|replica| replica.caught_up || replica.role.is_none());
@@ -81,7 +81,9 @@ fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
 
 fn explain(health: &Health, paused: &[ServerId], mounts: &[Node]) -> String {
     let paused = paused.iter().map(|id| format!("server-{id} is paused; SIGCONT would wake it"));
-    let mounts = mounts.iter().map(|mount| format!("{mount} has not mounted yet"));
+    let mounts = mounts
+        .iter()
+        .map(|mount| format!("{mount} has not mounted yet, or was unmounted and is still in use"));
     let reasons = paused.chain(health.problems.iter().map(ToString::to_string)).chain(mounts);
     reasons.flat_map(|reason| ["\n  ".to_owned(), reason]).collect()
 }

@@ -123,6 +123,39 @@ fn down_stops_everything_and_fails_if_a_mount_gives_up_on_its_work() {
 }
 
 #[test]
+fn a_down_that_follows_an_interrupted_one_tells_of_the_loss() {
+    let cluster = TestCluster::up_uploading_all("--shards 1");
+    bash(&cluster.mount(0), "mkdir p; sync -f .");
+    let mut command = Command::new(DEPUTY);
+    command.arg("down").arg(cluster.layout.root()).args(["--timeout", "1000s"]);
+    let said = without_store(&cluster, || {
+        fs::write(cluster.mount(0).join("p/file"), "unsaved").unwrap();
+        // `down` wakes a mount once it has told that to stop.
+        cluster.pause(&[Node::Mount(0)]);
+        let (mut first, mount) = (command.spawn().unwrap(), cluster.layout.process(Node::Mount(0)));
+        eventually("the mount is stopping", || mount.condition().unwrap() != Condition::Paused);
+        first.kill().unwrap();
+        assert_eq!(first.wait().unwrap().code(), None);
+        cluster.kill(&[Node::Mount(0)]);
+        fail(&mut command)
+    });
+    assert!(said.contains("were lost on mount-0"), "{said}");
+    down(&cluster);
+}
+
+#[test]
+fn up_does_not_succeed_while_a_live_mount_has_left_its_mount_point() {
+    let cluster = TestCluster::up("--shards 1");
+    let inside = fs::File::open(cluster.mount(0)).unwrap();
+    bash(cluster.layout.root(), "umount --lazy mnt0");
+    let said = fail(Command::new(DEPUTY).arg("up").arg(cluster.layout.root()).args(["--timeout", "1s"]));
+    assert!(said.contains("mount-0 has not mounted"), "{said}");
+    drop(inside);
+    cluster.revive();
+    assert!(mountpoint::is_mounted(&cluster.mount(0)).unwrap());
+}
+
+#[test]
 fn a_first_up_that_stopped_halfway_is_finished_by_the_next() {
     let cluster = TestCluster::empty();
     fs::write(cluster.layout.disk(1), "in the way").unwrap();

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +57,16 @@ pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result
     let reply: Result<T, String> =
         serde_json::from_slice(&reply).context("cannot read the mount's answer")?;
     reply.map_err(|refusal| anyhow!(refusal))
+}
+
+/// Whether the daemon of the mount that `path` is on lives. It may be paused: this never waits.
+pub fn has_daemon(path: &Path) -> bool {
+    let knock = || {
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        connect(socket, &SocketAddrUnix::new(socket_of(DeviceNumber::at(path)?))?)
+    };
+    matches!(knock(), Ok(()) | Err(Errno::AGAIN))
 }
 
 fn socket_of(device: DeviceNumber) -> PathBuf {
