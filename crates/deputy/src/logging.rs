@@ -1,9 +1,16 @@
 //! Structured logs, on standard error.
 
+mod queue;
+
 use std::io::{self, IsTerminal};
 
 use anyhow::Context;
+use rustix::fs::{FileType, fstat};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use self::queue::Queue;
+pub(crate) use self::queue::drain;
 
 /// Libraries speak only when something is wrong. The log engine warns of corruption after every ordinary crash.
 const DEFAULT_FILTER: &str = "warn,deputy=info,fuser=error,raft_engine=error";
@@ -31,11 +38,23 @@ impl Args {
     }
 }
 
-pub(crate) fn start(args: &Args) -> anyhow::Result<()> {
+/// A file has no reader to wait for, and should have the last lines before a crash.
+pub(crate) fn goes_to_a_file() -> bool {
+    fstat(io::stderr()).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file())
+}
+
+/// Unless the process `may_wait` for its standard error, it must call [`drain`] at its end.
+pub(crate) fn start(args: &Args, may_wait: bool) -> anyhow::Result<()> {
+    let writer = if may_wait {
+        BoxMakeWriter::new(io::stderr)
+    } else {
+        let queue = Queue::start()?;
+        BoxMakeWriter::new(move || queue.clone())
+    };
     let filter = EnvFilter::try_new(&args.log).with_context(|| format!("--log {}", args.log))?;
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
+        .with_writer(writer)
         // It would report a failed write in the same place, and panic.
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());

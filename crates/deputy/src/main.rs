@@ -50,9 +50,9 @@ enum Command {
     /// Each server and mount is a process of its own, with its id in DIR/run and its log in DIR/log. This returns
     /// when all of them serve, and prints the mount points.
     ///
-    /// Run again on the same DIR, it restarts whatever is dead, with the earlier settings. It neither touches nor
-    /// waits for a mount whose process lives. If a shard cannot serve because a server is paused, it says so and
-    /// fails after a few seconds, and leaves the nodes running.
+    /// Run again on the same DIR, it restarts whatever is dead, with the earlier settings. It never touches a
+    /// mount whose process lives, and waits for one only while that is not on its mount point. If a shard cannot
+    /// serve because a server is paused, it says so and fails after a few seconds, and leaves the nodes running.
     Up(up::Args),
     /// Stop a cluster that `up` started, and keep its data
     ///
@@ -120,6 +120,15 @@ enum Command {
 }
 
 impl Command {
+    fn may_wait_for_its_log(&self) -> bool {
+        match self {
+            // Even a file is the job's choice, and may be on a mount that waits.
+            Command::JobMount(_) => false,
+            Command::Mount(_) => logging::goes_to_a_file(),
+            _ => true,
+        }
+    }
+
     fn run(self, logging: &logging::Args) -> Result<ExitCode> {
         // A job would inherit it.
         if !matches!(self, Command::Run(_)) {
@@ -179,8 +188,10 @@ fn main() -> ExitCode {
         mount_helper::run(mount_helper::Cli::parse()).map(|()| ExitCode::SUCCESS)
     } else {
         let cli = Cli::parse();
-        logging::start(&cli.logging).and_then(|()| cli.command.run(&cli.logging))
+        logging::start(&cli.logging, cli.command.may_wait_for_its_log())
+            .and_then(|()| cli.command.run(&cli.logging))
     };
+    logging::drain();
     let error = match result {
         Ok(status) => return status,
         Err(error) => error,

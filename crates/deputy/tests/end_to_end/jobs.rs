@@ -9,10 +9,11 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
 use deputy_local::Node;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, succeed};
-use crate::loss::{cluster_with, lose, without_store};
+use crate::loss::{Cgroup, cluster_with, lose, without_store};
 use crate::syncfs::{await_child, is_running};
 
 const LOST: Option<i32> = Some(125);
@@ -71,9 +72,7 @@ impl Job {
     }
 
     pub(crate) fn daemon(&self) -> Pid {
-        await_child(self.supervisor(), |child| {
-            fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains("\0job-mount\0"))
-        })
+        daemon_of(self.supervisor())
     }
 
     /// The status, and all that was said on the standard error. Its input stays open meanwhile.
@@ -88,6 +87,12 @@ impl Drop for Job {
     fn drop(&mut self) {
         let _ = (self.supervisor.kill(), self.supervisor.wait());
     }
+}
+
+fn daemon_of(supervisor: Pid) -> Pid {
+    await_child(supervisor, |child| {
+        fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains("\0job-mount\0"))
+    })
 }
 
 pub(crate) fn evict_job(cluster: &TestCluster, dir: &Path) {
@@ -217,6 +222,61 @@ fn the_death_of_a_jobs_daemon_ends_the_job_with_failure() {
     kill_process(job.daemon(), Signal::KILL).unwrap();
     assert_eq!(job.end().0, LOST);
     assert!(!processes.into_iter().any(is_running));
+}
+
+/// The test's copy of `/dev/fuse` stands for a thread of the daemon that waits for an answer from its own mount. No signal
+/// ends that wait, so the daemon can die only if somebody else ends the connection.
+#[test]
+fn a_job_that_is_killed_with_its_cgroup_has_its_connection_ended() {
+    let cluster = cluster_with("true");
+    let group = Cgroup::new();
+    let mut member = Command::new("sh");
+    member.args(["-ec", r#"echo 0 >$GROUP/cgroup.procs; exec "$0" "$@""#, DEPUTY]).env("GROUP", &group.0);
+    let mut job = Job::start(job_arguments(&mut member, &cluster.mount(0), "echo; read"));
+    job.line();
+    let daemon = job.daemon();
+    let number = bash(
+        "/".as_ref(),
+        &format!("find /proc/{daemon}/fd -ignore_readdir_race -lname /dev/fuse -printf '%f\\n' | tail -1"),
+    );
+    let process = pidfd_open(daemon, PidfdFlags::empty()).unwrap();
+    let device = pidfd_getfd(process, number.trim().parse().unwrap(), PidfdGetfdFlags::empty()).unwrap();
+    let has_ended =
+        || poll(&mut [PollFd::new(&device, PollFlags::empty())], Some(&Default::default())) == Ok(1);
+    assert!(!has_ended());
+    fs::write(group.0.join("cgroup.kill"), "1").unwrap();
+    eventually("the connection has ended", has_ended);
+}
+
+/// The daemon warns that the store is away, and the supervisor mentions the process that is left.
+#[test]
+fn a_job_is_ended_and_saved_though_nobody_reads_its_standard_error() {
+    let cluster = cluster_with("mkdir job");
+    let (mut unread, mut full) = std::io::pipe().unwrap();
+    while poll(&mut [PollFd::new(&full, PollFlags::OUT)], Some(&Default::default())) == Ok(1) {
+        full.write_all(&[b'.'; 4096]).unwrap();
+    }
+    let mut supervisor = without_store(&cluster, || {
+        let mut command = job(&cluster.mount(0).join("job"), "echo data >out; sleep 1000 &");
+        let supervisor = command.stdout(Stdio::null()).stderr(full).spawn().unwrap();
+        let daemon = daemon_of(Pid::from_child(&supervisor));
+        eventually("the daemon waits for the pipe", || {
+            let mut threads = fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
+            threads.any(|it| {
+                fs::read_to_string(it.path().join("wchan")).is_ok_and(|it| it.contains("pipe_write"))
+            })
+        });
+        supervisor
+    });
+    eventually("it is saved", || fs::read(cluster.mount(1).join("job/out")).is_ok_and(|it| it == b"data\n"));
+    let children = format!("/proc/{0}/task/{0}/children", supervisor.id());
+    eventually("at most the daemon is left", || {
+        fs::read_to_string(&children).unwrap().split_whitespace().count() <= 1
+    });
+    let mut said = String::new();
+    unread.read_to_string(&mut said).unwrap();
+    assert!(said.contains("waiting for the object store") && said.contains("outlived the command"));
+    assert_eq!(supervisor.wait().unwrap().code(), Some(0));
 }
 
 #[test]

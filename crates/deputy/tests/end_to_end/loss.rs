@@ -266,10 +266,10 @@ fn recipe() -> String {
 }
 
 /// A cgroup below the test's own, until it is dropped.
-struct Cgroup(PathBuf);
+pub(crate) struct Cgroup(pub(crate) PathBuf);
 
 impl Cgroup {
-    fn new() -> Cgroup {
+    pub(crate) fn new() -> Cgroup {
         let script = "echo -n $(findmnt -fnt cgroup2 -o TARGET)$(sed -n 's/^0:://p' /proc/self/cgroup)";
         let path = Path::new(&bash("/".as_ref(), script)).join(format!("deputy-test-{}", std::process::id()));
         fs::create_dir(&path).unwrap();

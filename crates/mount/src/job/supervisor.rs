@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -68,6 +68,8 @@ pub(super) struct Supervisor {
     /// When a signal asked for the end, and no command was left to take it.
     interruption: Option<Instant>,
     saved: Option<Result<()>>,
+    /// The thread that writes the latest message, after all earlier ones.
+    speaker: Option<JoinHandle<()>>,
 }
 
 impl Supervisor {
@@ -91,7 +93,7 @@ impl Supervisor {
             .name("news".into())
             .spawn(move || news.for_each(|_| _ = losses.send(Event::Loss)))?;
         let (daemon, has_daemon) = (Pid::from_child(&child), true);
-        let (has_loss, command, status, interruption, saved) = Default::default();
+        let (has_loss, command, status, interruption, saved, speaker) = Default::default();
         let supervisor = Supervisor {
             link,
             events,
@@ -105,6 +107,7 @@ impl Supervisor {
             status,
             interruption,
             saved,
+            speaker,
         };
         Ok((supervisor, device))
     }
@@ -129,11 +132,14 @@ impl Supervisor {
 
         let workplace = Arc::new(workplace);
         let saved = self.save(Arc::clone(&workplace));
+        let mut report = Vec::new();
         if saved.is_err() && self.has_daemon && !self.is_interrupted() {
             // The verdict stands without it.
-            let _ = control::loss::describe(&path_of(workplace.dir()), &mut io::stderr());
+            let _ = control::loss::describe(&path_of(workplace.dir()), &mut report);
         }
         self.dismiss_daemon();
+        self.speaker.take().map(JoinHandle::join);
+        let _ = io::stderr().write_all(&report);
         saved.map(|()| self.status.unwrap_or(FAILURE))
     }
 
@@ -141,6 +147,16 @@ impl Supervisor {
     pub(super) fn dismiss_daemon(&mut self) {
         link::send(&self.link, &Order::Leave);
         self.wait_until(None, |it| !it.has_daemon || it.is_interrupted());
+    }
+
+    /// Does not wait for whoever reads the job's standard error.
+    fn mention(&mut self, text: &'static str) {
+        let earlier = self.speaker.take();
+        let speak = move || {
+            earlier.map(JoinHandle::join);
+            say(text);
+        };
+        self.speaker = thread::Builder::new().name("speaker".into()).spawn(speak).ok();
     }
 
     fn is_doomed(&self) -> bool {
@@ -154,7 +170,7 @@ impl Supervisor {
     fn end_processes(&mut self) -> io::Result<()> {
         let mut left = processes::descendants(&self.strangers, self.daemon)?;
         if !left.is_empty() && !self.is_doomed() {
-            say("ending the processes that have outlived the command");
+            self.mention("ending the processes that have outlived the command");
             processes::signal(&left, Signal::TERM);
             processes::signal(&left, Signal::CONT);
         }
@@ -179,7 +195,7 @@ impl Supervisor {
             self.wait_until(Some(Instant::now() + SLOW_SAVE), is_over);
         }
         if !is_over(self) {
-            say("waiting for the job's work to be saved");
+            self.mention("waiting for the job's work to be saved");
             self.wait_until(None, is_over);
         }
         if let Some(saved) = self.saved.take() {

@@ -3,8 +3,10 @@
 //! The kernel does that by itself once `/dev/fuse` is closed. But a thread that is dropping pages waits for one that is
 //! being read, and on older kernels no signal ends that wait. The read waits for an answer from the dead daemon, and the
 //! descriptor stays open as long as the thread lives. Only another process can break that circle. A shell is enough.
+//! It must outlive the daemon, so it leaves that one's process group and cgroup.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -14,7 +16,9 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 /// `read` ends at the signal, or when we close the pipe.
-const SCRIPT: &str = "trap : USR1; read -r _; echo 1";
+const SCRIPT: &str = "trap '' HUP INT TERM; trap : USR1; read -r _; echo 1";
+/// Where the top of the cgroups of version 2 is: alone, or beside those of version 1. To mount it anew would reset its options.
+const TOP_CGROUP: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 
 /// Aborts the connection when it is dropped, or when the thread that started it dies.
 pub(super) struct Guardian(Child);
@@ -36,7 +40,21 @@ impl Guardian {
         let ask_for_signal = || set_parent_process_death_signal(Some(Signal::USR1)).map_err(io::Error::from);
         // SAFETY: one system call, which neither allocates nor locks.
         unsafe { shell.pre_exec(ask_for_signal) };
-        Ok(Guardian(shell.spawn()?))
+        let guardian = Guardian(shell.spawn()?);
+        // A container may allow no other.
+        guardian
+            .move_to_top_cgroup()
+            .unwrap_or_else(|error| tracing::debug!(%error, "the guardian stays in this cgroup"));
+        Ok(guardian)
+    }
+
+    fn move_to_top_cgroup(&self) -> io::Result<()> {
+        // Even a move that changes nothing holds up the machine's forks for a moment.
+        if fs::read("/proc/self/cgroup")?.ends_with(b"0::/\n") {
+            return Ok(());
+        }
+        let open = |top| File::options().write(true).open(format!("{top}/cgroup.procs"));
+        open(TOP_CGROUP[0]).or_else(|_| open(TOP_CGROUP[1]))?.write_all(self.0.id().to_string().as_bytes())
     }
 }
 
