@@ -476,6 +476,16 @@ fn a_job_runs_as_the_given_user_who_owns_only_a_directory_that_is_new() {
     assert_eq!(on_another_machine(&cluster, script), expected);
 }
 
+/// A `chown` would give away whatever the user had renamed to that place meanwhile.
+#[test]
+fn a_users_new_directory_takes_no_chown_and_can_be_reached_under_any_umask() {
+    let script = r#"
+        chmod 755 .; umask 077
+        setpriv --bounding-set -chown "$0" run mnt0/jobs/new --user 4321 -- sh -c 'touch $PWD/out'
+        stat -c '%u:%g %a' mnt1/jobs mnt1/jobs/new{,/out}"#;
+    assert_eq!(on_another_machine(&cluster_with("true"), script), "0:0 711\n4321:4321 700\n4321:4321 600\n");
+}
+
 #[test]
 fn an_unknown_user_is_a_failure_to_start_and_no_status_of_the_commands() {
     let output =

@@ -156,6 +156,17 @@ fn up_does_not_succeed_while_a_live_mount_has_left_its_mount_point() {
 }
 
 #[test]
+fn a_mount_under_nohup_goes_on_ignoring_a_hang_up() {
+    let cluster = TestCluster::up("--shards 1 --no-start");
+    succeed(Command::new("nohup").arg(DEPUTY).args(cluster.up_command().get_args()));
+    let daemon = pid(&cluster, Node::Mount(0)).unwrap();
+    let script =
+        format!("grep '^SigIgn:.*[13579bdf]$' /proc/{daemon}/status; kill -HUP {daemon}; mkdir p; sync p");
+    bash(&cluster.mount(0), &script);
+    assert!(mountpoint::is_mounted(&cluster.mount(0)).unwrap());
+}
+
+#[test]
 fn a_first_up_that_stopped_halfway_is_finished_by_the_next() {
     let cluster = TestCluster::empty();
     fs::write(cluster.layout.disk(1), "in the way").unwrap();

@@ -1,11 +1,13 @@
 //! Who a job runs as.
 
 use std::ffi::{CString, OsString};
-use std::io;
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
-use nix::unistd::{self, getgrouplist};
-use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
+use nix::unistd::{self, getgrouplist, setfsgid, setfsuid};
+use rustix::thread::{
+    Gid, Uid, capabilities, set_capabilities, set_thread_gid, set_thread_groups, set_thread_uid,
+};
 
 #[derive(Clone)]
 pub(super) struct User {
@@ -51,6 +53,20 @@ impl User {
                 ("USER", it.name.clone().into()),
                 ("LOGNAME", it.name.clone().into()),
             ]
+        })
+    }
+
+    /// Runs `make` with root's powers, but so that what it makes is this user's.
+    pub(super) fn owning_new_files(&self, make: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+        let act = || {
+            let powers = capabilities(None)?;
+            setfsgid(self.gid.as_raw().into());
+            setfsuid(self.uid.as_raw().into());
+            set_capabilities(None, powers)?;
+            make()
+        };
+        thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, act)?.join().expect("a panic aborts")
         })
     }
 

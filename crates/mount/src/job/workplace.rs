@@ -7,10 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, chownat, fcntl_getfl, fsync, mkdirat, statx,
-};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fsync, mkdirat, statx};
 use rustix::io::Errno;
+use rustix::process::umask;
 
 use super::graft::find;
 use super::user::User;
@@ -74,19 +73,32 @@ impl Destination {
             ensure!(DeviceNumber::of_file(dir.as_fd())? == device, "it has left its mount meanwhile");
             Ok(dir)
         };
-        let (mut dir, mut is_new) = (enter(CWD, &self.existing)?, false);
-        for name in self.dir.strip_prefix(&self.existing)? {
-            is_new = match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
-                Err(Errno::EXIST) => false,
-                made => made.map(|()| true)?,
+        let mut dir = enter(CWD, &self.existing)?;
+        let mut names = self.dir.strip_prefix(&self.existing)?.iter().peekable();
+        while let Some(name) = names.next() {
+            let make = || match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
+                Err(Errno::EXIST) => Ok(()),
+                made => Ok(made?),
             };
+            match owner {
+                None => make(),
+                Some(_) if names.peek().is_some() => letting_all_pass(make),
+                // A `chown` could find another directory in its place.
+                Some(owner) => owner.owning_new_files(make),
+            }?;
             dir = enter(dir.as_fd(), name.as_ref())?;
-        }
-        if let Some(owner) = owner.filter(|_| is_new) {
-            chownat(&dir, "", Some(owner.uid), Some(owner.gid), AtFlags::EMPTY_PATH)?;
         }
         Ok(Workplace { dir, inherited })
     }
+}
+
+/// Whatever root's umask, the job's user must be able to reach its directory.
+fn letting_all_pass(make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let mask = umask(Mode::empty());
+    umask(mask - Mode::XGRP - Mode::XOTH);
+    let made = make();
+    umask(mask);
+    made
 }
 
 pub(super) struct Workplace {
