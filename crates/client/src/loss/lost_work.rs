@@ -56,8 +56,10 @@ impl LostWork {
         self.records
     }
 
+    /// All those whose `fsync` would have saved some of it.
     pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
-        self.named.iter().chain(&self.updated).copied()
+        let dirs = self.places.iter().map(|place| place.dir);
+        self.named.iter().chain(&self.updated).copied().chain(dirs)
     }
 
     /// The first few of its paths and those of `unlocked`, to show to the user.

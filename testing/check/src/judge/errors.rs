@@ -97,7 +97,7 @@ fn may_be_reserved(round: &Round, call: &Op) -> bool {
     })
 }
 
-/// Whether the call is on a descriptor of a file that may have lost changes or locks.
+/// Whether the call is on a descriptor of a file that may have lost changes or locks, or of a directory that may have lost names.
 fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
     let Some(file) = call.call.open_file() else { return false };
     let mut earlier =
@@ -109,6 +109,7 @@ fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
         is_other(op)
             && (op.call == Call::Lock { file }
                 || op.call.subject() == Some(file)
+                || op.call.is_change() && op.call.directories().any(|dir| dir == file)
                 || matches!(op.call, Call::OpenOrCreate { ino, .. } if ino == Some(file))
                 || op.call.entries().any(is_its_name))
     })

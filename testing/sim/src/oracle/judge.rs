@@ -128,7 +128,8 @@ impl Oracle {
         let Pending { client, op, .. } = pending;
         if let Some(open) = self.descriptor(pending).filter(|_| !matches!(op.call, Call::Unlock { .. }))
             && open.doomed.is_some_and(|doomed| doomed < pending.stamp)
-            && !open.is_dir
+            // A kernel asks nothing when a directory is closed.
+            && !(open.is_dir && matches!(op.call, Call::Flush { .. }))
         {
             broken!(Loud, "{client:?} {op:?} succeeded on a file that had lost changes or locks");
         }
@@ -324,7 +325,7 @@ impl Oracle {
                 is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
-                            !open.is_dir && account.losses.has_hit(open.ino, open.asked)
+                            account.losses.has_hit(open.ino, open.asked)
                                 || self.open_modes.was_violated(*client, open.ino, handle)
                         })
             }

@@ -24,7 +24,7 @@ struct Owed {
     shown_as: Option<LossId>,
 }
 
-/// A file that a session has changed, named or unnamed.
+/// An inode that a session has changed, named or unnamed, or in which it has changed a name.
 struct Stake {
     ino: Ino,
     batch: PackId,
@@ -120,7 +120,7 @@ impl Losses {
     }
 
     pub(crate) fn stake(&mut self, change: &Change, unnamed: Option<Ino>) {
-        let files = change.print.subject.into_iter().chain(unnamed);
+        let files = change.print.subject.into_iter().chain(unnamed).chain(change.print.dirs.iter().copied());
         let stakes = |ino| change.batches().map(move |batch| Stake { ino, batch, is_saved: false });
         self.stakes.extend(files.flat_map(stakes));
     }

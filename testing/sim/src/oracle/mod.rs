@@ -560,7 +560,8 @@ impl Oracle {
                 }
             }
             let file = change.print.subject.filter(|_| change.made.is_some() || change.print.dirs.is_empty());
-            for open in account.descriptors.values_mut().filter(|open| Some(open.ino) == file) {
+            let is_hit = |ino| Some(ino) == file || change.print.dirs.contains(&ino);
+            for open in account.descriptors.values_mut().filter(|open| is_hit(open.ino)) {
                 open.doomed.get_or_insert(self.stamp);
             }
             for calls in [&mut self.calls, &mut self.abandoned] {

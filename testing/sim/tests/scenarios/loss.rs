@@ -196,3 +196,25 @@ fn a_sync_that_ends_just_before_a_loss_is_answered_before_the_loss_is_announced(
     assert_eq!(syncfs(&mut world, a), LOST);
     world.audit();
 }
+
+#[test]
+fn fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too() {
+    let (mut world, a, b) = cluster();
+    let open =
+        async |fs: &Fs, path| fs.call(deputy_client::op::OpenDir { dir: fs.stat(path).await?.ino }).await;
+    let untouched = must(&mut world, a, async move |fs| {
+        fs.mkdir("untouched").await.and(fs.syncfs().await).and(open(&fs, "untouched").await)
+    });
+    let (hit, _) = lose(&mut world, (a, b), async move |fs| {
+        fs.mkdir("d/lost").await?;
+        Ok([open(&fs, "d").await?, open(&fs, "d/lost").await?])
+    });
+    assert_eq!(syncfs(&mut world, a), Err(FsError::Lost));
+    must(&mut world, a, async |fs| fs.accept_loss().await);
+
+    for dir in hit {
+        assert_eq!(world.run(a, async move |fs| fs.fsync(dir).await), Err(FsError::Lost));
+    }
+    must(&mut world, a, async move |fs| fs.fsync(untouched).await.and(fs.fsync(open(&fs, "d").await?).await));
+    world.audit();
+}
