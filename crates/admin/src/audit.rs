@@ -1,15 +1,17 @@
 //! Checking a live cluster. The servers do the work; this end starts it and compares what they find.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_fsck::{Entry, Violation, join};
-use deputy_proto::{ServerId, ShardId};
-use deputy_shard::{AuditId, Mark, Repair};
+use deputy_fsck::{Entry, Plan, Violation, join, plan};
+use deputy_proto::{Ino, ServerId, ShardId};
+use deputy_shard::{AuditId, Mark};
 
-use crate::{Admin, AdminError, Audit, Call, Declined, Examination, LeaderCall, ReplicaReport, ServerReport};
+use crate::{
+    Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, ReplicaReport, ServerReport,
+};
 
 /// A large shard takes as long as it takes. A server that has died is noticed by its silence.
 const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -25,18 +27,57 @@ pub struct Findings {
     pub unsettled: usize,
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,
-    pub repairs: Vec<(ShardId, Repair)>,
+    plan: Plan,
     /// Replicas that were not compared, and why.
     pub absent: Vec<(ShardId, AdminError)>,
 }
 
+impl Findings {
+    /// The inodes for which there is something to repair.
+    pub fn suspects(&self) -> BTreeSet<Ino> {
+        self.violations
+            .iter()
+            .filter_map(Violation::suspect)
+            .chain(self.plan.unsettled.iter().copied())
+            .collect()
+    }
+}
+
 impl Admin {
+    /// Repairs `suspects`, and what comes to light by that. Gives up when nothing has changed for `timeout`.
+    pub fn repair(&mut self, mut suspects: BTreeSet<Ino>, timeout: Duration) -> Result<(), AdminError> {
+        let (mut last_repairs, mut changed_at) = (Vec::new(), Instant::now());
+        while !suspects.is_empty() {
+            let findings = self.audit_with(&Focus::Suspects(suspects.clone()), timeout)?;
+            let inspected = std::mem::replace(&mut suspects, findings.suspects());
+            if findings.plan.repairs != last_repairs {
+                changed_at = Instant::now();
+            } else if changed_at.elapsed() > timeout {
+                break;
+            }
+            if findings.plan == Plan::default() && suspects.is_subset(&inspected) {
+                break;
+            }
+            last_repairs = findings.plan.repairs;
+            for (shard, repair) in &last_repairs {
+                self.call_leader::<()>(*shard, LeaderCall::Repair(repair.clone()))?;
+            }
+            // The shards may have rights to recall first.
+            thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+
     /// Until `timeout` is over, starts again if a leader changes or a replica is still catching up.
     pub fn audit(&mut self, reads_contents: bool, timeout: Duration) -> Result<Findings, AdminError> {
+        self.audit_with(&if reads_contents { Focus::PackContents } else { Focus::PackHeaders }, timeout)
+    }
+
+    fn audit_with(&mut self, focus: &Focus, timeout: Duration) -> Result<Findings, AdminError> {
         let deadline = Instant::now() + timeout;
         let is_behind = |(_, why): &(_, AdminError)| matches!(why, AdminError::Declined { .. });
         loop {
-            let result = self.audit_once(reads_contents);
+            let result = self.audit_once(focus);
             let may_improve = match &result {
                 Ok(findings) => findings.violations.is_empty() && findings.absent.iter().any(is_behind),
                 Err(error) => error.is_transient(),
@@ -48,7 +89,7 @@ impl Admin {
         }
     }
 
-    fn audit_once(&mut self, reads_contents: bool) -> Result<Findings, AdminError> {
+    fn audit_once(&mut self, focus: &Focus) -> Result<Findings, AdminError> {
         let mut statuses = self.cluster_status();
         let shards: Vec<_> = (0..self.shards).map(ShardId).collect();
         let (mut examiners, mut members) = (Vec::new(), Vec::new());
@@ -62,17 +103,17 @@ impl Admin {
         for mark in [Mark::Watch, Mark::Capture] {
             shards.iter().try_for_each(|&shard| self.call_leader(shard, LeaderCall::Mark(id, mark)))?;
         }
-        let call = Call::Audit(Audit { id, examiners: examiners.clone(), reads_contents });
+        let call = Call::Audit(Audit { id, examiners: examiners.clone(), focus: focus.clone() });
         let usual_timeout = std::mem::replace(&mut self.timeout, EXAMINATION_TIMEOUT);
         statuses.servers.retain(|_, status| status.is_ok());
         let mut answers =
             self.call_each::<ServerReport>(&call, |server| statuses.servers.contains_key(&server));
         self.timeout = usual_timeout;
 
-        let (mut findings, mut summaries) = (Findings::default(), Vec::new());
+        let (mut findings, mut summaries, mut inspections) = (Findings::default(), Vec::new(), Vec::new());
         for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {
             let ReplicaReport { digest, examination } = take_report(&mut answers, one, shard)?;
-            let Examination { summary, packs, unreadable, victims } =
+            let Examination { summary, inspection, packs, unreadable, victims } =
                 examination.ok_or(AdminError::NoLeader(shard))?;
             findings.inodes += summary.inodes;
             findings.entries += summary.entries;
@@ -80,6 +121,7 @@ impl Admin {
             findings.violations.extend(unreadable);
             findings.victims.extend(victims);
             summaries.push(summary);
+            inspections.push(inspection);
             findings.replicas += members.len() as u64;
             for other in members.into_iter().filter(|&other| other != one) {
                 match take_report(&mut answers, other, shard) {
@@ -92,7 +134,10 @@ impl Admin {
         let verdict = join(&summaries);
         findings.violations.extend(verdict.violations);
         findings.replicas -= findings.absent.len() as u64;
-        Ok(Findings { unsettled: verdict.unsettled, repairs: verdict.repairs, ..findings })
+        if let Focus::Suspects(suspects) = focus {
+            findings.plan = plan(suspects, &Vec::from_iter(summaries.iter().zip(&inspections)));
+        }
+        Ok(Findings { unsettled: verdict.unsettled, ..findings })
     }
 }
 

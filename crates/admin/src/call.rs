@@ -1,10 +1,10 @@
 //! The admin protocol. Each call is one frame, and is answered by one `Result<T, Declined>` with the `T` that
 //! the call names. Every call is safe to repeat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deputy_fsck::{Entry, Summary, Violation};
+use deputy_fsck::{Entry, Inspection, Summary, Violation};
 use deputy_net::Roster;
 use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
 use deputy_replica::{Order, Position};
@@ -62,8 +62,16 @@ pub struct Audit {
     pub id: AuditId,
     /// The server that is to examine each shard, indexed by shard. The others only give a digest.
     pub examiners: Vec<ServerId>,
-    /// Whether to read every byte of every pack, or only the headers.
-    pub reads_contents: bool,
+    pub focus: Focus,
+}
+
+/// What an audit looks at beside the tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Focus {
+    PackHeaders,
+    PackContents,
+    /// No pack, and all about these inodes.
+    Suspects(BTreeSet<Ino>),
 }
 
 /// What one replica says.
@@ -76,6 +84,7 @@ pub struct ReplicaReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Examination {
     pub summary: Summary,
+    pub inspection: Inspection,
     pub packs: u64,
     pub unreadable: Vec<Violation>,
     /// The names that unreadable files have on this shard.

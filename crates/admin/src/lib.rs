@@ -11,8 +11,8 @@ mod status;
 
 pub use audit::Findings;
 pub use call::{
-    Audit, Call, Declined, Examination, Holder, LeaderCall, MAX_ANSWER_BYTES, MAX_CALL_BYTES, ReplicaReport,
-    ServerReport,
+    Audit, Call, Declined, Examination, Focus, Holder, LeaderCall, MAX_ANSWER_BYTES, MAX_CALL_BYTES,
+    ReplicaReport, ServerReport,
 };
 pub use client::Admin;
 pub use error::AdminError;

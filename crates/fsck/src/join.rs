@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_proto::{Ino, ShardId};
-use deputy_shard::Repair;
+use deputy_proto::Ino;
 
 use crate::ancestry::Ancestry;
-use crate::repairs::repairs;
 use crate::summary::{Inbound, mismatch};
 use crate::{Entry, Summary, Violation};
 
@@ -15,8 +13,6 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// Inodes that were checked only within each shard, because they were being renamed or relocated.
     pub unsettled: usize,
-    /// What would let every name be looked up, each with the shard that is to do it.
-    pub repairs: Vec<(ShardId, Repair)>,
 }
 
 /// `summaries` has one for each shard.
@@ -52,7 +48,7 @@ pub fn join(summaries: &[Summary]) -> Findings {
             }
         }
     }
-    Findings { repairs: repairs(&violations, &homes), violations, unsettled: unsettled.len() }
+    Findings { violations, unsettled: unsettled.len() }
 }
 
 /// `entries` are the inode's names on other shards.

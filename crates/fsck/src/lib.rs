@@ -4,6 +4,7 @@
 //! references: entries that point off the shard, and inodes that are named from elsewhere. [`join`] matches them up.
 
 mod ancestry;
+mod inspection;
 mod join;
 mod repairs;
 mod summary;
@@ -16,7 +17,9 @@ use deputy_namespace::Namespace;
 use deputy_proto::Ino;
 use deputy_shard::Snapshot;
 
+pub use inspection::Inspection;
 pub use join::{Findings, join};
+pub use repairs::{Plan, plan};
 pub use summary::{MAX_VIOLATIONS, Summary};
 pub use violation::{Entry, Violation};
 

@@ -1,58 +1,131 @@
-//! What would let every name be looked up again, after an override has taken one shard back.
+//! What makes the tree safe to use again, after an override has taken one shard back.
+//!
+//! No repair frees an inode, or takes away the only way to one. Some reveal the need for others, so they come in rounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Ino, ShardId};
+use deputy_proto::{Ino, Kind, MAX_NAME_BYTES, Name, Place, ShardId, Target};
 use deputy_shard::Repair;
 
-use crate::Violation;
+use crate::inspection::{Instance, Link};
+use crate::{Entry, Inspection, Summary};
 
-/// Each with the shard that is to make it. `homes` has the forwarding notes of all shards.
-pub(crate) fn repairs(violations: &[Violation], homes: &BTreeMap<Ino, ShardId>) -> Vec<(ShardId, Repair)> {
-    let mut repairs = BTreeMap::new();
-    for violation in violations {
-        match *violation {
-            // The directory is whole, so this takes the place of a blank one.
-            Violation::Stray { ino, shard } => {
-                repairs.insert(ino, (ino.origin(), Repair::Forward { dir: ino, home: shard }));
-            }
-            Violation::Dangling(ref entry) => {
-                let (ino, home) = (entry.ino, homes.get(&entry.ino).copied().unwrap_or(entry.ino.origin()));
-                let blank = Repair::Blank { ino, kind: entry.kind, names: 0, parent: entry.dir };
-                if let (_, Repair::Blank { names, .. }) = repairs.entry(ino).or_insert((home, blank)) {
-                    *names += 1;
-                }
-            }
-            _ => {}
-        }
-    }
-    repairs.into_values().collect()
+/// One round.
+#[derive(Debug, Default, PartialEq)]
+pub struct Plan {
+    /// Each with the shard that is to make it.
+    pub repairs: Vec<(ShardId, Repair)>,
+    /// The suspects that were on the move, and need another look.
+    pub unsettled: BTreeSet<Ino>,
 }
 
-#[cfg(test)]
-mod tests {
-    use deputy_proto::{Kind, Name};
-
-    use super::*;
-    use crate::Entry;
-
-    #[test]
-    fn a_lost_inode_comes_back_where_clients_look_for_it_and_a_whole_directory_is_never_blanked() {
-        let [file, moved, whole] = [5, 6, 7].map(Ino);
-        let dangling =
-            |ino, kind| Violation::Dangling(Entry { dir: Ino(9), name: Name::new(b"x").unwrap(), ino, kind });
-        let violations = [
-            dangling(file, Kind::File),
-            dangling(file, Kind::File),
-            dangling(moved, Kind::Dir),
-            dangling(whole, Kind::Dir),
-            Violation::Stray { ino: whole, shard: ShardId(2) },
-        ];
-        let expected = [
-            (ShardId(0), Repair::Blank { ino: file, kind: Kind::File, names: 2, parent: Ino(9) }),
-            (ShardId(1), Repair::Blank { ino: moved, kind: Kind::Dir, names: 1, parent: Ino(9) }),
-            (ShardId(0), Repair::Forward { dir: whole, home: ShardId(2) }),
-        ];
-        assert_eq!(repairs(&violations, &[(moved, ShardId(1))].into()), expected);
+/// `shards` has each shard's reports, both of one snapshot.
+pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Plan {
+    let links = || shards.iter().flat_map(|(_, it)| &it.links);
+    let (mut copies, mut names) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for (summary, inspection) in shards {
+        inspection.copies.iter().for_each(|it| copies.entry(it.ino).or_default().push((summary.shard, it)));
     }
+    links().for_each(|it| names.entry(it.entry.ino).or_default().push(&it.entry));
+    let homes = BTreeMap::from_iter(shards.iter().flat_map(|(it, _)| &it.forwards).copied());
+    let kept = names_to_keep(links(), |dir| copies.get(&dir)?[0].1.parent);
+
+    let mut plan = Plan::default();
+    for &ino in suspects {
+        if shards.iter().any(|(it, _)| it.unsettled.contains(&ino)) {
+            plan.unsettled.insert(ino);
+            continue;
+        }
+        let home = homes.get(&ino).copied().unwrap_or(ino.origin());
+        let names = names.get(&ino).map_or(&[][..], Vec::as_slice);
+        // Such a name would be counted twice.
+        let awaits_merger = names.iter().any(|it| copies.get(&it.dir).is_some_and(|it| it.len() > 1));
+        match *copies.get(&ino).map_or(&[][..], Vec::as_slice) {
+            ref several @ [_, _, ..] => plan.repairs.extend(merge(several, home)),
+            [(shard, _)] if shard != home => {
+                plan.repairs.push((ino.origin(), Repair::Forward { dir: ino, home: shard }))
+            }
+            _ if awaits_merger => {}
+            [] => plan.repairs.extend(names.first().map(|&&Entry { kind, dir: parent, .. }| {
+                (home, Repair::Blank { ino, kind, names: names.len() as u32, parent })
+            })),
+            [(shard, &Instance { parent: None, nlink: from, .. })] => {
+                let to = names.len() as u32;
+                plan.repairs.extend((from < to).then_some((shard, Repair::Links { ino, from, to })));
+            }
+            [(shard, &Instance { parent: Some(from), nlink, .. })] => {
+                let Some(&kept) = kept.get(&ino) else { continue };
+                if from != kept.dir || nlink == 0 {
+                    plan.repairs.push((shard, Repair::Parent { dir: ino, from, to: kept.dir }));
+                }
+                for spare in names.iter().filter(|&&it| it != kept) {
+                    let (place, from) = (Place { dir: spare.dir, name: spare.name.clone() }, target(spare));
+                    let shard = homes.get(&spare.dir).copied().unwrap_or(spare.dir.origin());
+                    plan.repairs.push((shard, Repair::Entry { place, from: Some(from), to: None }));
+                }
+            }
+        }
+    }
+    plan
+}
+
+/// One name for each directory that can be reached from the root, by which it then still can. The one in its parent is preferred.
+fn names_to_keep<'a>(
+    links: impl Iterator<Item = &'a Link>,
+    parent_of_suspect: impl Fn(Ino) -> Option<Ino>,
+) -> BTreeMap<Ino, &'a Entry> {
+    let mut below = BTreeMap::<_, Vec<_>>::new();
+    for link in links.filter(|it| it.entry.kind == Kind::Dir) {
+        below.entry(link.below).or_default().push(&link.entry);
+    }
+    let (mut kept, mut ahead, mut reached) = (BTreeMap::new(), VecDeque::new(), Some(Ino::ROOT));
+    while reached.is_some() {
+        for entry in below.remove(&reached).unwrap_or_default() {
+            match parent_of_suspect(entry.ino).is_none_or(|parent| parent == entry.dir) {
+                true => ahead.push_front(entry),
+                false => ahead.push_back(entry),
+            }
+        }
+        let next = std::iter::from_fn(|| ahead.pop_front()).find(|it| !kept.contains_key(&it.ino));
+        kept.extend(next.map(|it| (it.ino, it)));
+        reached = next.map(|it| it.ino);
+    }
+    kept
+}
+
+/// For a directory whose origin has forgotten that it left. The copy that has left gets the other's entries, and then stands alone.
+fn merge(copies: &[(ShardId, &Instance)], noted_home: ShardId) -> Vec<(ShardId, Repair)> {
+    let dir = copies[0].1.ino;
+    let mut copies = copies.to_vec();
+    copies.sort_by_key(|&(shard, it)| (it.nlink == 0, shard == dir.origin(), shard != noted_home));
+    let ((home, staying), (shard, going)) = (copies[0], copies[1]);
+    let present = BTreeMap::from_iter(staying.entries.iter().map(|it| (&it.name, it.ino)));
+    let subdirs =
+        BTreeSet::from_iter(staying.entries.iter().filter(|it| it.kind == Kind::Dir).map(|it| it.ino));
+    let addition = |entry: &Entry| {
+        let choices = [entry.name.clone(), name_with_number(entry)];
+        if subdirs.contains(&entry.ino) || choices.iter().any(|name| present.get(name) == Some(&entry.ino)) {
+            return None;
+        }
+        // If both are taken, the shard declines, and both copies stay.
+        let [own, numbered] = choices;
+        let name = if present.contains_key(&own) { numbered } else { own };
+        Some((home, Repair::Entry { place: Place { dir, name }, from: None, to: Some(target(entry)) }))
+    };
+    let additions = Vec::from_iter(going.entries.iter().filter_map(addition));
+    if !additions.is_empty() {
+        return additions;
+    }
+    let entries = going.entries.iter().map(|it| (it.name.clone(), target(it))).collect();
+    vec![(shard, Repair::Yield { dir, home, entries })]
+}
+
+fn name_with_number(Entry { name, ino, .. }: &Entry) -> Name {
+    let suffix = format!(".{}", ino.0);
+    let stem = &name[..name.len().min(MAX_NAME_BYTES - suffix.len())];
+    Name::new(&[stem, suffix.as_bytes()].concat()).expect("it was cut to fit")
+}
+
+fn target(&Entry { ino, kind, .. }: &Entry) -> Target {
+    Target { ino, kind }
 }

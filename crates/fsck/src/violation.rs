@@ -67,3 +67,15 @@ pub enum Violation {
     #[error("the replicas of shard {shard} on servers {one} and {other} differ at the same point in its log")]
     ReplicasDiffer { shard: ShardId, one: ServerId, other: ServerId },
 }
+
+impl Violation {
+    /// The inode to [inspect](crate::Inspection), if this is of a kind that can be repaired.
+    pub fn suspect(&self) -> Option<Ino> {
+        match *self {
+            Violation::Dangling(ref entry) | Violation::WrongParent { ref entry, .. } => Some(entry.ino),
+            Violation::NameCount { ino, expected, found } if found > expected => Some(ino),
+            Violation::Duplicate { ino, .. } | Violation::Stray { ino, .. } => Some(ino),
+            _ => None,
+        }
+    }
+}

@@ -327,6 +327,18 @@ impl Namespace {
         Ok(())
     }
 
+    /// Changes a name, and nothing about the inodes that it points to.
+    pub fn replace_entry(
+        &mut self,
+        place: &Place,
+        was: Option<Target>,
+        now: Option<Target>,
+    ) -> Result<(), InvalidChange> {
+        let time = self.get(place.dir).ok_or(InvalidChange::Missing(place.dir))?.attr.ctime.next();
+        let entry = Effect::Entry { place, was, now, time };
+        self.check_effect(&entry).map(|()| self.apply_effect(&entry, Access::NOBODY))
+    }
+
     /// Whether `effect` is on an inode that is here, or moves one to or from this shard.
     pub fn concerns(&self, effect: &Effect<'_>) -> bool {
         match *effect {

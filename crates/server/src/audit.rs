@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_admin::{Audit, Declined, Examination, ReplicaReport, ServerReport};
-use deputy_fsck::{MAX_VIOLATIONS, Summary, Violation, names_of};
+use deputy_admin::{Audit, Declined, Examination, Focus, ReplicaReport, ServerReport};
+use deputy_fsck::{Inspection, MAX_VIOLATIONS, Summary, Violation, names_of};
 use deputy_packs::{Depth, StoreError};
 use deputy_proto::ShardId;
 use deputy_replica::Role;
@@ -48,12 +48,19 @@ pub(crate) fn report(shared: &Shared, audit: &Audit) -> ServerReport {
 
 fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examination, Declined> {
     let summary = Summary::of(&capture.snapshot, capture.moved);
+    let depth = match &audit.focus {
+        Focus::PackHeaders => Depth::Headers,
+        Focus::PackContents => Depth::Contents,
+        Focus::Suspects(suspects) => {
+            let inspection = Inspection::of(capture.snapshot.namespace(), suspects);
+            return Ok(Examination { summary, inspection, packs: 0, unreadable: vec![], victims: vec![] });
+        }
+    };
     let mut packs = BTreeSet::new();
     // Not `collect`, which would first gather an id for every file.
     packs.extend(capture.snapshot.extents().map(|extent| extent.pack));
     packs.retain(|&pack| !capture.snapshot.keeps(pack));
     drop(capture.snapshot);
-    let depth = if audit.reads_contents { Depth::Contents } else { Depth::Headers };
     let failed = |error: StoreError| Declined::Failed(error.to_string());
     let conditions = shared.store.scrub(packs, depth).map_err(failed)?;
     let suspects = conditions.iter().filter(|(pack, condition)| pack.is_shared() && !condition.is_sound());
@@ -72,7 +79,13 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     });
     let (inos, unreadable): (BTreeSet<_>, _) = faults.take(MAX_VIOLATIONS).unzip();
     let victims = names_of(later.namespace(), &inos);
-    Ok(Examination { summary, packs: conditions.len() as u64, unreadable, victims })
+    Ok(Examination {
+        summary,
+        inspection: Inspection::default(),
+        packs: conditions.len() as u64,
+        unreadable,
+        victims,
+    })
 }
 
 /// It has everything that was committed before this call, which a deposed leader's plain snapshot might not.

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, PackId, Principal,
-    QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, PackId, Place, Principal,
+    QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Target,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -197,13 +198,32 @@ pub(crate) enum Command {
     },
 }
 
-/// What `fsck` has a shard put in the place of something that an override has given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What `fsck` has a shard do about a change of which an override has given up half. Each states what it expects to find.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Repair {
     /// An empty inode that is root's, with no permissions. So many `names` point to it, the first of them in `parent`.
     Blank { ino: Ino, kind: Kind, names: u32, parent: Ino },
     /// The note of where a directory has gone.
     Forward { dir: Ino, home: ShardId },
+    /// A higher link count, for anything but a directory.
+    Links { ino: Ino, from: u32, to: u32 },
+    /// The parent that has the directory's name. It also undoes a removal.
+    Parent { dir: Ino, from: Ino, to: Ino },
+    /// Adds or removes a name, and leaves its inode as it is.
+    Entry { place: Place, from: Option<Target>, to: Option<Target> },
+    /// Drops a second copy of a directory, whose `entries` the one at `home` has too.
+    Yield { dir: Ino, home: ShardId, entries: Vec<(Name, Target)> },
+}
+
+impl Repair {
+    /// The inode that it changes.
+    pub(crate) fn subject(&self) -> Ino {
+        match *self {
+            Repair::Blank { ino, .. } | Repair::Links { ino, .. } => ino,
+            Repair::Forward { dir, .. } | Repair::Parent { dir, .. } | Repair::Yield { dir, .. } => dir,
+            Repair::Entry { ref place, .. } => place.dir,
+        }
+    }
 }
 
 /// Drawn at random by the checker.

@@ -421,7 +421,7 @@ impl Shard {
     /// Puts a repair in the log, if this replica leads.
     pub fn repair(&mut self, repair: Repair) {
         if let Some(leader) = &mut self.leader {
-            leader.repair(repair);
+            leader.repair(repair, &self.state, &mut self.outputs);
         }
     }
 

@@ -8,7 +8,7 @@ use deputy_cluster::ClusterOption;
 use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
 use serde::Serialize;
 
-use crate::{Admin, LeaderCall};
+use crate::Admin;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,9 +19,9 @@ pub struct Args {
     /// Read only the header of each pack. That finds missing and truncated packs, but not corrupt bytes
     #[arg(long)]
     pub quick: bool,
-    // Gains names that can be removed; nothing to measure. Off since an empty file then stands where a lost one gave an
+    // Gains a tree that is safe to use; nothing to measure. Off since an empty file then stands where a lost one gave an
     // error. Turn it on after an override. See journal/bug-dangling-names-after-an-override.md.
-    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed
+    /// Mend what an override has left of changes across shards. A name whose inode is lost gets an empty one, with no permissions
     #[arg(long)]
     pub repair: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
@@ -52,15 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         admin.audit(!args.quick, args.timeout).context("the check could not be completed")
     };
     let (mut findings, mut repaired) = (audit(&mut admin)?, Vec::new());
-    if args.repair && !findings.repairs.is_empty() {
-        for &(shard, repair) in &findings.repairs {
-            admin.call_leader::<()>(shard, LeaderCall::Repair(repair))?;
-        }
+    if args.repair && !findings.suspects().is_empty() {
+        admin.repair(findings.suspects(), args.timeout).context("the repair could not be completed")?;
         let before = std::mem::replace(&mut findings, audit(&mut admin)?).violations;
-        let is_mended = |it: &&Violation| {
-            matches!(it, Violation::Dangling(_) | Violation::Stray { .. })
-                && !findings.violations.contains(it)
-        };
+        let left = findings.suspects();
+        let is_mended = |it: &&Violation| it.suspect().is_some_and(|ino| !left.contains(&ino));
         repaired.extend(before.iter().filter(is_mended).map(|it| describe(&mut admin, it, &[])));
     }
     let report = Report {
@@ -85,10 +81,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let count = report.violations.len();
     let more = if count >= MAX_VIOLATIONS { " or more" } else { "" };
-    let hint = if args.repair || findings.repairs.is_empty() {
+    let hint = if args.repair || findings.suspects().is_empty() {
         ""
     } else {
-        ". --repair lets names without inodes be removed"
+        ". Run with --repair before those names are used"
     };
     ensure!(count == 0, "violations found: {count}{more}{hint}");
     Ok(())

@@ -46,22 +46,22 @@ pub(crate) fn rename(from: Place, to: Place, target: Target) -> Change {
     Change::Rename { from, to, target, replaced: None, time: TIME }
 }
 
+pub(crate) fn config(shard: u16) -> Config {
+    Config {
+        id: ShardId(shard),
+        shards: 2,
+        build: deputy_shard::Build::THIS,
+        recall_timeout: Duration::from_secs(5),
+        reconnect_window: Duration::from_secs(45),
+        policy: Default::default(),
+    }
+}
+
 impl Farm {
     pub(crate) fn new() -> Farm {
-        let (recall_timeout, reconnect_window) = (Duration::from_secs(5), Duration::from_secs(45));
-        let shard = |id| {
-            Shard::new(Config {
-                id: ShardId(id),
-                shards: 2,
-                build: deputy_shard::Build::THIS,
-                recall_timeout,
-                reconnect_window,
-                policy: Default::default(),
-            })
-        };
         let root = Target { ino: Ino::ROOT, kind: Kind::Dir };
         let mut farm = Farm {
-            shards: [0, 1].map(shard),
+            shards: [0, 1].map(config).map(Shard::new),
             sent: Default::default(),
             next_ino: Default::default(),
             decision: None,

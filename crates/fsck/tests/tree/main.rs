@@ -3,3 +3,4 @@
 mod damage;
 mod farm;
 mod motion;
+mod repairs;

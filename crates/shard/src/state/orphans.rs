@@ -29,6 +29,10 @@ impl Orphans {
         self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, ino)| ino)
     }
 
+    pub(super) fn forget(&mut self, ino: Ino) {
+        self.0.retain(|&(_, orphan)| orphan != ino);
+    }
+
     /// Forgets all but the first `len`.
     pub(super) fn truncate(&mut self, len: usize) {
         self.0.truncate(len);

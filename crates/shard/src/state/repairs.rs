@@ -1,19 +1,27 @@
-//! Giving names that point nowhere something to point to, so that clients can remove them as they would any other.
+//! Mending what is left of changes across shards when one of those has been taken back.
 //!
-//! Only `fsck` sees all shards, so it decides. Nobody holds a right on an inode that is not there, so nothing is recalled.
+//! Only `fsck` sees all shards, so it decides, from an earlier moment. A repair does nothing if the inode is no longer as that found
+//! it, or if a client has it cached. `fsck` then looks again.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use deputy_namespace::{Access, Inode};
-use deputy_proto::{Attr, Ino, Kind, Settings, Timestamp};
+use deputy_proto::{Attr, Ino, Kind, Mode, SessionId, Settings, Timestamp};
 
 use super::State;
 use crate::entry::Repair;
+use crate::right::Right;
 
 /// What a symlink that was lost points to.
 const LOST_LINK: &[u8] = b"(lost)";
 
 impl State {
-    /// It replaces nothing, so it may be repeated.
+    /// The sessions that may answer for `ino` from their caches.
+    pub(crate) fn users_of(&self, ino: Ino) -> BTreeSet<SessionId> {
+        self.holders().conflicting(Access::NOBODY, &Right::whole(ino, Mode::Write))
+    }
+
     pub(super) fn repair(&mut self, repair: Repair) {
         match repair {
             Repair::Blank { ino, kind, names, parent } if self.has_lost(ino) => {
@@ -30,6 +38,46 @@ impl State {
                 self.tree.set_forward(dir, Some(home).filter(|home| *home != dir.origin()))
             }
             Repair::Blank { .. } | Repair::Forward { .. } => {}
+            _ if !self.users_of(repair.subject()).is_empty() || self.txns.involves(repair.subject()) => {}
+            Repair::Links { ino, from, to } => self.amend(ino, |inode| {
+                let fits = inode.dir().is_none() && inode.attr.nlink == from && from < to;
+                fits.then(|| inode.attr.nlink = to)
+            }),
+            Repair::Parent { dir, from, to } => self.amend(dir, |inode| {
+                inode.attr.nlink = inode.attr.nlink.max(2);
+                inode.dir_mut().filter(|it| it.parent == from).map(|it| it.parent = to)
+            }),
+            Repair::Entry { place, from, to } => {
+                if self.tree.replace_entry(&place, from, to).is_ok() {
+                    self.moved.extend(from.into_iter().chain(to).map(|target| target.ino));
+                }
+            }
+            Repair::Yield { dir, home, entries } => {
+                let stated = entries.iter().map(|(name, target)| (&name[..], *target));
+                let copy = self.tree.get(dir).and_then(Inode::dir).filter(|_| self.check_peer(home).is_ok());
+                if copy.is_some_and(|it| it.entries.iter().eq(stated)) {
+                    self.tree.remove(dir);
+                    self.tree.set_forward(dir, (dir.origin() == self.id).then_some(home));
+                    self.rights.forget_inode(dir);
+                    self.moved.push(dir);
+                    entries.iter().for_each(|(_, target)| self.amend(target.ino, |_| Some(())));
+                }
+            }
+        }
+    }
+
+    /// For an inode that has a name on another shard. Nothing changes unless `edit` succeeds.
+    fn amend(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode) -> Option<()>) {
+        let Some(mut inode) = self.tree.get(ino).cloned() else { return };
+        let was_orphan = inode.attr.nlink == 0;
+        if edit(&mut inode).is_some() {
+            if was_orphan && inode.attr.nlink > 0 {
+                self.orphans.forget(ino);
+            }
+            inode.access.is_remote = true;
+            inode.access.is_known = true;
+            self.tree.insert(ino, inode);
+            self.moved.push(ino);
         }
     }
 
