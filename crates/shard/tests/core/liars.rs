@@ -233,6 +233,39 @@ fn one_transaction_may_turn_a_parent_and_its_child_round() {
 }
 
 #[test]
+fn two_batches_that_each_turn_a_pair_round_and_move_a_directory_below_the_others_are_both_taken() {
+    let mut pair = Pair::new();
+    let chains =
+        [("a", [0, 0, 0, 1, 1]), ("b", [1, 1, 1, 0, 0])].map(|(name, shards)| pair.chain(name, &shards));
+    let spares = [("x", [0, 0]), ("y", [1, 1])].map(|(name, shards)| pair.chain(name, &shards));
+    for shard in 0..2 {
+        let (own, other) = (&chains[shard], &chains[1 - shard]);
+        let turn = |ino, to| {
+            let (from, to) = (place(pair.parent(ino), "d"), place(to, "turned"));
+            Change::Rename { from, to, target: dir(ino), replaced: None, time: TIME }
+        };
+        let changes =
+            [turn(own[2], own[0]), turn(own[1], own[2]), pair.moving(spares[shard][1], "d", other[4])];
+        pair.0[shard].stream(0, changes.map(Record::Change).into());
+    }
+    pair.pass_notes();
+    assert_eq!(spares.map(|it| pair.parent(it[1])), [chains[1][4], chains[0][4]]);
+    assert_eq!(pair.evictions(), [0, 0]);
+}
+
+#[test]
+fn of_two_moves_that_would_make_a_cycle_together_one_is_taken() {
+    let mut pair = Pair::new();
+    let (a, b) = (pair.chain("a", &[0, 0, 1, 1]), pair.chain("b", &[1, 1, 0, 0]));
+    let moves = [pair.moving(a[1], "d", b[3]), pair.moving(b[1], "d", a[3])];
+    for (shard, change) in moves.into_iter().enumerate() {
+        pair.0[shard].stream(0, vec![Record::Change(change)]);
+    }
+    pair.wait(30);
+    assert_ne!(pair.parent(a[1]) == a[0], pair.parent(b[1]) == b[0]);
+}
+
+#[test]
 fn a_move_is_taken_though_the_last_one_that_makes_it_possible_is_still_prepared() {
     let mut pair = Pair::new();
     let (a, b) = (pair.chain("a", &[0, 0, 1]), pair.chain("b", &[0]));

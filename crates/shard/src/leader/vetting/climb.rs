@@ -6,6 +6,7 @@
 //!
 //! An honest client holds a directory until its move is saved, and nobody can move another below it meanwhile. So its climb finds
 //! no cycle of its own, however the ancestors are moved about. A cycle through another's intention proves nothing, and the climb starts again.
+//! One that has none of its own links is another climb's business: the old and new parents of any inversion make one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -103,17 +104,37 @@ fn judge(links: &Links) -> Step {
         let is_missing = |dir| links.get(dir).is_some_and(Vec::is_empty);
         links.values().flatten().any(|(parent, it)| *it == ground && is_missing(parent))
     };
-    match has_cycle(links, Ground::Intended) {
+    match may_close_a_cycle(links) {
         _ if leads_nowhere(Ground::Own) => Step::Nowhere,
-        false if !leads_nowhere(Ground::Intended) => Step::Clear,
+        false if !leads_nowhere(Ground::Intended) && !has_cycle(links, Ground::Present) => Step::Clear,
         // Parents that were read at different moments can make a cycle by themselves.
         true if has_cycle(links, Ground::Own) && !has_cycle(links, Ground::Present) => Step::Cycle,
         _ => Step::Unclear,
     }
 }
 
-/// Among the links on `grounds` and firmer ones. It takes away directories with nothing below them, for as long as there are any.
+/// Whether one of the climb's own links lies on a cycle, on any grounds.
+fn may_close_a_cycle(links: &Links) -> bool {
+    let suspects = on_or_above_cycles(links, Ground::Intended);
+    let parents = |dir: &Ino| links.get(dir).into_iter().flatten();
+    suspects.iter().any(|dir| {
+        let mut ahead = Vec::from_iter(parents(dir).filter(|it| it.1 == Ground::Own).map(|it| it.0));
+        let mut seen = BTreeSet::new();
+        while let Some(above) = ahead.pop() {
+            if seen.insert(above) {
+                ahead.extend(parents(&above).map(|it| it.0));
+            }
+        }
+        seen.contains(dir)
+    })
+}
+
 fn has_cycle(links: &Links, grounds: Ground) -> bool {
+    !on_or_above_cycles(links, grounds).is_empty()
+}
+
+/// Among the links on `grounds` and firmer ones. It takes away directories with nothing below them, for as long as there are any.
+fn on_or_above_cycles(links: &Links, grounds: Ground) -> BTreeSet<Ino> {
     let parents =
         |dir: Ino| links.get(&dir).into_iter().flatten().filter(|it| it.1 <= grounds).map(|it| it.0);
     let mut children = BTreeMap::<Ino, usize>::new();
@@ -126,5 +147,5 @@ fn has_cycle(links: &Links, grounds: Ground) -> bool {
             leaves.extend((*count == 0).then_some(parent));
         }
     }
-    children.values().any(|&count| count > 0)
+    children.into_iter().filter(|&(_, count)| count > 0).map(|(dir, _)| dir).collect()
 }

@@ -1,6 +1,7 @@
 //! Asks other shards about this one's batches, and answers their questions.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Batch, Finding, Instant, Note, Question, QuestionId, Record, SessionId, ShardId, TxnId, Vote,
 };
+use rustc_hash::FxBuildHasher;
 
 use super::climb::{Climb, Step};
 use super::parts;
@@ -90,8 +92,8 @@ enum Stage {
     Voting,
     Voted,
     Climbing(Climb),
-    /// Until the next repeat.
-    Resting,
+    /// It intends nothing meanwhile, so that the batch which it has met can pass. It lets so many repeats go by.
+    Resting(u64),
     Failed(Flaw),
 }
 
@@ -101,7 +103,7 @@ impl Exam {
     }
 
     fn has_begun(&self) -> bool {
-        matches!(self.stage, Stage::Climbing(_) | Stage::Resting)
+        matches!(self.stage, Stage::Climbing(_))
     }
 }
 
@@ -150,7 +152,7 @@ impl Examiner {
                 &Stage::Failed(flaw) => return Outcome::Refused(flaw),
                 _ if probe::planted(Bug::CommitUnprepared) => return Outcome::Passed,
                 _ if !exam.open.is_empty() => return Outcome::Pending,
-                Stage::Resting => return Outcome::Pending,
+                Stage::Resting(_) => return Outcome::Pending,
                 Stage::Voting if !parts::are_whole(exam.all_votes()) => return Outcome::Refused(Flaw::Parts),
                 Stage::Voting if exam.all_votes().all(|it| it.moved.is_empty()) => return Outcome::Passed,
                 Stage::Voting => exam.stage = Stage::Voted,
@@ -169,7 +171,11 @@ impl Examiner {
                         Step::Clear => return Outcome::Passed,
                         Step::Cycle => return Outcome::Refused(Flaw::Cycle),
                         Step::Nowhere => return Outcome::Refused(Flaw::Nowhere),
-                        Step::Unclear => exam.stage = Stage::Resting,
+                        Step::Unclear => {
+                            // Two that have met must not go on starting together.
+                            let chance = FxBuildHasher.hash_one((exam.txn, self.questions_asked));
+                            exam.stage = Stage::Resting(chance % 2);
+                        }
                     }
                 }
             }
@@ -222,9 +228,9 @@ impl Examiner {
             self.early_votes_since = now;
         }
         for exam in self.exams.values_mut() {
-            if let Stage::Resting = exam.stage {
+            if let Stage::Resting(repeats) = exam.stage {
                 probe::reached("began a climb again");
-                exam.stage = Stage::Climbing(Climb::default());
+                exam.stage = repeats.checked_sub(1).map_or(Stage::Voted, Stage::Resting);
             }
             for (&id, (to, question, _)) in &exam.open {
                 out.push_back(Output::Note {
