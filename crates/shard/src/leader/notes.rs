@@ -34,8 +34,13 @@ impl Leader {
             Note::Prepared { .. } | Note::Question { .. } | Note::Finding { .. } => {
                 self.on_vetting_note(from, note, state, out)
             }
-            _ if self.intake.is_full() || !self.recent_notes.insert((from, note.clone())) => {}
-            _ => self.intake.push(Command::Note { from, note }),
+            _ => self.log_note(from, note),
+        }
+    }
+
+    pub(super) fn log_note(&mut self, from: ShardId, note: Note) {
+        if !self.intake.is_full() && self.recent_notes.insert((from, note.clone())) {
+            self.intake.push(Command::Note { from, note });
         }
     }
 

@@ -125,6 +125,10 @@ impl Leader {
         let Vetting { examiner, coordinators, .. } = &mut self.vetting;
         let session = match note {
             Note::Question { id, question } => {
+                if let Some(note) = coordinators::doubt_behind(id, &question, state) {
+                    self.log_note(from, note);
+                }
+                let examiner = &mut self.vetting.examiner;
                 examiner.on_question((from, id), question, self.pipeline.proposed());
                 return self.log_verdicts();
             }

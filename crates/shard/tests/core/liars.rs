@@ -360,6 +360,18 @@ fn a_vote_commits_nothing_once_its_transaction_has_been_aborted() {
 }
 
 #[test]
+fn a_relocation_whose_client_has_left_its_origin_is_dropped_at_its_new_home() {
+    let mut pair = Pair::new();
+    let a = pair.chain("a", &[0, 0]);
+    pair.prepare(0, 1, &[pair.relocation(a[1], a[0])]);
+    pair.wait(5);
+    assert_eq!(pair.0[1].shard.leftovers().prepared, 1);
+    pair.0[0].leave(0);
+    pair.wait(5);
+    assert_eq!(pair.0[1].shard.leftovers().prepared, 0);
+}
+
+#[test]
 fn a_relocation_gives_its_directory_no_other_parent() {
     let mut pair = Pair::new();
     let a = pair.chain("a", &[0, 0]);

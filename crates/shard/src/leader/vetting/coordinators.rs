@@ -2,6 +2,7 @@
 //!
 //! A participant can't tell a commit that has yet to be sent from a decision that has gone down with its coordinator, and the client can't
 //! tell that from a participant that it alone can't reach. So the participant asks, and any finding shows that the coordinator serves.
+//! If the client's session there is over, the question also draws the decision. Nobody may ever ask after its session here.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,6 +10,9 @@ use deputy_proto::{Instant, Note, Question, QuestionId, SessionId, ShardId, TxnI
 
 use crate::output::Output;
 use crate::state::State;
+
+/// Of each such question. The examiner's numbers begin at 1.
+const NUMBER: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct Coordinators {
@@ -23,8 +27,7 @@ impl Coordinators {
         self.unanswered.retain(|shard, _| one_each.contains_key(shard));
         for (to, (session, txn)) in one_each {
             self.unanswered.entry(to).or_insert(now);
-            // The examiner's numbers begin at 1.
-            let id = QuestionId { session, leader: state.recalls().leader_number(), number: 0 };
+            let id = QuestionId { session, leader: state.recalls().leader_number(), number: NUMBER };
             out.push_back(Output::Note {
                 to,
                 note: Note::Question { id, question: Question::HasBegun(txn) },
@@ -46,4 +49,14 @@ impl Coordinators {
 /// Those in doubt are left out, since no holder waits for them.
 pub(super) fn undecided(state: &State) -> impl Iterator<Item = (SessionId, TxnId)> {
     state.txns().prepared().sessions().filter(|&(session, _)| state.sessions().is_live(session))
+}
+
+/// For a coordinator: what a participant's question amounts to, once the client can no longer commit.
+pub(super) fn doubt_behind(id: QuestionId, question: &Question, state: &State) -> Option<Note> {
+    let &Question::HasBegun(txn) = question else { return None };
+    (id.number == NUMBER && !state.sessions().is_live(txn.session)).then_some(Note::InDoubt {
+        txn,
+        hears_clients: false,
+        has_evicted: false,
+    })
 }
