@@ -116,6 +116,22 @@ fn a_batch_that_bounces_is_uploaded_and_no_release_overtakes_it() {
     assert_eq!((batch.decode().unwrap()[0].edits(), send(stream)), (&[put][..], vec!["handback 1".into()]));
 }
 
+#[test]
+fn a_batch_that_bounces_again_is_sent_again_in_its_new_form() {
+    let (stream, rt) = &mut with_found_bytes();
+    let upload_and_send = |stream: &mut Stream, rt: &mut Runtime| {
+        stream.on_uploaded(rt, pack(Seq(1)).remainder());
+        stream.on_uploaded(rt, pack(Seq(1)));
+        send(stream)
+    };
+    stream.advance_searches(rt, Reach::Answering);
+    assert_eq!(upload_and_send(stream, rt), ["batch 1"]);
+    assert!(stream.on_bounced(rt, Seq(1)));
+    assert_eq!(upload_and_send(stream, rt), ["batch 1"]);
+    assert!(!stream.on_bounced(rt, Seq(1)));
+    assert_eq!(send(stream), ["batch 1"]);
+}
+
 /// A batch with four bytes that the index has found in a shared pack, and two more. It has yet to act on that.
 fn with_found_bytes() -> (Stream, Runtime) {
     let (mut stream, mut rt) = (Stream::new(&Config { min_shared_bytes: 1, ..config() }), Runtime::default());
