@@ -67,6 +67,7 @@ impl Holdups {
             RecallTimer { deadline: (now + patience).min(timer.since + self.config.recall_timeout), ..timer };
         let (service, age) = match progress {
             Progress::Done => return None,
+            Progress::Purging => (Service::Up, Duration::ZERO),
             Progress::Answering => return Some(Extension { timer: working, reprieve: working.deadline }),
             Progress::Uploading { age, bytes } => (self.test_store(clock.read_at(), holder, age, bytes), age),
             Progress::AwaitingShard { shard, age } => {

@@ -190,6 +190,8 @@ pub enum Progress {
     Done,
     /// It is working on one, or its acknowledgement is not saved yet.
     Answering,
+    /// Its kernel is dropping the pages of a large file, and has lately got further with that.
+    Purging,
     /// An acknowledgement has to follow a batch whose pack has been on its way to the object store for `age`.
     Uploading { age: Duration, bytes: u32 },
     /// An acknowledgement has to follow work that another `shard` has yet to save. That has been silent for `age` since.

@@ -75,6 +75,7 @@ impl Paths {
             Request::Renew { progress, .. } => {
                 let text = match progress {
                     Progress::Done => "renew".to_owned(),
+                    Progress::Purging => "renew, still dropping pages".to_owned(),
                     Progress::Answering => "renew, still answering a recall".to_owned(),
                     Progress::Uploading { age, .. } => format!("renew, uploading for {}", span(*age)),
                     Progress::AwaitingShard { shard, .. } => format!("renew, waiting for shard{shard}"),
