@@ -31,6 +31,9 @@ pub struct Cluster {
     /// How long a silent session lasts if nobody needs what it holds.
     #[serde(with = "humantime_serde")]
     pub reconnect_window: Duration,
+    /// How long a shard serves on after its leader last read the object store. Some overrides outwait it.
+    #[serde(with = "humantime_serde", default = "usual_store_lease")]
+    pub store_lease: Duration,
     /// How long bytes that were written more than once are kept for the next writer, when no file has them.
     #[serde(with = "humantime_serde", default = "usual_shared_pack_grace")]
     pub shared_pack_grace: Duration,
@@ -86,8 +89,14 @@ pub enum Invalid {
     RecallTimeout,
     #[error("reconnect_window must be between recall_timeout and 24h")]
     ReconnectWindow,
+    #[error("store_lease must be between 5s and 1h")]
+    StoreLease,
     #[error("the added round trip must be at most 1s")]
     RoundTrip,
+}
+
+fn usual_store_lease() -> Duration {
+    Duration::from_secs(300)
 }
 
 fn usual_shared_pack_grace() -> Duration {
@@ -108,6 +117,7 @@ impl Cluster {
             replicas: servers.len().min(3) as u16,
             recall_timeout: Duration::from_secs(5),
             reconnect_window: Duration::from_secs(3600),
+            store_lease: usual_store_lease(),
             shared_pack_grace: usual_shared_pack_grace(),
             small_write_bytes: usual_small_write_bytes(),
             added_round_trip: Duration::ZERO,
@@ -155,6 +165,9 @@ impl Cluster {
         }
         if !(self.recall_timeout..=24 * 3600 * SECOND).contains(&self.reconnect_window) {
             return Err(Invalid::ReconnectWindow);
+        }
+        if !(5 * SECOND..=3600 * SECOND).contains(&self.store_lease) {
+            return Err(Invalid::StoreLease);
         }
         if self.added_round_trip > SECOND {
             return Err(Invalid::RoundTrip);

@@ -168,6 +168,7 @@ impl Health {
             let advice = "Calls that need it wait, and lose nothing. Bring a majority of its servers back";
             self.report("there is no leader".to_owned(), Some(id), advice);
         }
+        self.available &= leader.is_none_or(|(_, it)| it.replica.waiting != Some(Waiting::StoreLease));
         for replica in replicas.iter().filter(|replica| !replica.caught_up) {
             if let Some((what, advice)) = replica.trouble() {
                 self.report(format!("server {}: {what}", replica.server), Some(id), advice);
@@ -278,7 +279,12 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
     Some(match waiting {
         Waiting::CatchingUp { .. } | Waiting::Fetching { .. } | Waiting::Majority => return None,
         Waiting::Notice => {
-            "This ends by itself in 15 s and half a recall timeout, if the object store takes a small write"
+            "This ends by itself in 15 s and half a recall timeout, if the object store takes a small write. \
+             If the servers that were named as stopped could be a majority, add store_lease and a tenth"
+        }
+        Waiting::StoreLease => {
+            "Bring the object store back; it may be full. If the server's log names an object in marks/ that \
+             can't be read, mend or delete that. Calls wait meanwhile, and lose nothing"
         }
         Waiting::Election => "Bring the other servers back, or restore the network between them",
         Waiting::Peers { .. } | Waiting::Voter { .. } => {

@@ -56,6 +56,9 @@ pub(crate) struct Settings {
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
+    /// How long the shards serve on without the object store. Some overrides wait as long [default: 5m]
+    #[arg(long, env = "DEPUTY_STORE_LEASE", value_name = "TIME", value_parser = humantime::parse_duration)]
+    store_lease: Option<Duration>,
     /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     shared_pack_grace: Option<Duration>,
@@ -71,6 +74,7 @@ impl Settings {
         cluster.replicas = self.replicas.unwrap_or(cluster.replicas);
         cluster.recall_timeout = self.recall_timeout.unwrap_or(cluster.recall_timeout);
         cluster.reconnect_window = self.reconnect_window.unwrap_or(cluster.reconnect_window);
+        cluster.store_lease = self.store_lease.unwrap_or(cluster.store_lease);
         cluster.shared_pack_grace = self.shared_pack_grace.unwrap_or(cluster.shared_pack_grace);
         cluster.small_write_bytes = self.small_write_bytes.unwrap_or(cluster.small_write_bytes);
         if let Some(store) = &self.store {

@@ -3,6 +3,7 @@
 //! Each shard has a thread for its core, which never waits for anything but input, and three that wait for the disk
 //! on its behalf: one writes the log, one writes checkpoints, and one reads for followers that are behind.
 
+mod clock;
 mod disk;
 mod handle;
 mod host;
@@ -11,6 +12,7 @@ mod runner;
 mod sink;
 mod workers;
 
+pub use clock::now;
 pub use disk::{DiskError, Identity, disk_usage, format, reserve_checkpoint};
 pub use handle::Handle;
 pub use host::Host;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use deputy_proto::Instant;
 use deputy_replica::{Action, Config, Machine, Replica, Status, Stored, Waiting};
 
+use crate::clock::now;
 use crate::inbox::{Closure, Delivery, Event, Inbox};
 use crate::sink::Sink;
 use crate::workers::Workers;
@@ -18,16 +19,11 @@ pub(crate) struct Runner<M: Machine> {
     inbox: Arc<Inbox<M>>,
     workers: Workers<M>,
     sink: Box<dyn Sink<M>>,
-    origin: std::time::Instant,
 }
 
 impl<M: Machine> Runner<M> {
     pub(crate) fn new(inbox: Arc<Inbox<M>>, workers: Workers<M>, sink: Box<dyn Sink<M>>) -> Runner<M> {
-        Runner { inbox, workers, sink, origin: std::time::Instant::now() }
-    }
-
-    fn now(&self) -> Instant {
-        Instant::default() + self.origin.elapsed()
+        Runner { inbox, workers, sink }
     }
 
     pub(crate) fn run(mut self, config: Config, machine_config: M::Config) {
@@ -35,18 +31,18 @@ impl<M: Machine> Runner<M> {
         else {
             return;
         };
-        let mut replica = Replica::start(self.now(), config, machine_config, stored);
+        let mut replica = Replica::start(now(), config, machine_config, stored);
         closures.into_iter().for_each(|closure| closure(&mut replica));
         let mut published = (Instant::default(), false);
         loop {
-            let has_more = replica.work(self.now());
+            let has_more = replica.work(now());
             self.dispatch(&mut replica);
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
                 self.publish(replica.status());
             }
             let deadline = if has_more { Instant::default() } else { replica.deadline() };
-            let deadline = self.origin + deadline.since(Instant::default());
+            let deadline = std::time::Instant::now() + deadline.since(now());
             let Some(delivery) = self.inbox.take(!replica.machine().is_full(), deadline) else { return };
             self.deliver(&mut replica, delivery);
         }
@@ -74,7 +70,7 @@ impl<M: Machine> Runner<M> {
     }
 
     fn deliver(&mut self, replica: &mut Replica<M>, delivery: Delivery<M>) {
-        let now = self.now();
+        let now = now();
         replica.machine_mut().set_queue_wait(self.sink.wait_ahead() + delivery.queue_wait);
         for event in delivery.events {
             match event {
@@ -92,7 +88,7 @@ impl<M: Machine> Runner<M> {
     }
 
     fn feed(&mut self, machine: &mut M, requests: Vec<Vec<M::Input>>, has_made_room: bool) {
-        let now = self.now();
+        let now = now();
         requests.into_iter().flatten().for_each(|input| machine.on_input(now, input));
         if has_made_room {
             self.sink.has_room();

@@ -146,6 +146,11 @@ impl<M: Machine> Applier<M> {
         mark.setback > overrides(self.served)
     }
 
+    /// Whether an override in `mark` may have passed over a majority, and no machine has led since.
+    pub(crate) fn may_have_a_rival(&self, mark: Mark) -> bool {
+        mark.unfenced > overrides(self.served)
+    }
+
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.machine.is_in_doubt() && !self.is_doubt_waived
     }

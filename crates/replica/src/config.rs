@@ -15,7 +15,7 @@ pub struct Config {
     pub limits: Limits,
 }
 
-/// Sizes and speeds. Safety depends on none but the last, and replicas need not agree.
+/// Sizes and speeds. Safety depends on none but the last two, and replicas need not agree.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The unit of every timer. A leader is suspected after 16 to 24 silent ticks.
@@ -32,6 +32,8 @@ pub struct Limits {
     pub chunk_bytes: u32,
     /// After an override, the store must have shown it for so long before the shard serves. Others read that sooner.
     pub notice_ticks: u64,
+    /// A leader serves for this long after it began to read the store.
+    pub store_lease: Duration,
 }
 
 impl Default for Limits {
@@ -44,6 +46,7 @@ impl Default for Limits {
             append_bytes: 1 << 20,
             chunk_bytes: 1 << 20,
             notice_ticks: 300,
+            store_lease: Duration::from_secs(300),
         }
     }
 }

@@ -48,6 +48,10 @@ pub struct Mark {
     pub begun: u64,
     /// The number of the latest override that is known to have given up a committed entry.
     pub setback: u64,
+    /// An override of this number, or a later one, has named so many servers as stopped that those could go on by themselves.
+    pub unfenced: u64,
+    /// The longest store lease that any server has been given.
+    pub store_lease: Duration,
 }
 
 impl Mark {
@@ -65,6 +69,8 @@ impl Mark {
             era: self.era.max(other.era),
             begun: self.begun.max(other.begun),
             setback: self.setback.max(other.setback),
+            unfenced: self.unfenced.max(other.unfenced),
+            store_lease: self.store_lease.max(other.store_lease),
         }
     }
 
@@ -80,8 +86,8 @@ impl Mark {
 
     /// Any client can write to the store. An override could not get past a mark that fails this.
     pub fn is_plausible(&self) -> bool {
-        let Mark { overrides, era, begun, .. } = self.join(Mark::of_term(self.commit.term));
-        overrides.max(era).max(begun) <= MAX_MARKED_ERA
+        let Mark { overrides, era, begun, unfenced, .. } = self.join(Mark::of_term(self.commit.term));
+        overrides.max(era).max(begun).max(unfenced) <= MAX_MARKED_ERA
     }
 
     /// That of an override which goes on from the entry at `kept`. It begins past all that this shows to have been reached.

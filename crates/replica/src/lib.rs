@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `recovery` | Whether the replica may vote and campaign yet, by `start_up_rule`, and in which `era` |
 //! | `overriding` | The operator's choice of a copy to go on with, where that rule would wait for good |
-//! | `notice`, `thaw` | For how long the store has shown an override to those whom it passed over; whether this replica may have slept through that |
+//! | `notice`, `store_lease` | For how long the store has shown an override to those whom it passed over; for how long a leader may go by its last reading |
 //! | `peers` | Which incarnation of each peer is the present one, by their `succession`, and what it has reported |
 //! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
@@ -53,10 +53,10 @@ mod shard;
 mod start_up_rule;
 mod status;
 mod storage;
+mod store_lease;
 mod succession;
 #[cfg(test)]
 mod testing;
-mod thaw;
 mod writes;
 
 // The tests' state machine is also compiled outside this crate.

@@ -92,6 +92,8 @@ pub(crate) struct Report {
     pub is_current: bool,
     /// It keeps pace in writing and applying.
     pub is_keeping_up: bool,
+    /// It could not serve as leader for long, unless it read the store.
+    pub lacks_store_lease: bool,
     /// The longest that its disk has lately taken over a write to the log.
     pub sync_ticks: u64,
     /// The same for its last few writes, and the one under way.

@@ -9,13 +9,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use deputy_proto::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
 use crate::era::Mark;
+use crate::membership::Membership;
 use crate::status::{Role, Status, Waiting, named};
+use crate::store_lease;
 
 /// One shard's replica on every server of the cluster. `None` for a server that does not answer.
 pub type Survey = BTreeMap<ServerId, Option<Status>>;
@@ -92,6 +95,15 @@ pub struct Choice {
     pub placement: Vec<ServerId>,
     /// How far the shard is known to have got.
     pub known: Mark,
+    /// Whether the servers that are named as stopped could go on by themselves.
+    pub leaves_a_majority: bool,
+}
+
+impl Choice {
+    /// How much longer than usual its notice is.
+    pub fn longer_notice(&self) -> Duration {
+        if self.leaves_a_majority { store_lease::outlasting(self.known) } else { Duration::ZERO }
+    }
 }
 
 impl Override {
@@ -101,7 +113,8 @@ impl Override {
         let reasons = Vec::from_iter(reasons.filter(|reason| reason.can_be_overridden()));
         // Where there is a leader, a replica that waits will catch up by itself.
         let is_led = |status: &Status| {
-            status.role == Role::Leader || matches!(status.waiting, Some(Waiting::Notice | Waiting::Majority))
+            status.role == Role::Leader
+                || matches!(status.waiting, Some(Waiting::Notice | Waiting::Majority | Waiting::StoreLease))
         };
         if reasons.is_empty() || answers(survey).any(|(_, status)| is_led(status)) {
             return Err(Refusal::NotWaiting);
@@ -122,12 +135,18 @@ impl Override {
         // Two servers could each give the same mark to one of two overrides at once. So all ask the same.
         let recorder = answers(&survey).next().map_or(choice.from, |(server, _)| server);
         let mark = loop {
-            let mark = servers.record(recorder, choice.known, choice.last)?;
+            let Choice { mut known, last, leaves_a_majority, .. } = choice;
+            if leaves_a_majority {
+                known.unfenced = known.overrides + 1;
+            }
+            let mark = servers.record(recorder, known, last)?;
             for (server, _) in answers(&survey) {
                 servers.order(server, Order::Fence(mark))?;
             }
             choice = self.choose(&servers.survey())?;
-            if mark.is_override_of(choice.known, choice.last) {
+            if mark.is_override_of(choice.known, choice.last)
+                && (leaves_a_majority || !choice.leaves_a_majority)
+            {
                 break mark;
             }
         };
@@ -165,7 +184,19 @@ impl Override {
         let mut able = Vec::from_iter(able.map(|(server, _)| server));
         able.sort_by_key(|server| (*server != from, !members.contains(*server)));
         let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
-        Ok(Choice { from, last, placement: with_a_majority(&members.placement, able)?, known })
+        Ok(Choice {
+            from,
+            last,
+            placement: with_a_majority(&members.placement, able)?,
+            known,
+            leaves_a_majority: self.leaves_a_majority(members),
+        })
+    }
+
+    /// Servers that are no `members` count too, since the shard may have moved to them.
+    fn leaves_a_majority(&self, members: &Membership) -> bool {
+        let voters = members.voters.iter().filter(|voter| self.stopped.contains(voter));
+        2 * self.stopped.len() > members.placement.len() || voters.count() >= members.majority()
     }
 
     /// Any server may hold a later history, since all the disks that answer may be too old to know of it.

@@ -100,6 +100,10 @@ impl Recovery {
         self.has_store = false;
     }
 
+    pub(crate) fn has_store(&self) -> bool {
+        self.has_store
+    }
+
     pub(crate) fn note_commit(&mut self, commit: Position) {
         self.evidence = self.evidence.max(commit);
     }

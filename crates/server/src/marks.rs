@@ -47,6 +47,19 @@ struct Record {
 }
 
 impl Record {
+    /// No record fits both shapes, unless it has no marks.
+    fn decode(bytes: &[u8]) -> Option<Record> {
+        type MarkOfFormat7 = (Position, Duration, u64, u64, u64, u64);
+        decode(bytes).ok().or_else(|| {
+            let (founders, shards, spent): (_, BTreeMap<ShardId, MarkOfFormat7>, _) = decode(bytes).ok()?;
+            let shards =
+                shards.into_iter().map(|(shard, (commit, lease, overrides, era, begun, setback))| {
+                    (shard, Mark { commit, lease, overrides, era, begun, setback, ..Mark::default() })
+                });
+            Some(Record { founders, shards: shards.collect(), spent })
+        })
+    }
+
     fn of(&self, shard: ShardId) -> Mark {
         let unmarked = Mark { begun: self.spent.min(MAX_SPENT_AT_ONCE), ..Mark::default() };
         self.shards.get(&shard).copied().unwrap_or(unmarked)
@@ -67,6 +80,7 @@ impl Record {
 
 /// What one reading of the store has shown.
 struct Reading {
+    began: deputy_proto::Instant,
     /// All that it is known to have.
     stored: Record,
     has_own_object: bool,
@@ -82,7 +96,8 @@ impl Reading {
     /// What tells a replica of `shard`.
     fn teller(&self, shard: ShardId) -> impl Fn(&mut Replica<Shard>) + Copy + Send + use<> {
         let (mark, is_whole) = (self.stored.of(shard), self.unreadable.is_empty());
-        move |replica| if is_whole { replica.on_mark(mark) } else { replica.on_partial_mark(mark) }
+        let began = self.began;
+        move |replica| if is_whole { replica.on_reading(began, mark) } else { replica.on_partial_mark(mark) }
     }
 }
 
@@ -116,6 +131,7 @@ impl Marks {
 
     fn read(&self) -> Result<Reading, StoreError> {
         let mut stored = self.stored.lock().unwrap();
+        let began = deputy_replica_host::now();
         let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
         stored.count_spent(tickets.start);
         *self.tickets.lock().unwrap() = tickets;
@@ -125,8 +141,7 @@ impl Marks {
         let mut found = Record { spent: stored.spent, ..Record::default() };
         for (name, object) in objects {
             let Ok(bytes) = object.map_err(|error| unreadable.push((name, error))) else { continue };
-            let record =
-                decode::<Record>(&bytes).ok().filter(|it| it.shards.values().all(Mark::is_plausible));
+            let record = Record::decode(&bytes).filter(|it| it.shards.values().all(Mark::is_plausible));
             let Some(mut record) = record else {
                 warn!(server = name.server().0, "ignoring a server's damaged marks in the object store");
                 continue;
@@ -143,7 +158,7 @@ impl Marks {
         stored.add(found.shards.clone());
         self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| it.server() != self.server), Relaxed);
         let has_gone_back = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
-        Ok(Reading { stored: stored.clone(), has_own_object, unreadable, has_gone_back, marked_spent })
+        Ok(Reading { began, stored: stored.clone(), has_own_object, unreadable, has_gone_back, marked_spent })
     }
 
     /// Sees that the store counts each of these `eras` as begun. It must take a deletion or a write.
@@ -375,6 +390,14 @@ mod tests {
         let marks = Marks::new(store.clone(), ServerId(0));
         marks.read().unwrap();
         marks
+    }
+
+    #[test]
+    fn marks_of_format_7_are_read() {
+        let record = Record::decode(&[1, 5, 1, 0, 1, 9, 2, 0, 3, 4, 6, 1, 7]).unwrap();
+        let mark =
+            Mark { lease: Duration::from_secs(2), overrides: 3, era: 4, begun: 6, setback: 1, ..at(9) };
+        assert_eq!((record.of(ShardId(0)), record.spent, record.founders), (mark, 7, vec![ServerId(5)]));
     }
 
     fn found_at_a_cold_start(store: &Store) -> Mark {

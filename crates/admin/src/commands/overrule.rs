@@ -69,9 +69,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          the disks of the others are intact and current; otherwise it may lose saved changes. To go on, add \
          --accept-data-loss"
     );
+    let mut longer_notice = Duration::ZERO;
     for &shard in &waiting {
         match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
-            Ok(Some(choice)) => println!("Shard {shard} will {}", going_on(&choice)),
+            Ok(Some(choice)) => {
+                longer_notice = longer_notice.max(choice.longer_notice());
+                println!("Shard {shard} will {}", going_on(&choice));
+            }
             Ok(None) => println!("Shard {shard} will go on without the changes that this build refuses."),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
             Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
@@ -80,7 +84,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!(
         "Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout."
     );
-    let (shards, patience) = (waiting.iter().copied(), PATIENCE + cluster.recall_timeout / 2);
+    if !longer_notice.is_zero() {
+        let seconds = longer_notice.as_secs();
+        println!(
+            "Those that are named as stopped could be a majority, so their store lease is outwaited too: {seconds} s more."
+        );
+    }
+    let (shards, patience) = (waiting.iter().copied(), PATIENCE + cluster.recall_timeout / 2 + longer_notice);
     match await_leaders(&mut Admin::new(&cluster)?, shards, patience) {
         true => println!("The shards serve."),
         false => println!("Not every shard serves yet. `deputy status` says why."),
@@ -124,7 +134,7 @@ fn describe(shard: ShardId, survey: &Survey) {
 }
 
 fn going_on(choice: &Choice) -> String {
-    let Choice { from, last, placement, known } = choice;
+    let Choice { from, last, placement, known, .. } = choice;
     let servers = Vec::from_iter(placement.iter().map(ServerId::to_string)).join(", ");
     let loss = if known.commit > *last { " That is known to give up saved changes." } else { "" };
     format!("go on with the copy of server {from}, up to entry {}, on servers {servers}.{loss}", last.index)

@@ -413,6 +413,27 @@ fn the_operator_can_go_on_without_a_server_that_is_gone() {
     tree.check_in(&cluster.mount(1));
 }
 
+#[test]
+fn calls_wait_once_the_store_lease_has_lapsed_and_go_on_with_nobody_evicted() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1 --store-lease 5s");
+    let root = cluster.layout.root();
+    bash(root, "mkdir mnt0/d; touch mnt0/d/saved; sync -f mnt0; mv store away; touch mnt0/d/later");
+    eventually("the lease has lapsed", || {
+        let status = cluster.status();
+        status["available"] == false && status["problems"].to_string().contains("must read the object store")
+    });
+    let mut job = Command::new("sh");
+    job.args(["-ec", "touch mnt1/d/other; sync -f mnt1"]);
+    let mut job = job.current_dir(root).spawn().unwrap();
+    sleep(Duration::from_secs(6));
+    assert_eq!(job.try_wait().unwrap(), None, "a change was confirmed, or failed");
+
+    bash(root, "mv -T away store");
+    assert!(job.wait().unwrap().success());
+    syncfs(&cluster.mount(0)).unwrap();
+    assert_eq!(list(&cluster.mount(0).join("d")), ["later", "other", "saved"]);
+}
+
 /// Detaches these file systems when dropped.
 struct Mounted(Vec<PathBuf>);
 

@@ -499,6 +499,9 @@ fn override_all(cluster: &mut Cluster) -> usize {
     override_each_side(cluster);
     cluster.is_loaded = true;
     cluster.run_ms(5000 + cluster.limits.notice_ticks * 50);
+    if cluster.store.is_some_and(|mark| mark.unfenced > 0) {
+        cluster.run_ms(cluster.limits.store_lease.as_secs() * 1100);
+    }
     cluster.is_loaded = false;
     cluster.running().filter(|(_, replica)| replica.is_leading()).count()
 }
@@ -569,26 +572,29 @@ fn either_voter_goes_on_with_either_learner_but_only_once_the_other_two_are_name
 #[test]
 fn the_notice_leaves_one_leader_if_each_side_of_a_partition_falsely_names_the_other_as_stopped() {
     for learner in [2, 3] {
-        let mut cluster = Cluster::seeded(4, 0);
-        cluster.give_notice();
-        (0..4).for_each(|number| cluster.start(number));
-        cluster.settle();
-        let mut cluster = split_with_a_learner_on_each_side(cluster, learner);
+        let mut cluster = split_with_a_learner_on_each_side(Cluster::giving_notice(4), learner);
         assert_eq!(override_all(&mut cluster), 1);
         cluster.cut.clear();
         cluster.save(10);
     }
 }
 
-/// No replica reads the store here, as if the first side had lost it. Both sides then save numbers.
+/// The first side serves, loses the store, and is then taken for stopped by the other.
 #[test]
-#[should_panic(expected = "applied another number")]
 fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the_store() {
     for learner in [2, 3] {
-        let mut cluster = split_with_a_learner_on_each_side(Cluster::of(4), learner);
-        assert_eq!(override_all(&mut cluster), 1);
-        cluster.cut.clear();
-        cluster.save(10);
+        let mut cluster = split_with_a_learner_on_each_side(Cluster::giving_notice(4), learner);
+        let (near, far) = ([0, learner], [1, 5 - learner]);
+        cluster.run_ms(10_000);
+        cluster.go_on_with(&near);
+        near.into_iter().for_each(|number| cluster.servers[number].reaches_store = false);
+        cluster.override_all(&far);
+        cluster.until("they go on", |it| {
+            it.running().any(|(number, it)| far.contains(&number) && it.is_leading())
+        });
+        // Numbers go to every server, and the cluster fails by itself if two leaders save different ones.
+        cluster.checks_only_leaders = true;
+        cluster.save(100);
     }
 }
 

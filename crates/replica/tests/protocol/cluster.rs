@@ -75,6 +75,15 @@ impl Cluster {
         cluster
     }
 
+    /// The same, and it has [given notice](Self::give_notice) from its start.
+    pub(crate) fn giving_notice(servers: usize) -> Cluster {
+        let mut cluster = Cluster::seeded(servers, 0);
+        cluster.give_notice();
+        (0..servers).for_each(|number| cluster.start(number));
+        cluster.settle();
+        cluster
+    }
+
     pub(crate) fn seeded(count: usize, seed: u64) -> Cluster {
         let founders = ids(&[0, 1, 2][..count.min(3)]);
         let server = |number| Server {
@@ -122,9 +131,10 @@ impl Cluster {
         cluster
     }
 
-    /// From their next start, replicas wait after an override as a server's do. They read the store as often, too.
+    /// From their next start, replicas wait after an override as a server's do, with a short store lease. They read the store as often, too.
     pub(crate) fn give_notice(&mut self) {
         self.limits.notice_ticks = Limits::default().notice_ticks;
+        self.limits.store_lease = Duration::from_secs(20);
     }
 
     /// Cuts the power: whatever was not synced is lost.
@@ -284,8 +294,9 @@ impl Cluster {
     }
 
     fn exchange_marks(&mut self, number: usize) {
-        if let Some(mark) = self.store.filter(|_| self.replica(number).mark().is_none()) {
-            self.replica(number).on_mark(mark);
+        let (now, store, replica) = (self.now, self.store, self.replica(number));
+        if let Some(mark) = store.filter(|_| replica.mark().is_none() || replica.is_reading_due()) {
+            replica.on_reading(now, mark);
         }
         if let Some(stored) = self.store.filter(|_| self.records_eras)
             && let Some(era) = self.replica(number).unrecorded_era()
@@ -297,7 +308,7 @@ impl Cluster {
         let news = self.replica(number).mark().filter(|mark| mark.shows_an_override_since(&stored));
         let stored = *self.store.insert(stored.join(news.unwrap_or_default()));
         if news.is_some() || self.now.since(Instant(0)).as_millis().is_multiple_of(10_000) {
-            self.replica(number).on_mark(stored);
+            self.replica(number).on_reading(now, stored);
         }
     }
 

@@ -134,9 +134,7 @@ fn a_running_majority_that_was_passed_over_confirms_nothing_once_it_has_read_the
 
 /// The same, where all wait and read as servers do. The override has just been given, `millis` later than it could be.
 fn override_beside_a_running_majority(millis: u64) -> (Cluster, usize) {
-    let mut cluster = Cluster::of(6);
-    cluster.give_notice();
-    let (mut cluster, leader) = restore_beside_a_running_majority(cluster);
+    let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::giving_notice(6));
     cluster.run_ms(millis);
     cluster.override_all(&[0, 1, 2]);
     (cluster, leader)
@@ -227,13 +225,13 @@ fn only_the_first_leader_after_an_override_gives_notice() {
 #[test]
 fn a_majority_that_was_passed_over_while_it_was_frozen_confirms_nothing_when_it_thaws() {
     let (mut cluster, leader) = override_beside_a_running_majority(0);
-    let early = cluster.store.unwrap();
+    let (began, early) = (cluster.now, cluster.store.unwrap());
     (3..6).for_each(|number| cluster.servers[number].is_paused = true);
     cluster.until("they go on", |cluster| serves(cluster, 0..3));
     (3..6).for_each(|number| cluster.servers[number].is_paused = false);
     let stored = cluster.store.take();
     assert!(!confirms_a_number(&mut cluster, leader));
-    (3..6).for_each(|number| cluster.replica(number).on_mark(early));
+    (3..6).for_each(|number| cluster.replica(number).on_reading(began, early));
     assert!(!confirms_a_number(&mut cluster, leader));
     cluster.store = stored;
     assert!(!confirms_a_number(&mut cluster, leader));
@@ -256,7 +254,75 @@ fn a_thawed_leader_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_sec
     }
 }
 
-/// All that it would see is an outage of the store, through which it must go on. So only the operator can stop it.
+/// The majority has the usual lease. Those who pass it over have been given a shorter one.
+#[test]
+fn an_override_outwaits_the_store_lease_of_a_running_majority_that_has_lost_the_store() {
+    let mut cluster = Cluster::of(6);
+    cluster.give_notice();
+    let (mut cluster, leader) = restore_beside_a_running_majority(cluster);
+    (3..6).for_each(|number| cluster.servers[number].reaches_store = false);
+    cluster.override_all(&[0, 1, 2]);
+    cluster.run_ms(280_000);
+    assert!(confirms_a_number(&mut cluster, leader) && !serves(&cluster, 0..3));
+    cluster.run_ms(20_000);
+    assert!(!confirms_a_number(&mut cluster, leader) && !serves(&cluster, 0..3));
+    cluster.until("they go on", |cluster| serves(cluster, 0..3));
+}
+
+#[test]
+fn an_override_that_leaves_no_majority_behind_outwaits_no_store_lease() {
+    let mut cluster = Cluster::of(3);
+    cluster.give_notice();
+    let current = back_up(&mut cluster, &[0, 1]);
+    restore(&mut cluster, &current);
+    cluster.override_all(&[0, 1]);
+    assert!(cluster.until("they go on", |cluster| serves(cluster, 0..2)).as_secs() <= 16);
+}
+
+#[test]
+fn a_leader_whose_store_lease_has_lapsed_waits_and_goes_on_once_it_has_read_the_whole_store() {
+    let mut cluster = Cluster::giving_notice(3);
+    let (leader, began, stored) = (cluster.leader().unwrap(), cluster.now, cluster.store.take().unwrap());
+    cluster.run_ms(20_000);
+    cluster.submit(leader);
+    cluster.replica(leader).on_partial_mark(stored);
+    cluster.replica(leader).on_reading(began, stored);
+    cluster.run_ms(5000);
+    assert_eq!((cluster.confirmed.len(), cluster.status(leader).waiting), (0, Some(Waiting::StoreLease)));
+    cluster.store = Some(stored);
+    cluster.run_ms(100);
+    assert_eq!((cluster.confirmed.len(), cluster.leader()), (1, Some(leader)));
+}
+
+#[test]
+fn a_raised_store_lease_counts_only_once_the_store_knows_of_it() {
+    let mut cluster = Cluster::giving_notice(3);
+    cluster.write_marks();
+    cluster.limits.store_lease *= 10;
+    (0..3).for_each(|number| cluster.start(number));
+    cluster.settle();
+    for waiting in [Some(Waiting::StoreLease), None] {
+        let stored = cluster.store.take();
+        cluster.run_ms(21_000);
+        assert_eq!(cluster.status(cluster.leader().unwrap()).waiting, waiting);
+        cluster.store = stored;
+        cluster.write_marks();
+        cluster.run_ms(1000);
+    }
+}
+
+#[test]
+fn a_leader_that_alone_has_lost_the_store_hands_over_when_its_lease_lapses() {
+    let mut cluster = Cluster::giving_notice(3);
+    assert_eq!(cluster.leader(), Some(0));
+    cluster.servers[0].reaches_store = false;
+    cluster.run_ms(22_000);
+    let term = cluster.status(1).term;
+    cluster.run_ms(20_000);
+    cluster.save(10);
+    assert_eq!((cluster.leader(), cluster.status(1).term), (Some(1), term));
+}
+
 #[test]
 fn no_override_passes_over_a_running_majority_that_is_not_named_as_stopped() {
     let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::of(6));

@@ -52,6 +52,8 @@ impl Servers for Operator<'_> {
 
     fn record(&mut self, server: ServerId, known: Mark, kept: Position) -> Result<Mark, Refusal> {
         let stored = self.cluster.store.unwrap();
+        // A cluster that gives no notice outwaits no store lease either.
+        let known = if self.cluster.limits.notice_ticks == 0 { Mark { unfenced: 0, ..known } } else { known };
         let mark = self.readings.get(&server).unwrap_or(&stored).join(known).after_override(kept);
         self.readings.entry(server).and_modify(|reading| *reading = mark);
         self.cluster.store = Some(stored.join(mark));

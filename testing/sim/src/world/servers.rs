@@ -269,7 +269,7 @@ impl World {
         leader.map(|leader| leader.status().membership.placement).unwrap_or_default()
     }
 
-    pub(super) fn replica(&self, server: ServerId, shard: ShardId) -> Option<&Replica<Shard>> {
+    pub fn replica(&self, server: ServerId, shard: ShardId) -> Option<&Replica<Shard>> {
         self.servers[server.0 as usize].replica(shard)
     }
 
@@ -448,6 +448,7 @@ impl World {
 
     fn exchange_marks(&mut self, server: ServerId, shard: ShardId) {
         let (stored, written_at) = self.marks.get(&shard).copied().unwrap_or_default();
+        let now = self.servers[server.0 as usize].clock.instant(self.now());
         let replica = &mut self.servers[server.0 as usize].hosted[usize::from(shard.0)].replica;
         if !self.store.is_stalled
             && let Some(era) = replica.unrecorded_era()
@@ -458,7 +459,8 @@ impl World {
         }
         match replica.mark() {
             _ if self.store.is_stalled => {}
-            None => replica.on_mark(stored),
+            None => replica.on_reading(now, stored),
+            _ if replica.is_reading_due() => replica.on_reading(now, stored),
             // A leader waits to hear that the store shows its override.
             Some(mark)
                 if stored.shows_an_override_since(&Mark::default())

@@ -44,6 +44,24 @@ fn an_outage_of_an_hour_loses_nothing_and_evicts_nobody() {
 }
 
 #[test]
+fn a_lapse_of_the_store_lease_loses_nothing_and_evicts_nobody() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    world.set_store_stalled(true);
+    world.run_for(secs(200));
+    must(&mut world, a, async |fs| fs.touch("d/early").await);
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    must(&mut world, a, async |fs| fs.put("d/f", "unsaved".repeat(10_000)).await);
+    world.run_for(secs(700));
+    let shard = deputy_proto::ShardId(0);
+    let leader = world.replica(world.leader(shard).unwrap(), shard).unwrap();
+    assert_eq!(leader.status().waiting, Some(deputy_replica::Waiting::StoreLease));
+    world.set_store_stalled(false);
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/f").await).len(), 70_000);
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
 fn an_override_of_current_disks_loses_nothing_and_evicts_nobody() {
     let (mut world, a, b) = cluster_with(sharded(2), |_| ());
     must(&mut world, a, async |fs| fs.put("d/f", "unsaved").await);
