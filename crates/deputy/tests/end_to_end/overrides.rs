@@ -127,7 +127,7 @@ fn a_server_that_was_passed_over_keeps_its_disk_and_can_be_replaced() {
 /// In their history, some shard has left both of the restored servers.
 #[test]
 fn servers_that_were_passed_over_have_no_shard_erased_when_they_return() {
-    let cluster = TestCluster::up("--mounts 2 --shards 8");
+    let cluster = TestCluster::up("--mounts 2 --shards 8 --store-lease 10s");
     bash(
         cluster.layout.root(),
         "mkdir mnt1/d{1..40}; sync -f mnt1; for d in mnt0/*; do touch $d/early; done; sync -f mnt0",

@@ -232,7 +232,7 @@ fn an_override_goes_on_with_the_best_copy_though_the_shard_has_left_its_server()
 
 #[test]
 fn an_override_revives_shards_that_lose_a_second_server_during_a_replacement() {
-    let cluster = TestCluster::up("--shards 2");
+    let cluster = TestCluster::up("--shards 2 --store-lease 10s");
     let root = cluster.layout.root();
     bash(root, "echo saved >mnt0/file; sync -f mnt0");
     cluster.kill(&[Node::Server(2)]);
