@@ -4,4 +4,5 @@ pub mod evict;
 pub mod fsck;
 pub mod overrule;
 pub mod servers;
+pub mod store;
 pub mod who;

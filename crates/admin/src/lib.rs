@@ -16,4 +16,4 @@ pub use call::{
 };
 pub use client::Admin;
 pub use error::AdminError;
-pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus};
+pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus, Twin};

@@ -106,7 +106,7 @@ impl Change {
         self.announce()?;
         while !matches!(self.statuses()?.servers.get(&id), Some(Ok(_))) {
             self.say(format!(
-                "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
+                "Waiting for server {id} at {address}. Copy {}, {} and any store.toml there, and run\n    \
                  deputy server --cluster {0} --id {id} --data DIR",
                 self.path.display(),
                 credentials.display(),

@@ -33,11 +33,23 @@ pub struct ServerStatus {
     pub peer_traffic: Traffic,
     /// Messages that could not be sent because another server was away or far behind.
     pub dropped_peer_messages: u64,
-    /// Why the object store has taken none of its writes for a while.
+    /// Why it has been unable to read the object store, or to write to it, for a while.
     pub store_failure: Option<String>,
+    /// Its store lacks what it, or most of the other servers, have written.
+    pub has_store_gone_back: bool,
+    pub twin: Option<Twin>,
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,
+}
+
+/// Another process with a server's id and store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Twin {
+    /// The server last ran elsewhere, or before a reboot, and is waiting to see whether that process answers.
+    MayRun,
+    Runs,
 }
 
 /// By how much the trees of a server's shards may grow before creates and writes fail.

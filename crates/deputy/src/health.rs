@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_admin::{ClusterStatus, Room, ServerStatus};
+use deputy_admin::{ClusterStatus, Room, ServerStatus, Twin};
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Waiting};
@@ -49,6 +49,7 @@ pub(crate) struct Process {
     pub(crate) resident_bytes: u64,
     pub(crate) room: Option<Room>,
     pub(crate) connections: u64,
+    pub(crate) twin: Option<Twin>,
 }
 
 #[derive(Clone, Serialize)]
@@ -101,6 +102,7 @@ impl Health {
             if let Some(room) = answer.as_ref().ok().and_then(|server| server.room) {
                 health.assess_room(id, room);
             }
+            answer.iter().for_each(|server| health.assess_history(server));
         }
         for shard in cluster.shard_ids() {
             health.assess_shard(shard, statuses);
@@ -131,6 +133,26 @@ impl Health {
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = &ReplicaHealth> {
         self.shards.iter().flat_map(|shard| &shard.replicas)
+    }
+
+    fn assess_history(&mut self, &ServerStatus { id, twin, has_store_gone_back, .. }: &ServerStatus) {
+        if has_store_gone_back {
+            let advice = "Mount the right store, and check that server's cluster.toml. If it is from after a restore of all \
+                          the others, give it an empty disk. If the newer store is lost: deputy accept-store";
+            self.report(format!("the store of server {id} has gone back: it is an old copy"), None, advice);
+        }
+        match twin {
+            Some(Twin::MayRun) => {
+                let what =
+                    format!("server {id} has moved or rebooted, and is making sure that it runs only once");
+                self.report(what, None, "This ends by itself in 15 s, if the object store takes a deletion");
+            }
+            Some(Twin::Runs) => {
+                let advice = "Stop the copy, and restart the other if it waits. Try a backup only with a copy of the store";
+                self.report(format!("server {id} also runs elsewhere, with the same store"), None, advice);
+            }
+            None => {}
+        }
     }
 
     fn assess_room(&mut self, server: ServerId, room: Room) {
@@ -238,6 +260,7 @@ impl Process {
             resident_bytes: server.resident_bytes,
             room: server.room,
             connections: server.connections,
+            twin: server.twin,
         }
     }
 }
@@ -360,6 +383,8 @@ mod tests {
             peer_traffic,
             dropped_peer_messages,
             store_failure: None,
+            has_store_gone_back: false,
+            twin: None,
             refused_node: None,
             roster,
             shards: vec![shard],

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{CommandFactory, Parser, Subcommand};
-use deputy_admin::commands::{evict, fsck, overrule, servers, who};
+use deputy_admin::commands::{evict, fsck, overrule, servers, store, who};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
@@ -106,6 +106,8 @@ enum Command {
     RemoveServer(servers::RemoveArgs),
     /// Let shards that would wait for good go on with a copy that is left
     Override(overrule::Args),
+    /// Go on with an object store that has been restored from a backup
+    AcceptStore(store::AcceptArgs),
     /// Measure a cluster under the load of many sessions, with every answer checked
     Bench(deputy_bench::Args),
     /// Test the promises on a cluster of its own, under load and faults
@@ -166,6 +168,7 @@ impl Command {
             Command::ReplaceServer(args) => servers::replace(args),
             Command::RemoveServer(args) => servers::remove(args),
             Command::Override(args) => overrule::run(args),
+            Command::AcceptStore(args) => store::accept(args),
             Command::Bench(args) => {
                 memory::keep_for_reuse();
                 deputy_bench::run(args)

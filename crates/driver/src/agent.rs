@@ -59,6 +59,10 @@ impl Agent {
         }
     }
 
+    pub(crate) fn packs(&self) -> &Packs {
+        &self.packs
+    }
+
     pub(crate) fn core(&self) -> &Client {
         &self.core
     }

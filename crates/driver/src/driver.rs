@@ -267,6 +267,9 @@ impl State {
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
         let now = now();
         while let Some(event) = dialer.poll_event() {
+            if let DialEvent::Stamp(stamp) = event {
+                self.agent.packs().expect_stamp(stamp);
+            }
             self.agent.tell(|core| match event {
                 DialEvent::Reply { server, shard, reply, .. } => {
                     tracing::trace!(%shard, ?reply);
@@ -278,6 +281,7 @@ impl State {
                 }
                 DialEvent::Receiving { server, .. } => core.on_receiving(now, server),
                 DialEvent::Servers(servers) => core.set_servers(servers),
+                DialEvent::Stamp(_) => {}
             });
         }
         while let Some((_, answer)) = mailbox.take() {

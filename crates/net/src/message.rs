@@ -1,6 +1,6 @@
 //! The frames of a connection that carries sessions.
 
-use deputy_proto::{Reply, Request, ShardId};
+use deputy_proto::{Reply, Request, ShardId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Roster;
@@ -18,4 +18,6 @@ pub enum ToClient {
     Reply(ShardId, Reply),
     /// Sent on connecting and on each change, once the cluster's membership has ever changed.
     Roster(Roster),
+    /// Sent on connecting and on each change.
+    Stamp(Stamp),
 }

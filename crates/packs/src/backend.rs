@@ -11,6 +11,7 @@
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
 //! <cluster>/marks/0-<n>                   a sign that a server has marks; n has the server and a random part
 //! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
+//! <cluster>/marks/<site>-<n>r             a beacon, which says where a server runs; n has the server and a random part
 //! ```
 //!
 //! Cluster ids are random, so clusters that share a bucket never see each other's packs. The marker is

@@ -5,6 +5,7 @@
 
 mod answers;
 mod backend;
+mod beacons;
 mod blocks;
 mod bucket;
 mod cache;
@@ -29,6 +30,7 @@ mod round;
 mod scrub;
 pub mod shared;
 mod sharer;
+mod stamp;
 mod store;
 mod sweep;
 mod tally;
@@ -38,6 +40,7 @@ mod tries;
 mod upload;
 mod whole;
 
+pub use beacons::Beacon;
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, ServerId, SessionId};
+use deputy_proto::{PackId, Seq, ServerId, SessionId, Stamp};
 use futures_util::future::join_all;
 
 use crate::backend::{MARKS, pack_name};
@@ -16,7 +16,7 @@ use crate::key::{Key, NewKey, nonce};
 use crate::store::Objects;
 use crate::tries::Failure;
 use crate::whole::{self, Contents};
-use crate::{Store, StoreError};
+use crate::{Beacon, Store, StoreError};
 
 /// What the names of tickets have in place of a random number.
 pub(crate) const TICKETS: SessionId = SessionId(1);
@@ -47,9 +47,13 @@ impl MarksName {
         self.server
     }
 
-    fn of(pack: PackId) -> Option<MarksName> {
+    pub(crate) fn of(pack: PackId) -> Option<MarksName> {
         let (server, number) = (ServerId(pack.batch.0 as u32), pack.batch.0 >> 32);
-        (pack.session != TICKETS).then_some(MarksName { server, number, random: pack.session })
+        (pack.session != TICKETS && Beacon::of(pack).is_none()).then_some(MarksName {
+            server,
+            number,
+            random: pack.session,
+        })
     }
 
     fn is_sign(self) -> bool {
@@ -84,7 +88,7 @@ impl Objects {
         let is_quick = began.elapsed() < QUICK_LISTING;
         let names = listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack));
         let (signs, names): (BTreeSet<_>, BTreeSet<_>) = names.partition(|it| it.is_sign());
-        let is_own = |pack| MarksName::of(pack).is_some_and(|it| it.server == reader);
+        let is_own = |pack: PackId| MarksName::of(pack.whole()).is_some_and(|it| it.server == reader);
         let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
         // A store that can only be read will do.
         _ = self.delete_marks(left.map(|it| it.name).collect()).await;
@@ -184,7 +188,7 @@ impl MarksWriter {
         _ = self.store.delete_marks(landed.skip(1));
     }
 
-    pub fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
+    pub fn write(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {
         self.number = (self.number + 1) % NUMBERS;
         let random = SessionId((nonce() as u32).max(TICKETS.0 + 1));
         let (name, objects) =
@@ -205,6 +209,6 @@ impl MarksWriter {
             self.has_sign = self.store.runtime().block_on(sign).flatten().is_ok();
         }
         _ = self.store.delete_marks(older);
-        Ok(())
+        Ok(Stamp::Marks(name.pack()))
     }
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, SessionId, ShardId};
+use deputy_proto::{PackId, Seq, SessionId, ShardId, Stamp};
 use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use lru::LruCache;
@@ -79,7 +79,7 @@ pub struct Counters {
 pub struct Packs {
     inner: Arc<Inner>,
     /// Keeps the threads alive. Tasks hold only `inner`, or they would keep themselves alive.
-    _store: Store,
+    store: Store,
 }
 
 impl Packs {
@@ -113,7 +113,7 @@ impl Packs {
             outage: Outage::default(),
             state,
         };
-        Packs { inner: Arc::new(inner), _store: store }
+        Packs { inner: Arc::new(inner), store }
     }
 
     /// Runs `job`, which keeps a processor busy, on a thread that nothing else waits for. Jobs start in order.
@@ -194,6 +194,11 @@ impl Packs {
             segments_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
         drop(state);
         assemble(&segments?, offset, len).ok()
+    }
+
+    /// From now on a store without this counts as away.
+    pub fn expect_stamp(&self, stamp: Stamp) {
+        self.store.expect_stamp(Some(stamp));
     }
 
     pub fn counters(&self) -> Counters {

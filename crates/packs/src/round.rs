@@ -50,6 +50,10 @@ pub trait Source {
     /// Whether collecting is this replica's job. Two may think so at once; it only wastes effort.
     fn is_leading(&mut self) -> bool;
     fn snapshot(&mut self) -> Option<impl ShardSnapshot>;
+    /// Whether the last snapshot is of the only history that uses the store. It may wait to find that out.
+    fn has_no_rival(&mut self) -> bool {
+        true
+    }
     /// The first term of the latest era that `shard`, which may be another, is known to have begun.
     fn era_of(&mut self, shard: ShardId) -> u64;
     /// Asks the shard to retire `packs` too. A later snapshot shows whether it has.
@@ -130,7 +134,7 @@ pub fn delete_dead_packs<S: Shelves>(
         census = (!to_count.is_empty()).then(|| timed(&mut round.census_time, count));
     }
     settled.iter().filter(|(_, it)| it.live.is_empty()).for_each(|(&pack, _)| tally.forget_size(pack));
-    delete_unused(store, (shard, private), &mut settled, round)?;
+    delete_unused(store, source, (shard, private), &mut settled, round)?;
 
     store.replace_census(shard, census.as_ref())?;
     if shard == INDEX_SHARD {
@@ -138,7 +142,7 @@ pub fn delete_dead_packs<S: Shelves>(
         let current = |id| Ok(store.census(id)?.filter(|census| census.term() >= source.era_of(id)));
         let censuses: Vec<_> = shards.map(ShardId).map(current).collect::<Result<_, _>>()?;
         source.take_stock(settle_shared(&shared, &censuses, &mut settled, round));
-        delete_unused(store, (PackId::SHARED, shared), &mut settled, round)?;
+        delete_unused(store, source, (PackId::SHARED, shared), &mut settled, round)?;
     }
     Ok(Some(settled))
 }
@@ -179,6 +183,7 @@ fn settle_shared(
 /// wait for one that has them.
 fn delete_unused<S: Shelves>(
     store: &mut S,
+    source: &mut impl Source,
     (dir, listing): (ShardId, Listing),
     settled: &mut SettledPacks,
     round: &mut Round,
@@ -186,6 +191,9 @@ fn delete_unused<S: Shelves>(
     let dead: FxHashMap<_, _> = settled.extract_if(|_, pack| pack.live.is_empty()).collect();
     let temp_files = listing.temp_files.into_iter().filter(|it| dead.contains_key(&it.pack));
     if !dead.is_empty() {
+        if !source.has_no_rival() {
+            return Ok(());
+        }
         let later = listing.objects.into_iter().map(|(key, _)| key).filter(|key| !key.is_first());
         let keys =
             dead.keys().map(|&pack| Key::first(pack)).chain(later.filter(|it| dead.contains_key(&it.pack)));

@@ -19,6 +19,7 @@ use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
 use crate::read_back::ReadBack;
+use crate::stamp::ExpectedStamp;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -28,6 +29,9 @@ const MAX_FILE_THREADS: usize = 128;
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
 /// No collector is quick enough to delete so many objects in a row, each between its write and its read.
 const GARBAGE_ATTEMPTS: u32 = 3;
+
+/// All of a farm's uploads would otherwise ask for the same few objects.
+const STAMP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,7 +81,10 @@ impl Store {
             }
         };
         let threads = Threads::start().map_err(|error| StoreError::new(&name, error))?;
-        Ok(Store { objects: Arc::new(Objects { backend, name, cluster: id }), threads: Arc::new(threads) })
+        Ok(Store {
+            objects: Arc::new(Objects { backend, name, cluster: id, expected: ExpectedStamp::default() }),
+            threads: Arc::new(threads),
+        })
     }
 
     /// Marks the store as this cluster's. For whoever makes the cluster to call, and nobody later.
@@ -142,6 +149,7 @@ pub(crate) struct Objects {
     backend: Backend,
     name: String,
     cluster: String,
+    pub(crate) expected: ExpectedStamp,
 }
 
 enum Backend {
@@ -158,7 +166,8 @@ impl Objects {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, |it| it.open().map(drop)).await,
             Backend::Bucket(bucket) => bucket.probe().await,
-        })
+        })?;
+        self.check_stamp(Duration::ZERO).await
     }
 
     /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
@@ -174,9 +183,20 @@ impl Objects {
 
     async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Key> {
         let key = new.key();
+        let check_stamp =
+            |max_age| async move { self.check_stamp(max_age).await.map_err(|it| io::Error::other(&*it.why)) };
         match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await?,
-            Backend::Bucket(bucket) => bucket.put(key, parts, read_back).await?,
+            // A copy may be mounted over it, or taken away again, at any moment.
+            Backend::Directory(directory) => {
+                check_stamp(Duration::ZERO).await?;
+                in_thread(directory, move |it| it.put(key, &parts)).await?;
+                check_stamp(Duration::ZERO).await?;
+            }
+            Backend::Bucket(bucket) => {
+                let put = bucket.put(key, parts, read_back);
+                let (written, checked) = futures_util::future::join(put, check_stamp(STAMP_INTERVAL)).await;
+                written.and(checked)?;
+            }
         }
         Ok(key)
     }

@@ -64,7 +64,9 @@ impl Sweeper {
         if let Some(mut settled) = settled {
             self.damaged.retain(|id| settled.contains_key(id) || reach == Reach::Shrunk);
             settled.retain(|id, pack| is_worth_rewriting(pack) && !self.damaged.contains(id));
-            self.compact(&settled, &mut round)?;
+            if settled.is_empty() || source.has_no_rival() {
+                self.compact(&settled, &mut round)?;
+            }
         }
         Ok(round)
     }

@@ -11,30 +11,35 @@ use deputy_proto::{PackId, Seq};
 use crate::backend::MARKS;
 use crate::key::{NewKey, nonce};
 use crate::marks::{NUMBERS, TICKETS};
-use crate::{Store, StoreError};
+use crate::store::Objects;
+use crate::{Beacon, Store, StoreError};
 
 fn number(pack: PackId) -> Option<u64> {
-    (pack.session == TICKETS).then_some((pack.batch.0 as u32).into())
+    (pack.session == TICKETS && Beacon::of(pack).is_none()).then_some((pack.batch.0 as u32).into())
+}
+
+impl Objects {
+    pub(crate) async fn tickets(&self) -> Result<Range<u64>, StoreError> {
+        let listed = self.list(MARKS).await?.objects.into_iter();
+        let tickets = BTreeSet::from_iter(listed.filter_map(|(key, _)| Some((number(key.pack)?, key))));
+        let numbers = BTreeSet::from_iter(tickets.iter().map(|&(number, _)| number));
+        let end = numbers.last().map_or(0, |last| last + 1);
+        let start = (0..end).rev().take_while(|it| numbers.contains(it)).last().unwrap_or(0);
+        // A listing may show what has been deleted, while one of the store's nodes has yet to hear of that.
+        for (number, key) in tickets.into_iter().filter(|&(number, _)| number >= start) {
+            if number + 1 == end || self.get(key, 0..1).await?.is_some() {
+                return Ok(number..end);
+            }
+        }
+        Ok(start..end)
+    }
 }
 
 /// All of these block.
 impl Store {
     /// The highest run of numbers. Any below that have landed late, and were spent before.
     pub fn tickets(&self) -> Result<Range<u64>, StoreError> {
-        self.runtime().block_on(self.objects.in_time(async {
-            let listed = self.objects.list(MARKS).await?.objects.into_iter();
-            let tickets = BTreeSet::from_iter(listed.filter_map(|(key, _)| Some((number(key.pack)?, key))));
-            let numbers = BTreeSet::from_iter(tickets.iter().map(|&(number, _)| number));
-            let end = numbers.last().map_or(0, |last| last + 1);
-            let start = (0..end).rev().take_while(|it| numbers.contains(it)).last().unwrap_or(0);
-            // A listing may show what has been deleted, while one of the store's nodes has yet to hear of that.
-            for (number, key) in tickets.into_iter().filter(|&(number, _)| number >= start) {
-                if number + 1 == end || self.objects.get(key, 0..1).await?.is_some() {
-                    return Ok(number..end);
-                }
-            }
-            Ok(start..end)
-        }))?
+        self.runtime().block_on(self.objects.in_time(self.objects.tickets()))?
     }
 
     pub fn add_ticket(&self, number: u64) -> Result<(), StoreError> {

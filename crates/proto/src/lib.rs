@@ -24,6 +24,7 @@ mod record;
 mod resident;
 mod right;
 mod sharing;
+mod stamp;
 mod time;
 mod vetting;
 mod xattrs;
@@ -65,6 +66,7 @@ pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, Inspection, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock,
     Whereabouts,
 };
+pub use stamp::Stamp;
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

@@ -79,6 +79,11 @@ impl Mark {
         self.commit.index > 1
     }
 
+    /// Whether a history has committed something in a later era than that of `term`.
+    pub fn has_left_the_era_of(&self, term: u64) -> bool {
+        era_start(self.commit.term) > term
+    }
+
     /// Whether a history that an override began has committed something, and had not by `earlier`.
     pub fn shows_an_override_since(&self, earlier: &Mark) -> bool {
         overrides(self.commit.term) > overrides(earlier.commit.term)

@@ -65,6 +65,11 @@ impl Operator<'_> {
                 let outcome = self.while_alive(record)?;
                 self.answer(outcome)
             }
+            Call::AcceptStore => {
+                let marks = &self.shared.marks;
+                self.while_alive(|| marks.accept_store())?;
+                self.answer(Ok(()))
+            }
             Call::Override(shard, order) => {
                 warn!(shard = shard.0, ?order, "an operator overrides this replica");
                 self.answer(self.shared.on_replica(shard, move |replica| replica.obey(order)))

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use deputy_replica::{Role, Status};
 use tracing::warn;
 
@@ -15,26 +16,34 @@ use crate::shared::Shared;
 const INTERVAL: Duration = Duration::from_millis(50);
 const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 
-/// This has a thread to itself, since a disk may hang. So it also saves the roster, which may have to wait for room.
+/// This has a thread to itself, since a disk may hang. So it also saves the roster and the stamp, which may have to wait for room.
 pub(crate) fn measure(shared: &Shared, data: &Path) {
     let mut was_saved = true;
     while !shared.is_stopping() {
         thread::sleep(MEASURING_INTERVAL);
         shared.capacity.reserve(data);
         shared.capacity.measure(data);
-        let outcome = shared.membership.save();
+        let stamped = shared.marks.stamps().save(data).context("cannot save the store's stamp");
+        let outcome = shared.membership.save().and(stamped);
         if let (true, Err(error)) = (std::mem::replace(&mut was_saved, outcome.is_ok()), outcome) {
             warn!("{error:#}; it is in use, and will be saved when it can be");
         }
     }
 }
 
-/// Tells the other servers and the replicas how much room there is.
+/// Tells the other servers and the replicas how much room there is. Those also get the stamp and the roster.
 pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let mut trimmer = Trimmer::new(settings.release_free_memory);
+    let (stamps, mut has_spread_roster) = (shared.marks.stamps(), false);
     while !shared.is_stopping() {
+        if stamps.is_disk_vetted() && !std::mem::replace(&mut has_spread_roster, true) {
+            shared.spread_roster();
+        }
         let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
         let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
+        if let Some(stamp) = stamps.for_peers() {
+            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Stamp(stamp))).collect());
+        }
         let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
         shared.capacity.on_report(shared.id, report);
         // Until its trees are loaded, what it said before its restart is nearer the truth.

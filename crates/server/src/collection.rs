@@ -1,22 +1,34 @@
 //! Joins a shard's replica to the collector of its packs.
 
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use deputy_admin::Twin;
 use deputy_packs::{ShardSnapshot, Source};
 use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
 
-/// How often to ask for a survey that waits for a commit.
+use crate::shared::Shared;
+
+/// How often to ask for a survey that waits for a commit, or for a reading of the marks.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct ReplicaSource {
-    pub(crate) own: Handle<Shard>,
+    own: Handle<Shard>,
     /// The server's replica of each shard.
-    pub(crate) all: Vec<Handle<Shard>>,
+    all: Vec<Handle<Shard>>,
+    server: Weak<Shared>,
+    /// When the last snapshot was taken, and its term.
+    taken: Option<(Instant, u64)>,
+}
+
+impl ReplicaSource {
+    pub(crate) fn new(own: Handle<Shard>, server: &Arc<Shared>) -> ReplicaSource {
+        ReplicaSource { own, all: server.shards.clone(), server: Arc::downgrade(server), taken: None }
+    }
 }
 
 impl Source for ReplicaSource {
@@ -34,10 +46,24 @@ impl Source for ReplicaSource {
                 }
             });
             if let Some(applied) = answered.recv().ok()? {
+                self.taken = Some((Instant::now(), applied.term));
                 return Some(applied);
             }
             sleep(POLL_INTERVAL);
         }
+    }
+
+    /// Only a reading of the store that began after the snapshot shows that no other history had gone on by then.
+    fn has_no_rival(&mut self) -> bool {
+        let (Some((taken_at, term)), shard) = (self.taken, self.own.status().shard) else { return false };
+        while let Some(server) = self.server.upgrade() {
+            if let Some(mark) = server.marks.read_since(taken_at, shard) {
+                return !mark.has_left_the_era_of(term) && server.twins.twin() != Some(Twin::Runs);
+            }
+            drop(server);
+            sleep(POLL_INTERVAL);
+        }
+        false
     }
 
     fn era_of(&mut self, shard: ShardId) -> u64 {

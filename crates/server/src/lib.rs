@@ -35,8 +35,10 @@ mod router;
 mod server;
 mod settings;
 mod shared;
+mod stamps;
 mod status;
 mod thread_limit;
+mod twins;
 mod waits;
 mod worker;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use deputy_net::{Link, Roster};
-use deputy_proto::{Principal, Reply, ShardId};
+use deputy_proto::{Principal, Reply, ShardId, Stamp};
 use deputy_shard::ConnId;
 use mio::Poll;
 
@@ -61,6 +61,10 @@ impl Mailboxes {
 
     pub(crate) fn announce(&self, roster: &Roster) {
         self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Roster(roster.clone())]));
+    }
+
+    pub(crate) fn announce_stamp(&self, stamp: Stamp) {
+        self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Stamp(stamp)]));
     }
 
     pub(crate) fn on_room(&self, shard: ShardId) {

@@ -20,6 +20,8 @@ use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
+use crate::stamps::Stamps;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every disk went back in time leaves no trace in the store.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,24 +88,58 @@ struct Reading {
     has_own_object: bool,
     /// The objects that gave an error, and so may hold more.
     unreadable: Vec<(MarksName, StoreError)>,
-    /// The store lacks some of what it had.
-    has_gone_back: bool,
+    /// Some of what it had is damaged, or not listed.
+    lacks_some: bool,
     /// How many spent tickets the marks themselves count.
     marked_spent: u64,
 }
 
 impl Reading {
     /// What tells a replica of `shard`.
-    fn teller(&self, shard: ShardId) -> impl Fn(&mut Replica<Shard>) + Copy + Send + use<> {
-        let (mark, is_whole) = (self.stored.of(shard), self.unreadable.is_empty());
+    fn teller(&self, shard: ShardId, may_start: bool) -> impl Fn(&mut Replica<Shard>) + Copy + Send + use<> {
+        let (mark, is_whole) = (self.stored.of(shard), may_start && self.unreadable.is_empty());
         let began = self.began;
         move |replica| if is_whole { replica.on_reading(began, mark) } else { replica.on_partial_mark(mark) }
     }
 }
 
-/// All of its methods block.
+/// Since when each try has failed, and the last one's error.
+#[derive(Default)]
+struct Failure(Mutex<Option<(Instant, String)>>);
+
+impl Failure {
+    fn note<T>(&self, outcome: Result<T, StoreError>) -> Result<T, StoreError> {
+        let mut failure = self.0.lock().unwrap();
+        let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
+        *failure = outcome.as_ref().err().map(|error| (since, error.to_string()));
+        outcome
+    }
+
+    fn older_than(&self, age: Duration) -> Option<String> {
+        self.0.lock().unwrap().clone().filter(|(since, _)| since.elapsed() >= age).map(|(_, error)| error)
+    }
+}
+
+/// When each kind of work with the store is next due.
+struct Schedule {
+    read_at: Instant,
+    write_at: Instant,
+    stock_at: Instant,
+    /// Whether replicas were last told that they may start from what was read.
+    may_start: bool,
+}
+
+impl Schedule {
+    fn new() -> Schedule {
+        let now = Instant::now();
+        Schedule { read_at: now, write_at: now, stock_at: now, may_start: false }
+    }
+}
+
+/// Its methods block if they use the store.
 pub(crate) struct Marks {
     store: Store,
+    stamps: Stamps,
     server: ServerId,
     /// What the store is known to have. It is locked through each read and write, so that none undoes another.
     stored: Mutex<Record>,
@@ -112,28 +148,85 @@ pub(crate) struct Marks {
     writer: Mutex<MarksWriter>,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
-    /// Since when each write has failed, and the last one's error.
-    failure: Mutex<Option<(Instant, String)>>,
+    /// When the latest reading began, and what was known after it.
+    latest: Mutex<Option<(Instant, Record)>>,
+    /// Somebody waits for a later one.
+    is_reading_wanted: AtomicBool,
+    read_failure: Failure,
+    write_failure: Failure,
 }
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-        let (stored, knows_own_object, tickets, failure) = Default::default();
-        let writer = Mutex::new(MarksWriter::new(store.clone(), server));
-        Marks { store, server, stored, knows_own_object, writer, tickets, failure }
+        Marks::with_stamps(store.clone(), server, Stamps::new(store, drop))
     }
 
-    /// Why the store takes none of this server's writes, once that has lasted for a few tries.
-    pub(crate) fn write_failure(&self) -> Option<String> {
-        let failure = self.failure.lock().unwrap().clone();
-        failure.filter(|(since, _)| since.elapsed() > 3 * WRITE_INTERVAL).map(|(_, error)| error)
+    pub(crate) fn with_stamps(store: Store, server: ServerId, stamps: Stamps) -> Marks {
+        let (stored, knows_own_object, tickets, latest, is_reading_wanted, read_failure, write_failure) =
+            Default::default();
+        let writer = Mutex::new(MarksWriter::new(store.clone(), server));
+        Marks {
+            store,
+            server,
+            stored,
+            knows_own_object,
+            writer,
+            tickets,
+            stamps,
+            latest,
+            is_reading_wanted,
+            read_failure,
+            write_failure,
+        }
+    }
+
+    pub(crate) fn stamps(&self) -> &Stamps {
+        &self.stamps
+    }
+
+    /// Why this server can't read the store, or write to it, once that has lasted for a few tries.
+    pub(crate) fn failure(&self) -> Option<String> {
+        [&self.read_failure, &self.write_failure].iter().find_map(|it| it.older_than(3 * WRITE_INTERVAL))
+    }
+
+    /// Goes on with the store as it is now, if it has gone back.
+    pub(crate) fn accept_store(&self) {
+        let _no_write = self.stored.lock().unwrap();
+        // The next reading is then followed by a write, which makes a new stamp.
+        if self.write_failure.note(self.stamps.check()).is_err() {
+            self.stamps.accept();
+        }
+    }
+
+    /// The mark of `shard`, if a reading has begun and ended since `time`. Otherwise one soon will.
+    pub(crate) fn read_since(&self, time: Instant, shard: ShardId) -> Option<Mark> {
+        let latest = self.latest.lock().unwrap();
+        let mark = latest.as_ref().filter(|(began, _)| *began >= time).map(|(_, stored)| stored.of(shard));
+        self.is_reading_wanted.fetch_or(mark.is_none(), Relaxed);
+        mark
+    }
+
+    fn is_extra_reading_due(&self) -> bool {
+        let latest = self.latest.lock().unwrap();
+        self.is_reading_wanted.load(Relaxed)
+            && latest.as_ref().is_none_or(|it| it.0.elapsed() >= WRITE_INTERVAL)
     }
 
     fn read(&self) -> Result<Reading, StoreError> {
+        let (began, reading) = (Instant::now(), self.read_failure.note(self.try_reading())?);
+        let mut latest = self.latest.lock().unwrap();
+        *latest = Some((began, reading.stored.clone()));
+        self.is_reading_wanted.store(false, Relaxed);
+        Ok(reading)
+    }
+
+    fn try_reading(&self) -> Result<Reading, StoreError> {
         let mut stored = self.stored.lock().unwrap();
         let began = deputy_replica_host::now();
+        self.stamps.check()?;
         let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
         stored.count_spent(tickets.start);
+        self.stamps.on_tickets_counted(tickets.start);
         *self.tickets.lock().unwrap() = tickets;
         self.writer.lock().unwrap().on_read(&objects);
         let has_own_object = objects.iter().any(|(it, _)| it.server() == self.server);
@@ -157,8 +250,8 @@ impl Marks {
         stored.count_spent(found.spent);
         stored.add(found.shards.clone());
         self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| it.server() != self.server), Relaxed);
-        let has_gone_back = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
-        Ok(Reading { began, stored: stored.clone(), has_own_object, unreadable, has_gone_back, marked_spent })
+        let lacks_some = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
+        Ok(Reading { began, stored: stored.clone(), has_own_object, unreadable, lacks_some, marked_spent })
     }
 
     /// Sees that the store counts each of these `eras` as begun. It must take a deletion or a write.
@@ -209,12 +302,9 @@ impl Marks {
         let mut stored = self.stored.lock().unwrap();
         let mut new = stored.clone();
         change(&mut new);
-        let written = self.writer.lock().unwrap().write(encode(&new).into());
-        let mut failure = self.failure.lock().unwrap();
-        let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
-        *failure = written.as_ref().err().map(|error| (since, error.to_string()));
-        drop(failure);
-        written?;
+        let written =
+            self.stamps.check().and_then(|()| self.writer.lock().unwrap().write(encode(&new).into()));
+        self.stamps.on_written(self.write_failure.note(written)?);
         *stored = new;
         Ok(())
     }
@@ -281,10 +371,15 @@ impl Marks {
     }
 
     /// Tells the `replicas` what the store has, and the store what they have applied, until `marks` is dropped.
-    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &[Handle<Shard>]) {
-        let [mut read_at, mut write_at, mut stock_at] = [Instant::now(); 3];
+    ///
+    /// None starts from what the store has until it `may_start`.
+    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &[Handle<Shard>], may_start: impl Fn() -> bool) {
+        let mut schedule = Schedule::new();
         while let Some(marks) = marks.upgrade() {
-            let outcome = marks.exchange(replicas, &mut read_at, &mut write_at, &mut stock_at);
+            if !schedule.may_start && may_start() {
+                (schedule.may_start, schedule.read_at) = (true, Instant::now());
+            }
+            let outcome = marks.exchange(replicas, &mut schedule);
             drop(marks);
             sleep(outcome.map_or(RETRY_INTERVAL, |()| POLL_INTERVAL));
         }
@@ -293,9 +388,7 @@ impl Marks {
     fn exchange(
         &self,
         replicas: &[Handle<Shard>],
-        read_at: &mut Instant,
-        write_at: &mut Instant,
-        stock_at: &mut Instant,
+        Schedule { read_at, write_at, stock_at, may_start }: &mut Schedule,
     ) -> Result<(), StoreError> {
         let shards = || (0..).map(ShardId).zip(replicas);
         let loaded = shards().map(|(shard, replica)| (shard, replica.status()));
@@ -306,17 +399,21 @@ impl Marks {
             self.record_eras(&eras).inspect_err(|error| debug!(%error, "cannot record a cold start"))?;
             *read_at = Instant::now();
         }
-        if *read_at <= Instant::now() || known.iter().any(|(_, status)| status.mark.is_none()) {
+        if *read_at <= Instant::now()
+            || self.is_extra_reading_due()
+            || known.iter().any(|(_, status)| status.mark.is_none())
+        {
             let reading = self.read().inspect_err(|error| debug!(%error, "cannot read the marks"))?;
             for (name, error) in &reading.unreadable {
                 warn!(server = name.server().0, %error, "cannot read a server's marks in the object store");
             }
             *read_at =
                 Instant::now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
-            shards().for_each(|(shard, replica)| replica.with(reading.teller(shard)));
+            shards().for_each(|(shard, replica)| replica.with(reading.teller(shard, *may_start)));
             // Only a write shows that a failure is over, and there may be no news to write.
-            let has_failed = self.failure.lock().unwrap().is_some() && self.knows_own_object.load(Relaxed);
-            if reading.has_gone_back || has_failed {
+            let has_failed = self.write_failure.older_than(Duration::ZERO).is_some()
+                && self.knows_own_object.load(Relaxed);
+            if reading.lacks_some || has_failed {
                 self.write(|_| ()).inspect_err(|error| debug!(%error, "cannot write the marks"))?;
             }
         }
@@ -414,16 +511,33 @@ mod tests {
     }
 
     #[test]
-    fn marks_that_the_store_has_lost_are_written_again_even_beside_some_that_cannot_be_read() {
+    fn marks_that_the_store_has_lost_are_written_again_once_that_is_accepted_even_beside_some_that_cannot_be_read()
+     {
         for is_another_unreadable in [false, true] {
             let (_guard, store, dir) = store();
             let marks = started(&store);
             marks.write_shard(SHARD, at(9)).unwrap();
             files_in(&dir).into_iter().for_each(|file| fs::remove_file(file).unwrap());
             is_another_unreadable.then(|| add_unreadable_object(&dir));
-            marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
+            assert_eq!(marks.exchange(&[], &mut Schedule::new()), Err(store.gone_back()));
+            assert_eq!(marks.write_shard(SHARD, at(10)), Err(store.gone_back()));
+            assert_eq!(files_in(&dir).len(), usize::from(is_another_unreadable));
+            marks.accept_store();
+            marks.exchange(&[], &mut Schedule::new()).unwrap();
             assert_eq!(found_at_a_cold_start(&store), at(9));
         }
+    }
+
+    #[test]
+    fn a_store_that_is_away_has_not_gone_back() {
+        let (_guard, store, dir) = store();
+        let (marks, root) = (started(&store), dir.parent().unwrap());
+        marks.write_shard(SHARD, at(9)).unwrap();
+        fs::rename(root, root.with_extension("away")).unwrap();
+        assert!(marks.read().is_err() && !marks.stamps().has_gone_back());
+        assert!(marks.read_failure.older_than(Duration::ZERO).is_some());
+        fs::rename(root.with_extension("away"), root).unwrap();
+        marks.write_shard(SHARD, at(10)).unwrap();
     }
 
     /// Each process is killed with a write under way. All of those land in the end.

@@ -30,8 +30,8 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
             since = Instant::now();
         }
         match frame {
-            Ok(Some(frame)) => deliver(shared, peer, frame),
-            Ok(None) => {}
+            Ok(Some(frame)) if shared.marks.stamps().may_hear_peers() => deliver(shared, peer, frame),
+            Ok(_) => {}
             Err(reason) => {
                 debug!(%peer, %reason, "a link from another server has ended");
                 break;
@@ -67,6 +67,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
             shared.noticeboard.on_heard(shard, census, may_relay)
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
+        PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Roster(roster) => shared.adopt(roster),
     }
 }

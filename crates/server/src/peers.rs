@@ -46,6 +46,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn announce(&self, roster: &Roster) {
+        self.senders.read().unwrap().values().for_each(|senders| senders.urgent.announce(roster));
+    }
+
     pub(crate) fn disconnect(&self) {
         self.senders.write().unwrap().clear();
     }

@@ -21,6 +21,7 @@ use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::thread_limit::ThreadLimit;
+use crate::twins::Twins;
 use crate::waits::Waits;
 
 /// How long an operator's call waits for a shard's thread.
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub(crate) store: Store,
     pub(crate) noticeboard: Arc<Noticeboard>,
     pub(crate) marks: Arc<Marks>,
+    pub(crate) twins: Arc<Twins>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,
@@ -66,6 +68,11 @@ impl Shared {
             }
             self.mailboxes.announce(roster);
         });
+    }
+
+    /// Tells the other servers of the roster that it has.
+    pub(crate) fn spread_roster(&self) {
+        self.membership.with_roster(|roster| self.peers.announce(roster));
     }
 
     pub(crate) fn on_leader<T: Send + 'static>(

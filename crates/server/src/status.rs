@@ -41,7 +41,9 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         client_traffic: counters.client_traffic.get(),
         peer_traffic: counters.peer_traffic.get(),
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
-        store_failure: shared.marks.write_failure(),
+        store_failure: shared.marks.failure(),
+        has_store_gone_back: shared.marks.stamps().has_gone_back(),
+        twin: shared.twins.twin(),
         refused_node: counters.refused_node(),
         roster: shared.membership.roster(),
     }

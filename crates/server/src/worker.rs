@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_net::{LinkError, Roster, RouteWatch, Scratch, Sighting, TickSchedule, ToClient, Traffic};
-use deputy_proto::{Refusal, Reply, ShardId};
+use deputy_proto::{Refusal, Reply, ShardId, Stamp};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 use mio::{Events, Poll, Token};
@@ -127,6 +127,9 @@ impl Worker {
                 ));
                 self.list_to_read(slot);
                 self.announce(slot);
+                if let Some(stamp) = self.shared.marks.stamps().for_clients() {
+                    self.announce_stamp(slot, stamp);
+                }
             }
             Mail::Reply { conn, shard, reply } => match (self.find(conn), reply) {
                 (Some(slot), Reply::Refused(refusal)) => self.refuse(slot, shard, refusal),
@@ -140,6 +143,9 @@ impl Worker {
                 (None, _) => {}
             },
             Mail::Room(shard) => self.feeds[usize::from(shard.0)].is_owed_a_turn = true,
+            Mail::Stamp(stamp) => {
+                (0..self.connections.capacity()).for_each(|slot| self.announce_stamp(slot, stamp))
+            }
             Mail::Roster(roster) => {
                 self.roster = roster;
                 (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
@@ -169,6 +175,12 @@ impl Worker {
     fn announce(&mut self, slot: usize) {
         if self.roster.generation > 0 && self.connections.contains(slot) {
             self.send(slot, &ToClient::Roster(self.roster.clone()));
+        }
+    }
+
+    fn announce_stamp(&mut self, slot: usize, stamp: Stamp) {
+        if self.connections.contains(slot) {
+            self.send(slot, &ToClient::Stamp(stamp));
         }
     }
 

@@ -8,7 +8,7 @@ use deputy_cluster::ClusterOption;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting};
 
-use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus};
+use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus, Twin};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -46,6 +46,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let mut admin = Admin::new(&cluster)?;
     let statuses = once_acquainted(&mut admin);
+    if let Some(server) = statuses.answers().find(|it| it.twin.is_some()) {
+        bail!(
+            "nothing was done, since server {} may also be running elsewhere; see `deputy status`",
+            server.id
+        );
+    }
     let asked =
         Override { from: args.from.map(ServerId), stopped: args.stopped.into_iter().map(ServerId).collect() };
     let (mut waiting, mut refusals) = (Vec::new(), Vec::new());
@@ -109,7 +115,9 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
         let lacks_news =
             reasons.any(|it| matches!(it, Some(Waiting::Peers { silent }) if silent.iter().any(runs)));
         drop(reasons);
-        if !lacks_news || began.elapsed() > GREETING_TIME {
+        let is_unsure = statuses.answers().any(|it| it.twin == Some(Twin::MayRun));
+        let patience = if is_unsure { PATIENCE } else { GREETING_TIME };
+        if !(lacks_news || is_unsure) || began.elapsed() > patience {
             return statuses;
         }
         sleep(POLL_INTERVAL);

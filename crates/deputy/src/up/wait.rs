@@ -67,6 +67,10 @@ fn paused_servers(launcher: &Launcher) -> Result<Vec<ServerId>> {
 }
 
 fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
+    let mut processes = health.servers.iter().flat_map(|server| &server.process);
+    if processes.any(|it| it.twin == Some(deputy_admin::Twin::MayRun)) {
+        return true;
+    }
     health.replicas().filter(|replica| !replica.caught_up).any(|replica| {
         match (replica.role, &replica.waiting) {
             (None, _) => false,

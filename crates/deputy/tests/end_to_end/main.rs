@@ -3,6 +3,7 @@
 mod announcements;
 mod append_flags;
 mod availability;
+mod backups;
 mod bad_entry;
 mod behind_the_store;
 mod bench;

@@ -65,7 +65,12 @@ fn flood(cluster: &Cluster, server: ServerId, megabytes: usize) -> Result<(), Li
         in_touch_for: Default::default(),
     };
     link.send(&ToServer { shard, request })?;
-    if let ToClient::Reply(_, Reply::Welcome { .. }) = link.receive(1024, PATIENCE)? {
+    let reply = loop {
+        if let ToClient::Reply(_, reply) = link.receive(1024, PATIENCE)? {
+            break reply;
+        }
+    };
+    if let Reply::Welcome { .. } = reply {
         let request = Request::Batch(Batch { seq: Seq(0), records: vec![0; 1 << 20].into() });
         (0..megabytes).try_for_each(|_| link.send(&ToServer { shard, request: &request }))?;
     }

@@ -179,7 +179,9 @@ fn the_marks_of_all_servers_are_read_side_by_side() {
         }
         service()
     });
-    (0..6).for_each(|server| MarksWriter::new(store.clone(), ServerId(server)).write("far".into()).unwrap());
+    (0..6).for_each(|server| {
+        _ = MarksWriter::new(store.clone(), ServerId(server)).write("far".into()).unwrap()
+    });
     assert_eq!(store.marks(ServerId(0)).unwrap().len(), 6);
     assert!(MOST.load(SeqCst) > 1);
 }
@@ -220,7 +222,7 @@ fn marks_that_are_replaced_between_the_listing_and_the_fetch_are_listed_again() 
     let store = behind(&site, move |request, service| {
         let answer = service();
         if request.contains("list-type") && listings.fetch_add(1, SeqCst) == 0 {
-            (1..3).for_each(|turn| writer.lock().write(vec![turn].into()).unwrap());
+            (1..3).for_each(|turn| _ = writer.lock().write(vec![turn].into()).unwrap());
         }
         answer
     });
@@ -232,7 +234,7 @@ fn marks_that_are_replaced_between_the_listing_and_the_fetch_are_listed_again() 
 fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
     let (site, server) = (Site::garage(), ServerId(1));
     let mut writer = MarksWriter::new(site.store(), server);
-    (0..3).for_each(|turn| writer.write(vec![turn].into()).unwrap());
+    (0..3).for_each(|turn| _ = writer.write(vec![turn].into()).unwrap());
     let newest = |misses| {
         let listings = AtomicU32::new(0);
         let store = behind(&site, move |request, service| {

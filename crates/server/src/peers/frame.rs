@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_net::Roster;
-use deputy_proto::{Note, ShardId};
+use deputy_proto::{Note, ShardId, Stamp};
 use deputy_replica::PeerMessage;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ pub(crate) enum PeerFrame {
     Note { from: ShardId, to: ShardId, note: Note, may_relay: bool },
     Roster(Roster),
     Capacity(capacity::Report),
+    Stamp(Stamp),
     Census { shard: ShardId, census: Bytes, may_relay: bool },
 }
 
@@ -28,7 +29,10 @@ impl PeerFrame {
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
                 PeerFrame::Census { census, .. } => census.len(),
-                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
+                PeerFrame::Note { .. }
+                | PeerFrame::Roster(_)
+                | PeerFrame::Capacity(_)
+                | PeerFrame::Stamp(_) => 0,
             }
     }
 }

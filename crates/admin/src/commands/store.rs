@@ -1,0 +1,35 @@
+//! An operator's decisions about the object store.
+
+use anyhow::ensure;
+use deputy_cluster::ClusterOption;
+
+use crate::{Admin, Call};
+
+#[derive(clap::Args)]
+pub struct AcceptArgs {
+    #[command(flatten)]
+    pub cluster: ClusterOption,
+    // Gains a cluster that saves again; nothing to measure. Off since the right store may only be unmounted. Turn it on
+    // when that is gone for good. See journal/bug-old-copy-of-the-store.md.
+    /// Go ahead. Files whose contents this store lacks will give EIO
+    #[arg(long)]
+    pub accept_data_loss: bool,
+}
+
+pub fn accept(args: AcceptArgs) -> anyhow::Result<()> {
+    let mut admin = Admin::new(&args.cluster.load()?)?;
+    let statuses = admin.cluster_status();
+    ensure!(
+        statuses.answers().any(|it| it.has_store_gone_back),
+        "no server says that the store has gone back"
+    );
+    ensure!(
+        args.accept_data_loss,
+        "nothing was done. The safe way is to bring the newer store back. To give up what was saved there since this \
+         copy was made, add --accept-data-loss"
+    );
+    let answers = admin.call_each::<()>(&Call::AcceptStore, |id| statuses.answers().any(|it| it.id == id));
+    answers.into_values().collect::<Result<(), _>>()?;
+    println!("The servers go on with this store. `deputy fsck` names the files that it lacks.");
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Copies of disks and of the store, used on purpose or by mistake.
+
+use std::fs;
+use std::process::{Child, Command};
+
+use deputy_cluster::Cluster;
+use deputy_local::Node::{Mount, Server};
+use deputy_local::reserve_ports;
+use deputy_packs::Store;
+use deputy_proto::ServerId;
+
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, succeed};
+
+/// What `status` prints for the cluster that `file` describes, healthy or not.
+fn status_of(cluster: &TestCluster, file: &str) -> String {
+    bash(cluster.layout.root(), &format!("{DEPUTY} status --cluster {file} || true"))
+}
+
+/// Writes `description` to `file`, with other addresses, and starts its servers on the disks `{disks}K`.
+fn start_elsewhere(cluster: &TestCluster, mut description: Cluster, file: &str, disks: &str) {
+    let root = cluster.layout.root();
+    for server in &mut description.servers {
+        *server = deputy_cluster::Server::new(server.id, reserve_ports(root, 1).unwrap()[0].into());
+    }
+    description.save(&root.join(file)).unwrap();
+    for ServerId(k) in description.server_ids() {
+        let mut server = Command::new(DEPUTY);
+        server.args(["server", "--id", &k.to_string(), "--data"]).arg(root.join(format!("{disks}{k}")));
+        server.arg("--cluster").arg(root.join(file));
+        cluster.start(Server(100 + k), server);
+    }
+}
+
+fn await_beacons(cluster: &TestCluster) {
+    let store = Store::open(&cluster.description()).unwrap();
+    for server in cluster.description().server_ids() {
+        eventually("the server has its beacons", || store.beacons(server).unwrap().len() == 2);
+    }
+}
+
+/// Waits until the disk of each server names marks that were written after this call.
+fn await_new_stamps(cluster: &TestCluster) {
+    let stamps = || {
+        cluster
+            .description()
+            .servers
+            .into_iter()
+            .map(|it| fs::read(cluster.layout.disk(it.id.0).join("stamp")).ok())
+    };
+    // The first two may have been under way.
+    for _ in 0..3 {
+        let before = Vec::from_iter(stamps());
+        eventually("every stamp has changed", || {
+            bash(&cluster.mount(0), "touch prod; sync -f .");
+            stamps().zip(&before).all(|(now, before)| now != *before)
+        });
+    }
+}
+
+/// Has the first mount write and sync `result`, and returns once it has found that it can't.
+fn start_a_save_that_must_wait(cluster: &TestCluster) -> Child {
+    let retries = || cluster.metric(Mount(0), "deputy_mount_store_retries_total");
+    let (before, script) = (retries(), "echo saved >mnt0/result && sync mnt0/result");
+    let mut saver =
+        Command::new("sh").args(["-c", script]).current_dir(cluster.layout.root()).spawn().unwrap();
+    eventually("the upload fails or ends", || retries() > before || saver.try_wait().unwrap().is_some());
+    assert_eq!(saver.try_wait().unwrap(), None, "an old copy of the store has taken a synced file");
+    saver
+}
+
+#[test]
+fn a_backup_that_is_started_beside_the_live_cluster_serves_nothing_and_cannot_be_overridden() {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 0 --shards 1 {NO_TIMEOUTS}"));
+    let root = cluster.layout.root();
+    await_beacons(&cluster);
+    cluster.pause(&cluster.servers());
+    bash(root, "mkdir backup; until cp -a server-? backup; do :; done");
+    cluster.resume(&cluster.servers());
+    start_elsewhere(&cluster, cluster.description(), "trial.toml", "backup/server-");
+    eventually("every copy has found its twin", || {
+        let status = status_of(&cluster, "trial.toml");
+        assert!(status.contains("UNAVAILABLE"), "{status}");
+        status.matches("also runs elsewhere").count() == 3
+    });
+    let mut overrule = Command::new(DEPUTY);
+    overrule.args(["override", "--accept-data-loss", "--cluster"]).arg(root.join("trial.toml"));
+    assert!(fail(&mut overrule).contains("may also be running elsewhere"));
+
+    succeed(cluster.up_command().args(["--mounts", "2"]));
+    assert_eq!(bash(root, "echo saved >mnt0/file; sync -f mnt0; cat mnt1/file"), "saved\n");
+    eventually("the live cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn a_mount_that_still_has_the_old_place_of_a_copied_store_saves_nothing_there() {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let root = cluster.layout.root();
+    bash(root, "echo early >mnt0/early; sync -f mnt0");
+    cluster.kill(&[cluster.servers(), vec![Mount(1)]].concat());
+    bash(root, r#"cp -aT store new-store; sed -i 's/"store"/"new-store"/' cluster.toml"#);
+    cluster.revive();
+
+    let mut saver = start_a_save_that_must_wait(&cluster);
+    bash(root, "mv store old-store; ln -s new-store store");
+    assert!(saver.wait().unwrap().success());
+    assert_eq!(bash(root, "cat mnt1/result"), "saved\n");
+}
+
+/// A cluster, and in `copy` its store as it was before the file `late` was saved.
+fn with_an_old_copy_of_the_store() -> TestCluster {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let root = cluster.layout.root();
+    bash(root, "echo early >mnt0/early; sync -f mnt0; until cp -aT store copy; do :; done");
+    bash(root, "echo late >mnt0/late; sync -f mnt0");
+    await_new_stamps(&cluster);
+    cluster
+}
+
+fn await_the_news_that_the_store_has_gone_back(cluster: &TestCluster) {
+    eventually("every server says so", || {
+        status_of(cluster, "cluster.toml").matches("has gone back").count() == cluster.servers().len()
+    });
+}
+
+#[test]
+fn an_old_copy_in_the_place_of_the_store_counts_as_away_until_the_store_is_back() {
+    let cluster = with_an_old_copy_of_the_store();
+    let root = cluster.layout.root();
+    bash(root, "mv store real; mv copy store");
+    let mut saver = start_a_save_that_must_wait(&cluster);
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    assert_eq!(saver.try_wait().unwrap(), None);
+
+    bash(root, "mv store copy; mv real store");
+    assert!(saver.wait().unwrap().success());
+    assert_eq!(bash(root, "cat mnt1/{late,result}"), "late\nsaved\n");
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted() {
+    let cluster = with_an_old_copy_of_the_store();
+    let root = cluster.layout.root();
+    assert!(fail(&mut cluster.command("accept-store --accept-data-loss")).contains("no server says"));
+    cluster.kill(&cluster.servers());
+    bash(root, "mv store lost; mv copy store");
+    succeed(cluster.up_command().arg("--no-wait"));
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    assert!(fail(&mut cluster.command("accept-store")).contains("nothing was done"));
+    assert_eq!(cluster.status()["available"], false);
+
+    eventually("the cluster is healthy", || {
+        // It passes over a server that is slow to answer.
+        cluster.command("accept-store --accept-data-loss").output().unwrap();
+        cluster.status()["healthy"] == true
+    });
+    assert_eq!(bash(root, "echo new >mnt0/new; sync -f mnt0; cat mnt1/{early,new}"), "early\nnew\n");
+    assert!(fail(&mut cluster.command("fsck")).contains("/late"));
+}

@@ -1,0 +1,176 @@
+//! Whether this server's store is the one that it and the others have been writing to.
+//!
+//! The store must have the last [`Stamp`] that this server gave it, which the disk remembers, and no fewer of its peers' than it lacks.
+//! Otherwise it has *gone back*, and counts as away until the right one returns or an operator accepts this one.
+//! Nothing is written to it meanwhile, since that would hide the difference.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use deputy_packs::{Store, StoreError};
+use deputy_proto::{ServerId, Stamp, decode_next, encode, stable_hash};
+use tracing::{error, warn};
+
+const FILE_NAME: &str = "stamp";
+/// Peers repeat theirs many times within this.
+const PEER_SILENCE: Duration = Duration::from_secs(1);
+/// Each costs a request before every write of marks.
+const MAX_PEERS_CHECKED: usize = 4;
+/// A single server must be able to start while the store hangs.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Stamps {
+    store: Store,
+    tell_clients: Box<dyn Fn(Stamp) + Send + Sync>,
+    started: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    own: Option<Stamp>,
+    /// What the disk has.
+    saved: Option<Stamp>,
+    has_written: bool,
+    of_peers: BTreeMap<ServerId, (Instant, Stamp)>,
+    for_clients: Option<Stamp>,
+    has_asked: bool,
+    /// The store has been seen to have all that the disk remembered at the start.
+    is_disk_vetted: bool,
+    has_gone_back: bool,
+}
+
+impl Stamps {
+    pub(crate) fn new(store: Store, tell_clients: impl Fn(Stamp) + Send + Sync + 'static) -> Stamps {
+        Stamps {
+            store,
+            tell_clients: Box::new(tell_clients),
+            started: Instant::now(),
+            state: Mutex::default(),
+        }
+    }
+
+    /// A disk may be blank or damaged, and then only the peers' stamps count.
+    pub(crate) fn load(&self, disk: &Path) -> io::Result<()> {
+        let bytes = match fs::read(disk.join(FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            bytes => bytes?,
+        };
+        let stored = decode_next::<(Option<Stamp>, u64)>(&mut &bytes[..]).ok();
+        let (stamp, _) =
+            stored.filter(|(stamp, sum)| *sum == checksum(*stamp)).ok_or(io::ErrorKind::InvalidData)?;
+        let mut state = self.state.lock().unwrap();
+        (state.own, state.saved) = (stamp, stamp);
+        self.store.expect_stamp(stamp);
+        Ok(())
+    }
+
+    /// It writes in place, and syncs only a new file: an older stamp is still true.
+    pub(crate) fn save(&self, disk: &Path) -> io::Result<()> {
+        let State { own, saved, .. } = *self.state.lock().unwrap();
+        if own != saved {
+            let file = File::options().write(true).create(true).truncate(false).open(disk.join(FILE_NAME))?;
+            file.write_all_at(&encode(&(own, checksum(own))), 0)?;
+            if saved.is_none() {
+                file.sync_all().and_then(|()| File::open(disk)?.sync_all())?;
+            }
+            self.state.lock().unwrap().saved = own;
+        }
+        Ok(())
+    }
+
+    /// Fails if the store is away or has gone back. It blocks, and no marks may be written meanwhile.
+    pub(crate) fn check(&self) -> Result<(), StoreError> {
+        let state = self.state.lock().unwrap();
+        let heard = state.of_peers.values().filter(|(at, _)| at.elapsed() < PEER_SILENCE);
+        let of_peers = Vec::from_iter(heard.map(|&(_, stamp)| stamp).take(MAX_PEERS_CHECKED));
+        let all = [&of_peers, state.own.as_slice()].concat();
+        drop(state);
+        let found = self.store.has_stamps(&all);
+
+        let mut state = self.state.lock().unwrap();
+        state.has_asked = true;
+        let missing =
+            Vec::from_iter(all.into_iter().zip(found?).filter(|(_, is_found)| !is_found).map(|it| it.0));
+        let lacks_own = state.own.is_some_and(|own| missing.contains(&own));
+        let proof = missing.last().copied().filter(|_| lacks_own || 2 * missing.len() > of_peers.len());
+        if proof.is_some() && !state.has_gone_back {
+            error!("the object store has gone back, and counts as away; `deputy status` says what to do");
+        }
+        state.has_gone_back = proof.is_some();
+        state.is_disk_vetted |= !lacks_own;
+        self.store.expect_stamp(proof.or(state.own));
+        if state.has_written {
+            self.announce(proof.or(state.own), &mut state);
+        }
+        proof.map_or(Ok(()), |_| Err(self.store.gone_back()))
+    }
+
+    pub(crate) fn on_written(&self, stamp: Stamp) {
+        let mut state = self.state.lock().unwrap();
+        (state.own, state.has_written) = (Some(stamp), true);
+        self.store.expect_stamp(state.own);
+        self.announce(state.own, &mut state);
+    }
+
+    /// A copy that was made while the servers were stopped differs only in this, until they have written marks.
+    pub(crate) fn on_tickets_counted(&self, spent: u64) {
+        let mut state = self.state.lock().unwrap();
+        if !state.has_written && spent > 0 {
+            self.announce(Some(Stamp::Spent(spent)), &mut state);
+        }
+    }
+
+    fn announce(&self, stamp: Option<Stamp>, state: &mut State) {
+        if let Some(stamp) = stamp.filter(|&it| state.for_clients.replace(it) != Some(it)) {
+            (self.tell_clients)(stamp);
+        }
+    }
+
+    pub(crate) fn on_peers(&self, peer: ServerId, stamp: Stamp) {
+        self.state.lock().unwrap().of_peers.insert(peer, (Instant::now(), stamp));
+    }
+
+    /// An operator gives up what the store has lost.
+    pub(crate) fn accept(&self) {
+        let mut state = self.state.lock().unwrap();
+        if state.has_gone_back {
+            warn!("an operator has accepted a store that has gone back");
+            state.own = None;
+        }
+    }
+
+    pub(crate) fn for_clients(&self) -> Option<Stamp> {
+        self.state.lock().unwrap().for_clients
+    }
+
+    pub(crate) fn for_peers(&self) -> Option<Stamp> {
+        let state = self.state.lock().unwrap();
+        state.own.filter(|_| state.is_disk_vetted)
+    }
+
+    pub(crate) fn has_gone_back(&self) -> bool {
+        self.state.lock().unwrap().has_gone_back
+    }
+
+    /// Until then, the disk may be from a time that a restore of the store and the other disks has given up.
+    pub(crate) fn is_disk_vetted(&self) -> bool {
+        self.state.lock().unwrap().is_disk_vetted
+    }
+
+    /// A disk that is ahead of the store keeps to itself. One that can't find out takes part.
+    pub(crate) fn may_hear_peers(&self) -> bool {
+        let state = self.state.lock().unwrap();
+        let cannot_tell = state.own.is_none() || state.has_asked || self.started.elapsed() > START_PATIENCE;
+        state.is_disk_vetted || cannot_tell && !state.has_gone_back
+    }
+}
+
+fn checksum(stamp: Option<Stamp>) -> u64 {
+    stable_hash(&encode(&stamp))
+}

@@ -1,0 +1,154 @@
+//! Finding out whether a *twin* runs: another process with this server's id and store, such as the one whose backup this is.
+//!
+//! Each server keeps two beacons in the store, named for its *site*. One that finds those of another site deletes one, which even a
+//! full store allows, and waits to see whether it is replaced. Until then it starts no shard from the disks alone.
+
+use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, Weak};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use deputy_admin::Twin;
+use deputy_packs::{Beacon, Store, StoreError};
+use deputy_proto::{ServerId, encode, stable_hash};
+use deputy_replica::Role;
+use deputy_replica_host::Handle;
+use deputy_shard::Shard;
+use tracing::{debug, error};
+
+const BEACONS: usize = 2;
+const INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A twin that has answered may be only restarting.
+const PATIENCE_AFTER_AN_ANSWER: Duration = Duration::from_secs(3600);
+/// A listing may go on showing a beacon that has been deleted.
+const REMEMBERED_BEACONS: usize = 256;
+
+pub(crate) struct Twins {
+    store: Store,
+    server: ServerId,
+    site: u32,
+    /// This process has the right to its id.
+    is_established: AtomicBool,
+    twin: Mutex<Option<Twin>>,
+}
+
+/// What has been seen of other sites' beacons.
+#[derive(Default)]
+struct Watch {
+    seen: VecDeque<Beacon>,
+    /// Since when a twin could have seen that it lacks one, with the store answering all the while.
+    asked_at: Option<Instant>,
+    has_answered: bool,
+}
+
+/// Two processes can't have the same one at once, since only one can listen at an `address` of a network namespace.
+pub(crate) fn site(address: &str) -> io::Result<u32> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    Ok(stable_hash(&encode(&(boot, fs::metadata("/proc/self/ns/net")?.ino(), address))) as u32)
+}
+
+impl Twins {
+    pub(crate) fn new(store: Store, server: ServerId, site: u32) -> Twins {
+        Twins { store, server, site, is_established: false.into(), twin: Mutex::default() }
+    }
+
+    pub(crate) fn is_established(&self) -> bool {
+        self.is_established.load(Relaxed)
+    }
+
+    pub(crate) fn twin(&self) -> Option<Twin> {
+        *self.twin.lock().unwrap()
+    }
+
+    /// Looks for twins, and answers them, until `twins` is dropped.
+    pub(crate) fn watch(twins: &Weak<Twins>, replicas: &[Handle<Shard>]) {
+        let mut watch = Watch::default();
+        while let Some(twins) = twins.upgrade() {
+            // Then running servers have vouched for it.
+            let has_joined = |it: &Handle<Shard>| matches!(it.status().role, Role::Follower | Role::Leader);
+            twins.is_established.fetch_or(replicas.iter().any(has_joined), Relaxed);
+            let outcome = twins.look(&mut watch, Instant::now);
+            let has_looked = outcome.inspect_err(|error| debug!(%error, "cannot look for a twin")).is_ok();
+            let pause = if has_looked && twins.is_established() { INTERVAL } else { RETRY_INTERVAL };
+            drop(twins);
+            sleep(pause);
+        }
+    }
+
+    fn look(&self, watch: &mut Watch, now: impl Fn() -> Instant) -> Result<(), StoreError> {
+        let (began, asked_at) = (now(), watch.asked_at.take());
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.store.beacons(self.server)?.into_iter().partition(|it| it.site() == self.site);
+        let new = Vec::from_iter(others.iter().copied().filter(|it| !watch.seen.contains(it)));
+        let asked_at = asked_at.filter(|_| new.is_empty());
+        if !new.is_empty() && !watch.seen.is_empty() && !std::mem::replace(&mut watch.has_answered, true) {
+            error!("another process runs as this server, with the same store; stop the one that is a copy");
+        }
+        watch.seen.extend(new);
+        watch.seen.drain(..watch.seen.len().saturating_sub(REMEMBERED_BEACONS));
+
+        let is_kept_out = watch.has_answered && !self.is_established();
+        let patience = if is_kept_out { PATIENCE_AFTER_AN_ANSWER } else { PATIENCE };
+        if watch.seen.is_empty() || asked_at.is_some_and(|at| began >= at + patience) {
+            *self.twin.lock().unwrap() = None;
+            self.is_established.store(true, Relaxed);
+            self.store.delete_beacons(&others)?;
+            *watch = Watch::default();
+        } else {
+            let twin = if watch.has_answered { Twin::Runs } else { Twin::MayRun };
+            *self.twin.lock().unwrap() = Some(twin).filter(|_| watch.has_answered || !self.is_established());
+            // The one that stays has this process ask again if it is restarted.
+            self.store.delete_beacons(others.get(1..).unwrap_or_default())?;
+            watch.asked_at = Some(asked_at.unwrap_or_else(now));
+        }
+        if self.is_established() {
+            self.store.delete_beacons(own.get(BEACONS..).unwrap_or_default())?;
+            (own.len()..BEACONS).try_for_each(|_| self.store.add_beacon(self.server, self.site))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_cluster::Cluster;
+
+    use super::*;
+
+    struct Process(Twins, Watch, Instant);
+
+    impl Process {
+        fn look_after(&mut self, time: Duration) -> (bool, Option<Twin>) {
+            self.2 += time;
+            self.0.look(&mut self.1, || self.2).unwrap();
+            (self.0.is_established(), self.0.twin())
+        }
+    }
+
+    #[test]
+    fn a_server_at_another_site_goes_on_only_once_the_first_has_stopped_answering() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+        store.create().unwrap();
+        let start =
+            |site| Process(Twins::new(store.clone(), ServerId(0), site), Watch::default(), Instant::now());
+        assert_eq!(start(1).look_after(Duration::ZERO), (true, None));
+        let (mut live, mut copy) = (start(1), start(2));
+        assert_eq!(live.look_after(Duration::ZERO), (true, None), "a restart in place waits for nothing");
+
+        assert_eq!(copy.look_after(Duration::ZERO), (false, Some(Twin::MayRun)));
+        assert_eq!(live.look_after(INTERVAL), (true, None));
+        assert_eq!(copy.look_after(PATIENCE), (false, Some(Twin::Runs)));
+        assert_eq!(copy.look_after(10 * PATIENCE), (false, Some(Twin::Runs)));
+
+        let mut successor = start(2);
+        assert_eq!(successor.look_after(Duration::ZERO), (false, Some(Twin::MayRun)));
+        assert_eq!(successor.look_after(PATIENCE), (true, None));
+        assert_eq!(Vec::from_iter(store.beacons(ServerId(0)).unwrap().iter().map(|it| it.site())), [2, 2]);
+    }
+}
