@@ -56,6 +56,8 @@ pub enum LeaderCall {
     Mark(AuditId, Mark),
     /// `()`. Puts it in the log. Only a later audit shows that it has been applied.
     Repair(Repair),
+    /// `bool`: whether that has been done. Puts in the log that the packs which an override has kept may be collected.
+    ReleasePacks,
 }
 
 /// Asks each server about the shards that it holds, as they were at the audit's second mark.

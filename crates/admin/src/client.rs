@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
-use deputy_net::{BlockingLink, CredentialError, Credentials, LinkError, Purpose};
+use deputy_net::{Addresses, BlockingLink, CredentialError, Credentials, LinkError, Purpose};
 use deputy_proto::{ServerId, SessionId, ShardId};
 use deputy_shard::SessionStatus;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,8 @@ pub struct Admin {
     pub(crate) shards: u16,
     contacts: BTreeMap<ServerId, Contact>,
     leaders: BTreeMap<ShardId, ServerId>,
+    /// One of the description's servers that counts even if it has left the cluster.
+    pub(crate) readmitted: Option<ServerId>,
 }
 
 impl Admin {
@@ -37,6 +39,7 @@ impl Admin {
             shards: cluster.shards,
             contacts: cluster.servers.iter().map(contact).collect(),
             leaders: BTreeMap::new(),
+            readmitted: None,
         })
     }
 
@@ -50,8 +53,10 @@ impl Admin {
     pub fn cluster_status(&mut self) -> ClusterStatus {
         let mut statuses = ClusterStatus { servers: self.call_each(&Call::Status, |_| true) };
         if let Some(roster) = statuses.roster().cloned() {
-            self.contacts.retain(|server, _| roster.addresses.contains_key(server));
-            statuses.servers.retain(|server, _| roster.addresses.contains_key(server));
+            let counts =
+                |server: &ServerId| roster.addresses.contains_key(server) || self.readmitted == Some(*server);
+            self.contacts.retain(|server, _| counts(server));
+            statuses.servers.retain(|server, _| counts(server));
             for (server, address) in roster.addresses {
                 self.contacts.entry(server).or_insert_with(|| Contact::new(server, address));
             }
@@ -61,6 +66,11 @@ impl Admin {
         let leader = |shard| Some((shard, statuses.leader(shard)?.0));
         self.leaders = (0..self.shards).map(ShardId).filter_map(leader).collect();
         statuses
+    }
+
+    /// Those of the servers that it asks.
+    pub(crate) fn addresses(&self) -> Addresses {
+        self.contacts.values().map(|contact| (contact.server, contact.address.clone())).collect()
     }
 
     pub fn sessions(&mut self, shard: ShardId) -> Result<Vec<SessionStatus>, AdminError> {

@@ -106,6 +106,8 @@ enum Command {
     RemoveServer(servers::RemoveArgs),
     /// Let shards that would wait for good go on with a copy that is left
     Override(overrule::Args),
+    /// Let go of the file contents that were kept for the disks that an override passed over
+    ReleasePacks(deputy_cluster::ClusterOption),
     /// Go on with an object store that has been restored from a backup
     AcceptStore(store::AcceptArgs),
     /// Measure a cluster under the load of many sessions, with every answer checked
@@ -168,6 +170,7 @@ impl Command {
             Command::ReplaceServer(args) => servers::replace(args),
             Command::RemoveServer(args) => servers::remove(args),
             Command::Override(args) => overrule::run(args),
+            Command::ReleasePacks(cluster) => store::release_packs(&cluster),
             Command::AcceptStore(args) => store::accept(args),
             Command::Bench(args) => {
                 memory::keep_for_reuse();

@@ -98,6 +98,10 @@ fn print(health: &Health, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "\n  ! {problem}\n    {}.", problem.advice)?;
     }
     for shard in &health.shards {
+        if shard.load.is_some_and(|load| load.keeps_packs) {
+            let what = "keeps old packs for the disks that an override passed over. To free them: deputy release-packs";
+            writeln!(out, "\n  Shard {} {what}", shard.id)?;
+        }
         if let Some(count) = shard.load.map(|load| load.setbacks).filter(|count| *count > 0) {
             let what = "has gone back in time: mounts have known of a past that it has lost";
             writeln!(out, "\n  Shard {} {what} ({count} times).", shard.id)?;

@@ -55,7 +55,7 @@ struct Reading {
 
 impl Index {
     /// For the shard's `leader`th leader. A shared pack may be of little use for `grace` before it is withdrawn.
-    pub fn new(now: Instant, leader: u64, grace: Duration) -> Index {
+    pub fn new(now: Instant, leader: u64, first_number: u64, grace: Duration) -> Index {
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
         Index {
             sightings: Sightings::default(),
@@ -63,7 +63,7 @@ impl Index {
             inspections: Inspections::new(leader),
             repairs: Repairs::default(),
             jobs: Vec::new(),
-            next_name: PackId::shared(leader as u32, 0),
+            next_name: PackId::shared(leader as u32, first_number),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
         }

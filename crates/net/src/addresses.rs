@@ -19,7 +19,7 @@ pub type Addresses = BTreeMap<ServerId, String>;
 /// The cluster's servers. The greater roster wins, so that two of one generation also settle on one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Roster {
-    /// How many changes of membership there have been. Generation 0 is a node's own file, and never spreads.
+    /// It rises with each change of membership, and leaps with each override. Generation 0 is a node's own file, and never spreads.
     pub generation: u64,
     pub addresses: Addresses,
     /// The highest id that any server has had. Each newcomer gets a higher one, so no server past it has been removed.

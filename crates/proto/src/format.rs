@@ -15,17 +15,19 @@ use serde::{Deserialize, Serialize};
 pub enum Format {
     V6,
     V7,
+    V8,
 }
 
 impl Format {
     /// It was never logged, so a log that names no format is in this one.
     pub const OLDEST: Format = Format::V6;
-    pub const NEWEST: Format = Format::V7;
+    pub const NEWEST: Format = Format::V8;
 
     pub const fn number(self) -> u16 {
         match self {
             Format::V6 => 6,
             Format::V7 => 7,
+            Format::V8 => 8,
         }
     }
 }
@@ -38,7 +40,7 @@ impl TryFrom<u16> for Format {
     type Error = UnknownFormat;
 
     fn try_from(number: u16) -> Result<Format, UnknownFormat> {
-        let known = [Format::V6, Format::V7].into_iter().find(|format| format.number() == number);
+        let known = [Format::V6, Format::V7, Format::V8].into_iter().find(|format| format.number() == number);
         known.ok_or_else(|| UnknownFormat(number.to_string()))
     }
 }

@@ -133,6 +133,8 @@ pub struct Seen {
     pub answered: Moment,
     /// When a batch was last prepared, in this session or an earlier one. Its transaction may commit on that promise.
     pub prepared: Option<(SessionId, Moment)>,
+    /// That of the last welcome, in this session or an earlier one.
+    pub era: u64,
 }
 
 /// Records that apply atomically.
@@ -236,7 +238,7 @@ pub enum Reply {
         lease: Duration,
         /// Higher for each later leader of the shard. A client heeds only the leader whose welcome it has taken.
         term: u64,
-        /// If this has changed, a history that is gone may have collected what the unsaved batches point into.
+        /// The era's name. If this has changed, a history that is gone may have collected what the unsaved batches point into.
         era: u64,
     },
     /// Rights may be used until `sent + lease`.
@@ -461,6 +463,8 @@ pub enum Refusal {
     Overstepped(String),
     #[error("the caller's cluster.toml ({theirs}) describes another cluster than this server's ({ours})")]
     OtherCluster { theirs: ClusterIdentity, ours: ClusterIdentity },
+    #[error("the servers and the store have been restored since this client last used them; mount again")]
+    OtherHistory,
 }
 
 /// A hash of a session's certificate and label, which are the same for all sessions of one mount.

@@ -117,6 +117,10 @@ impl Operator<'_> {
                     Ok(())
                 }))
             }
+            LeaderCall::ReleasePacks => self.answer(self.shared.on_leader(shard, |replica| {
+                replica.machine_mut().release_packs();
+                Ok(replica.machine().kept_through().is_none())
+            })),
             LeaderCall::Place(servers) => {
                 if let Some(gone) = servers.iter().find(|&&server| self.shared.membership.has_left(server)) {
                     // Not for good: of two rosters of one generation, this may be the one that gives way.

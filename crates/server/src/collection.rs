@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Twin;
 use deputy_packs::{ShardSnapshot, Source};
-use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{PackId, Reference, Retired, SessionId, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
@@ -42,7 +42,8 @@ impl Source for ReplicaSource {
             self.own.with(move |replica| {
                 if replica.is_leading() {
                     let (term, survey) = (replica.applied().term, replica.machine_mut().checked_survey());
-                    drop(answer.send(survey.map(|survey| Applied { term, survey })));
+                    let kept = replica.machine().kept_through().map(|through| (through, Retired::default()));
+                    drop(answer.send(survey.map(|survey| Applied { term, survey, kept })));
                 }
             });
             if let Some(applied) = answered.recv().ok()? {
@@ -86,6 +87,8 @@ impl Source for ReplicaSource {
 struct Applied {
     term: u64,
     survey: Survey,
+    /// After an override: the last session whose packs stay, and what passes for retired, so that every shared pack does.
+    kept: Option<(SessionId, Retired)>,
 }
 
 impl ShardSnapshot for Applied {
@@ -94,11 +97,13 @@ impl ShardSnapshot for Applied {
     }
 
     fn may_yet_claim(&self, pack: PackId) -> bool {
-        self.survey.may_yet_claim(pack)
+        let is_kept =
+            self.kept.as_ref().is_some_and(|(through, _)| (SessionId(1)..=*through).contains(&pack.session));
+        is_kept || self.survey.may_yet_claim(pack)
     }
 
     fn retired(&self) -> &Retired {
-        self.survey.retired()
+        self.kept.as_ref().map_or(self.survey.retired(), |(_, none)| none)
     }
 
     fn is_whole(&self) -> bool {

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, PackId, Place, Principal,
-    QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Target,
-    Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, PackId, Place,
+    Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span,
+    Target, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +125,7 @@ pub(crate) enum Command {
         sent: Instant,
         resume: Option<SessionId>,
         label: String,
+        #[serde(with = "LoggedSeen")]
         seen: Seen,
     },
     Goodbye {
@@ -196,6 +197,24 @@ pub(crate) enum Command {
         session: SessionId,
         batch: Batch,
     },
+    /// In place of the `Hello` of a client that knows another history with the same ids. It is logged so that a deposed leader can't say so.
+    Disown {
+        conn: ConnId,
+    },
+    /// An operator lets go of the packs that were kept for the disks that an override passed over.
+    ReleasePacks,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Seen")]
+struct LoggedSeen {
+    work: Option<(SessionId, Seq)>,
+    handed_back: Seq,
+    answered: Moment,
+    prepared: Option<(SessionId, Moment)>,
+    /// The leader has dealt with it.
+    #[serde(skip)]
+    era: u64,
 }
 
 /// What `fsck` has a shard do about a change of which an override has given up half. Each states what it expects to find.

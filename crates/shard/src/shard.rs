@@ -425,6 +425,18 @@ impl Shard {
         }
     }
 
+    /// After an override, no pack of the sessions up to this may be collected, nor any shared one.
+    pub fn kept_through(&self) -> Option<SessionId> {
+        self.state.kept_through()
+    }
+
+    /// Ends that, once it is applied.
+    pub fn release_packs(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.release_packs();
+        }
+    }
+
     /// Whether this replica has passed the audit's first mark, and not yet its second.
     pub fn is_watching(&mut self, id: AuditId) -> bool {
         self.audits.is_watching(id)

@@ -6,6 +6,7 @@
 
 mod confirmed;
 mod early_grants;
+mod era_names;
 mod events;
 mod footprint;
 mod forfeit;
@@ -40,13 +41,14 @@ use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
     Answer, Format, Ino, Instant, LockPurpose, Moment, Note, PackId, Principal, QueryId, RecallId, Refusal,
-    Reply, Retired, Seen, Seq, SessionId, ShardId,
+    Reply, Retired, Seen, Seq, SessionId, ShardId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use self::confirmed::ConfirmedPacks;
+use self::era_names::EraNames;
 pub(crate) use self::events::{Closing, Event, Events};
-use self::history::History;
+use self::history::{COLD_ERAS, History};
 use self::lease_bound::LeaseBound;
 use self::locks::Locks;
 use self::numbers::Pool;
@@ -82,6 +84,11 @@ pub(crate) struct State {
     format: Format,
     time: Instant,
     history: History,
+    #[serde(skip)]
+    era_names: EraNames,
+    /// A disk that an override has passed over may need the packs of the sessions up to this, and any shared one.
+    #[serde(skip)]
+    kept_through: Option<SessionId>,
     leaders_build: Build,
     limits: Limits,
     lease_bound: LeaseBound,
@@ -154,6 +161,14 @@ impl State {
 
     pub(crate) fn era(&self) -> u64 {
         self.history.era()
+    }
+
+    pub(crate) fn era_names(&self) -> &EraNames {
+        &self.era_names
+    }
+
+    pub(crate) fn kept_through(&self) -> Option<SessionId> {
+        self.kept_through
     }
 
     /// The latest era whose ids have been reached.
@@ -261,6 +276,8 @@ impl State {
             format: Format::OLDEST,
             time: Instant::default(),
             history: History::default(),
+            era_names: EraNames::default(),
+            kept_through: None,
             leaders_build: Build::default(),
             limits: Limits::default(),
             lease_bound: LeaseBound::default(),
@@ -363,7 +380,7 @@ impl State {
                 }
                 let downtime =
                     (self.format() == Format::V6).then(|| self.history.note_date(started, self.time));
-                self.enter_era(era, downtime.unwrap_or_default());
+                self.enter_era(era, started, downtime.unwrap_or_default());
                 (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
@@ -429,6 +446,13 @@ impl State {
             Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
+            Command::Disown { conn } => {
+                self.totals.setbacks += 1;
+                events.push(|| {
+                    Event::Output(Output::Reply { conn, reply: Reply::Refused(Refusal::OtherHistory) })
+                });
+            }
+            Command::ReleasePacks => self.kept_through = None,
             Command::Repair(repair) => self.repair(repair),
             Command::Upgrade(format) => {
                 if self.format == Format::V6 {
@@ -443,10 +467,17 @@ impl State {
     /// Skips whatever ids a lost end of the log may have issued. Programs have
     /// seen those inode numbers. And a server that wakes with those entries would take the packs of a new
     /// session for the garbage of an old one with the same id.
-    fn enter_era(&mut self, era: u64, downtime: Duration) {
+    fn enter_era(&mut self, era: u64, started: Timestamp, downtime: Duration) {
         if let Some(eras) = era.checked_sub(self.history.era()).filter(|&eras| eras > 0) {
             let skip = self.history.skip(eras, downtime);
-            self.history.enter(era, skip, self.sessions.skip(skip));
+            let sessions = self.sessions.skip(skip);
+            if self.format >= Format::V8 {
+                self.era_names.enter(era, started);
+                if eras > COLD_ERAS {
+                    self.kept_through = Some(*sessions.end());
+                }
+            }
+            self.history.enter(era, skip, sessions);
             self.numbers.skip(skip);
             self.recalls.skip_leaders(skip.of(LEADERS_SKIPPED));
         }
@@ -494,7 +525,10 @@ impl State {
     ) -> Result<SessionId, Reply> {
         let Some(id) = resume else {
             let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
-            return self.sessions.open(who, label, &self.limits).ok_or_else(full);
+            let id = self.sessions.open(who, label, &self.limits).ok_or_else(full)?;
+            let base = self.era_names.pack_base(self.era());
+            self.sessions.get_mut(id).expect("just opened").begin_after(base);
+            return Ok(id);
         };
         match self.sessions.live_or_ended(id) {
             Some(session) if !session.is_owned_by(who) => Err(Reply::Refused(Refusal::NotYours(id))),

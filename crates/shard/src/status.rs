@@ -31,6 +31,8 @@ pub struct Status {
     pub dropped_since_audit: u64,
     /// Times that a client has known of a past that the shard has lost.
     pub setbacks: u64,
+    /// It keeps the packs that a disk may need which an override has passed over.
+    pub keeps_packs: bool,
     pub sessions: u64,
     /// Queries that are waiting for a right. Zero on a follower.
     pub waiting: u64,
@@ -81,6 +83,7 @@ impl Status {
             dropped_commits: totals.dropped_commits,
             dropped_since_audit: totals.dropped_since_audit,
             setbacks: totals.setbacks,
+            keeps_packs: state.kept_through().is_some(),
             sessions: state.sessions().iter().len() as u64,
             waiting: leader.map_or(0, Leader::waiting_queries) as u64,
             open_recalls: state.recalls().len() as u64,

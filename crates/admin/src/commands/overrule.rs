@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use deputy_cluster::ClusterOption;
+use deputy_net::Roster;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting};
 
@@ -16,6 +17,7 @@ const ELECTION_TIME: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server records an override with several calls to the store. One that dies meanwhile is missed by its heartbeats.
 const RECORDING_TIME: Duration = Duration::from_secs(600);
+const GENERATIONS_PER_OVERRIDE: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +26,7 @@ pub struct Args {
     /// Only this shard [default: every shard that waits]
     #[arg(long)]
     pub shard: Option<u16>,
-    /// Go on with this server's copy [default: the most complete]
+    /// Go on with this server's copy. One that has been removed joins again [default: the most complete]
     #[arg(long, value_name = "SERVER")]
     pub from: Option<u32>,
     /// Every server that does not answer. Make sure first that none of them runs
@@ -45,7 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!(AdminError::NoSuchShard(shard));
     }
     let mut admin = Admin::new(&cluster)?;
+    admin.readmitted = args.from.map(ServerId);
     let statuses = once_acquainted(&mut admin);
+    if let Some(from) = admin.readmitted.filter(|from| !statuses.servers.contains_key(from)) {
+        bail!("there is no server {from}. If it has been removed, use a cluster.toml that lists it");
+    }
     if let Some(server) = statuses.answers().find(|it| it.twin.is_some()) {
         bail!(
             "nothing was done, since server {} may also be running elsewhere; see `deputy status`",
@@ -76,6 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          --accept-data-loss"
     );
     let mut longer_notice = Duration::ZERO;
+    announce_roster(&mut admin, &statuses)?;
     for &shard in &waiting {
         match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
             Ok(Some(choice)) => {
@@ -102,6 +109,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
+}
+
+/// The disks may be too old to know the last roster, and a server that returns with that would shut the present ones out.
+/// So each override gives these a generation that no earlier history has reached.
+fn announce_roster(admin: &mut Admin, statuses: &ClusterStatus) -> anyhow::Result<()> {
+    let (known, mut addresses) = (statuses.roster().cloned().unwrap_or_default(), admin.addresses());
+    addresses.extend(known.addresses);
+    let overrides_of = |shard| {
+        let replicas = survey(statuses, ShardId(shard)).into_values().flatten();
+        replicas.map(|replica| replica.known.overrides).max()
+    };
+    let overrides: u64 = (0..admin.shards).filter_map(overrides_of).sum();
+    let generation = (known.generation + 1).max((overrides + 1) * GENERATIONS_PER_OVERRIDE);
+    let last_id = addresses.keys().copied().fold(known.last_id, ServerId::max);
+    let call = Call::Adopt(Roster { generation, addresses, last_id });
+    // A server whose disk is full follows it all the same, and the others pass it on.
+    let answers = admin.call_each::<()>(&call, |id| statuses.answers().any(|it| it.id == id));
+    answers.into_values().reduce(Result::or).transpose().map(drop).context("cannot announce the servers")
 }
 
 /// A replica that has yet to hear from one that runs may need no override, or not know its members. Those that

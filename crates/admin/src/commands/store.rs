@@ -1,9 +1,14 @@
 //! An operator's decisions about the object store.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use anyhow::ensure;
 use deputy_cluster::ClusterOption;
 
-use crate::{Admin, Call};
+use crate::{Admin, Call, LeaderCall};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct AcceptArgs {
@@ -31,5 +36,17 @@ pub fn accept(args: AcceptArgs) -> anyhow::Result<()> {
     let answers = admin.call_each::<()>(&Call::AcceptStore, |id| statuses.answers().any(|it| it.id == id));
     answers.into_values().collect::<Result<(), _>>()?;
     println!("The servers go on with this store. `deputy fsck` names the files that it lacks.");
+    Ok(())
+}
+
+pub fn release_packs(option: &ClusterOption) -> anyhow::Result<()> {
+    let cluster = option.load()?;
+    let mut admin = Admin::new(&cluster)?;
+    for shard in cluster.shard_ids() {
+        while !admin.call_leader::<bool>(shard, LeaderCall::ReleasePacks)? {
+            sleep(POLL_INTERVAL);
+        }
+    }
+    println!("The servers will delete the packs that only a disk which was passed over needs.");
     Ok(())
 }

@@ -33,6 +33,8 @@ pub enum LossCause {
     WriteBack(FsError),
     /// The shard has gone back in time, to before changes that it had confirmed. Nobody knows how many.
     GivenUp { shard: ShardId },
+    /// The servers and the store have been restored together. Every call fails from then on, so this can't be accepted.
+    Restore,
 }
 
 /// The losses that have not been accepted.

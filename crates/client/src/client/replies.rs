@@ -58,11 +58,8 @@ impl Client {
                 self.base.writeback().resize(ino, Some((number, &saved)))
             }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
-            Inbound::GivenUp => {
-                let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
-                let loss = Loss { cause, at, changes: 0, locks: 0, paths: Vec::new() };
-                self.losses.add(&mut self.base.rt, loss);
-            }
+            Inbound::GivenUp => self.add_unknown_loss(LossCause::GivenUp { shard }),
+            Inbound::Disowned => self.add_unknown_loss(LossCause::Restore),
             Inbound::Forfeited(number) => {
                 self.recalls.purges.begin_all(&mut self.base.writeback(), shard);
                 recall::on_forfeit(&mut self.base.writeback(), shard, number);
@@ -73,6 +70,11 @@ impl Client {
                 }
             }
         }
+    }
+
+    fn add_unknown_loss(&mut self, cause: LossCause) {
+        let loss = Loss { cause, at: self.base.rt.wall_time(), changes: 0, locks: 0, paths: Vec::new() };
+        self.losses.add(&mut self.base.rt, loss);
     }
 
     pub(super) fn poll_session(&mut self, shard: ShardId) {

@@ -94,6 +94,9 @@ impl Client {
 
     #[inline]
     pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
+        if self.base.sessions.is_disowned() {
+            return Err(OpError::Failed(FsError::Lost));
+        }
         let (call, state) = call.parts_mut();
         let Client { base, prefixes, findings, read_ahead, spreading, recalls, calls, losses, .. } = self;
         let mut attempt = Attempt::new(

@@ -24,7 +24,7 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
     Answer, Glimpse, INDEX_SHARD, Ino, Inquiry, Instant, Intent, LockCheck, Progress, Query, QueryId, Recall,
-    Reply, Request, Seq, ServerId, ShardId,
+    Refusal, Reply, Request, Seq, ServerId, ShardId,
 };
 
 use self::greeting::Greeting;
@@ -59,6 +59,8 @@ pub(crate) struct Sessions {
     /// False only if no stream has a hold, a transaction, or an unsaved change to a remote file. That spares most calls a search.
     are_entangled: bool,
     is_closing: bool,
+    /// The inode numbers that it knows may be other files' now, so it opens no session again.
+    is_disowned: bool,
 }
 
 /// What is left of a reply for the rest of the client to act on.
@@ -88,6 +90,8 @@ pub(crate) enum Inbound {
     Overtaken(Duration),
     /// The shard has lost work that it had confirmed.
     GivenUp,
+    /// The cluster has another history than this client knows, with the same ids. Every session has ended.
+    Disowned,
 }
 
 impl Index<ShardId> for Sessions {
@@ -121,6 +125,7 @@ impl Sessions {
             ended: Vec::new(),
             are_entangled: false,
             is_closing: false,
+            is_disowned: false,
         }
     }
 
@@ -150,6 +155,10 @@ impl Sessions {
 
     pub(crate) fn is_closing(&self) -> bool {
         self.is_closing
+    }
+
+    pub(crate) fn is_disowned(&self) -> bool {
+        self.is_disowned
     }
 
     pub(crate) fn work_count(&self) -> u64 {
@@ -202,7 +211,7 @@ impl Sessions {
         let session = &mut self.sessions[usize::from(shard.0)];
         match session.link.state() {
             LinkState::Attached { .. } => return Ok(()),
-            LinkState::Idle if !self.is_closing && session.id().is_none() => {
+            LinkState::Idle if !self.is_closing && !self.is_disowned && session.id().is_none() => {
                 rt.counters_mut().blocking_round_trips += 1;
                 session.send_hello(rt, &self.greeting);
             }
@@ -300,7 +309,7 @@ impl Sessions {
             {
                 self.queries.cancel(rt, shard);
                 self.residences.on_welcome(shard);
-                session.on_welcome(rt, (server, term), id, sent, lease);
+                session.on_welcome(rt, (server, term), (id, saved), sent, lease);
                 self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
                 session.on_saved(rt, saved);
                 if self.is_closing || session.has_left() {
@@ -347,6 +356,11 @@ impl Sessions {
                 let work = session.seen.work.take_if(|(of, _)| *of == id);
                 let promise = session.seen.prepared.take_if(|(of, _)| *of == id);
                 return (work.is_some() || promise.is_some()).then_some(Inbound::GivenUp);
+            }
+            Reply::Refused(refusal @ Refusal::OtherHistory) if !self.is_disowned => {
+                rt.emit(Event::Refused { server, refusal });
+                self.end_all_for_good(rt);
+                return Some(Inbound::Disowned);
             }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
             Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
@@ -486,10 +500,25 @@ impl Sessions {
         session.poll(rt, &self.greeting, progress)
     }
 
+    fn end_all_for_good(&mut self, rt: &mut Runtime) {
+        self.is_disowned = true;
+        for shard in self.shards() {
+            if self[shard].link.is_attached() {
+                self[shard].send_goodbye(rt);
+            }
+            self[shard].link.detach();
+            if self[shard].id().is_some() && self.ended.iter().all(|it| it.0 != shard) {
+                self.ended.push((shard, None));
+            }
+        }
+    }
+
     /// A session that has ended, and can be removed since it is known by now what that loses.
     pub(crate) fn take_ended(&mut self) -> Option<(ShardId, Option<Seq>)> {
-        let index =
-            self.ended.iter().position(|&(shard, _)| self.is_closing || !self.awaits_commit(shard))?;
+        let index = self
+            .ended
+            .iter()
+            .position(|&(shard, _)| self.is_closing || self.is_disowned || !self.awaits_commit(shard))?;
         Some(self.ended.remove(index))
     }
 
@@ -502,7 +531,16 @@ impl Sessions {
         self.abort_txns_of(rt, shard);
         self.sessions.iter_mut().for_each(|session| session.on_lost_elsewhere(rt, shard));
         self.queries.cancel(rt, shard);
-        self[shard].reset()
+        let session = &mut self.sessions[usize::from(shard.0)];
+        let stream = session.reset();
+        // Only a greeting tells it if the shard gives up what it has confirmed.
+        if (session.seen.work.is_some() || session.seen.prepared.is_some())
+            && !self.is_closing
+            && !self.is_disowned
+        {
+            session.send_hello(rt, &self.greeting);
+        }
+        stream
     }
 
     /// Says goodbye to every shard: now where the link is attached, and elsewhere once it is.

@@ -33,8 +33,6 @@ pub(crate) struct Session {
     pub(super) numbers: Numbers,
     stream: Stream,
     pub(super) seen: Seen,
-    /// That of the last welcome.
-    era: u64,
     /// Those that it has taken, and that may not be in the shard's log. The shard sees to it that they are few.
     early_grants: Vec<EarlyGrant>,
     linger: Duration,
@@ -62,7 +60,6 @@ impl Session {
             numbers: Numbers::default(),
             stream: Stream::new(config),
             seen: Seen::default(),
-            era: 0,
             early_grants: Vec::new(),
             linger: config.linger,
             space_lifetime: config.space_lifetime,
@@ -341,12 +338,14 @@ impl Session {
         &mut self,
         rt: &mut Runtime,
         (server, term): (ServerId, u64),
-        id: SessionId,
+        (id, saved): (SessionId, Seq),
         sent: Instant,
         lease: Duration,
     ) {
         probe::witness(|| Witness::Joined { shard: self.shard, session: id });
-        self.id = Some(id);
+        if self.id.replace(id).is_none() {
+            self.stream.begin_after(saved);
+        }
         self.lease.on_welcome(sent, lease);
         self.link.attach(server, term, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));
@@ -362,7 +361,7 @@ impl Session {
 
     /// Takes that of a welcome, and returns whether it is new.
     pub(super) fn enter_era(&mut self, rt: &mut Runtime, era: u64) -> bool {
-        let is_new = std::mem::replace(&mut self.era, era) != era;
+        let is_new = std::mem::replace(&mut self.seen.era, era) != era;
         if is_new {
             self.stream.on_new_era(rt);
         }
@@ -503,7 +502,12 @@ impl Session {
     pub(super) fn reset(&mut self) -> Stream {
         self.link.detach();
         self.early_grants.clear();
-        self.seen = Seen { work: self.seen.work, prepared: self.seen.prepared, ..Seen::default() };
+        self.seen = Seen {
+            work: self.seen.work,
+            prepared: self.seen.prepared,
+            era: self.seen.era,
+            ..Seen::default()
+        };
         (self.id, self.lease, self.numbers, self.flush_at, self.steady_until, self.has_left) =
             Default::default();
         self.stream.take()

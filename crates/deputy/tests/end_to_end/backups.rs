@@ -1,6 +1,7 @@
 //! Copies of disks and of the store, used on purpose or by mistake.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::{Child, Command};
 
 use deputy_cluster::Cluster;
@@ -9,7 +10,8 @@ use deputy_local::reserve_ports;
 use deputy_packs::Store;
 use deputy_proto::ServerId;
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, succeed};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, loss, succeed, syncfs};
+use crate::overrides::{admit, start};
 
 /// What `status` prints for the cluster that `file` describes, healthy or not.
 fn status_of(cluster: &TestCluster, file: &str) -> String {
@@ -39,7 +41,7 @@ fn await_beacons(cluster: &TestCluster) {
 }
 
 /// Waits until the disk of each server names marks that were written after this call.
-fn await_new_stamps(cluster: &TestCluster) {
+pub(crate) fn await_new_stamps(cluster: &TestCluster) {
     let stamps = || {
         cluster
             .description()
@@ -116,9 +118,17 @@ fn with_an_old_copy_of_the_store() -> TestCluster {
     cluster
 }
 
-fn await_the_news_that_the_store_has_gone_back(cluster: &TestCluster) {
+pub(crate) fn await_the_news_that_the_store_has_gone_back(cluster: &TestCluster) {
     eventually("every server says so", || {
         status_of(cluster, "cluster.toml").matches("has gone back").count() == cluster.servers().len()
+    });
+}
+
+pub(crate) fn accept_the_store(cluster: &TestCluster) {
+    eventually("the cluster is healthy", || {
+        // It passes over a server that is slow to answer.
+        cluster.command("accept-store --accept-data-loss").output().unwrap();
+        cluster.status()["healthy"] == true
     });
 }
 
@@ -149,11 +159,104 @@ fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted(
     assert!(fail(&mut cluster.command("accept-store")).contains("nothing was done"));
     assert_eq!(cluster.status()["available"], false);
 
-    eventually("the cluster is healthy", || {
-        // It passes over a server that is slow to answer.
-        cluster.command("accept-store --accept-data-loss").output().unwrap();
-        cluster.status()["healthy"] == true
-    });
+    accept_the_store(&cluster);
     assert_eq!(bash(root, "echo new >mnt0/new; sync -f mnt0; cat mnt1/{early,new}"), "early\nnew\n");
     assert!(fail(&mut cluster.command("fsck")).contains("/late"));
+}
+
+/// Runs the lines of the guide that begin with `first`, for each server where they name one.
+fn follow_the_guide(cluster: &TestCluster, first: &str) {
+    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let lines = guide.lines().skip_while(|line| !line.starts_with(&format!("    {first}")));
+    let steps = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+    assert!(!steps.is_empty());
+    for step in steps {
+        let places = [
+            ("/var/lib/deputy/K", "server-$K"),
+            ("/backup/K", "/backup/$K"),
+            (" /backup", " backup"),
+            (" /trial", " trial"),
+            ("/srv/", ""),
+            ("/etc/deputy", "."),
+        ];
+        let step = places.iter().fold(step.to_owned(), |step, (from, to)| step.replace(from, to));
+        assert!(!step.contains(" /"), "{step}");
+        let servers = if step.contains("$K") { "0 1 2" } else { "any" };
+        bash(cluster.layout.root(), &format!("for K in {servers}; do {step}\ndone"));
+    }
+}
+
+/// A cluster that has been backed up with the file `early`, and has started again.
+fn backed_up() -> TestCluster {
+    let cluster = TestCluster::empty();
+    succeed(cluster.up_command().args("--mounts 2 --shards 1 --small-write-bytes 0".split(' ')));
+    bash(cluster.layout.root(), &format!("echo early >mnt0/early; {DEPUTY} down .; mkdir backup"));
+    follow_the_guide(&cluster, "cp -aT /var/lib/deputy/K");
+    cluster.revive();
+    cluster
+}
+
+#[test]
+fn a_backup_that_is_tried_as_the_guide_says_serves_and_leaves_the_live_cluster_alone() {
+    let cluster = backed_up();
+    let root = cluster.layout.root();
+    follow_the_guide(&cluster, "cp -aT /backup /trial");
+    let store = deputy_cluster::Store::Directory { path: root.join("trial/store") };
+    let trial = Cluster { store, ..Cluster::load(&root.join("trial/cluster.toml")).unwrap() };
+    start_elsewhere(&cluster, trial, "trial/cluster.toml", "trial/");
+    eventually("the trial is healthy", || status_of(&cluster, "trial/cluster.toml").contains("is healthy"));
+    assert!(bash(root, &format!("{DEPUTY} fsck --cluster trial/cluster.toml")).contains("1 packs"));
+    assert_eq!(bash(root, "echo late >mnt0/late; sync -f mnt0; cat mnt1/{early,late}"), "early\nlate\n");
+    eventually("the live cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn a_mount_that_outlives_a_restore_of_disks_and_store_fails_until_it_is_mounted_again() {
+    let cluster = backed_up();
+    let root = cluster.layout.root();
+    // A start takes up to an era for each server. The one after the restore must not get past these.
+    for _ in 0..5 {
+        cluster.kill(&cluster.servers());
+        cluster.revive();
+    }
+    assert_eq!(bash(root, "echo lost >mnt0/lost; sync -f mnt0; cat mnt1/lost"), "lost\n");
+    let packs = || bash(root, "cd store/*/0; grep -lE 'lost|new' *");
+    let (lost, lost_packs) = (File::open(cluster.mount(1).join("lost")).unwrap(), packs());
+    cluster.kill(&[cluster.servers(), vec![Mount(0)]].concat());
+    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    succeed(cluster.up_command().arg("--no-wait"));
+
+    let said = || String::from_utf8(loss(&cluster.mount(1)).output().unwrap().stdout).unwrap();
+    eventually("the old mount knows", || said().contains("restored from a backup"));
+    eventually("the new one serves", || cluster.mount(0).join("early").exists());
+    bash(root, "echo new >mnt0/new; sync -f mnt0");
+    assert_ne!(packs(), lost_packs);
+    assert!(lost.read_at(&mut [0; 9], 0).is_err() && fs::read(cluster.mount(1).join("new")).is_err());
+    assert!(syncfs(&cluster.mount(1)).is_err());
+    fail(loss(&cluster.mount(1)).arg("--accept"));
+    drop(lost);
+    cluster.signal(&[Mount(1)], deputy_local::Signal::TERM, deputy_local::Condition::Dead);
+    cluster.revive();
+    assert_eq!(bash(root, "cat mnt1/*"), "early\nnew\n");
+}
+
+#[test]
+fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() {
+    let cluster = backed_up();
+    let root = cluster.layout.root();
+    admit(&cluster, "replace-server 2", 3);
+    await_new_stamps(&cluster);
+    bash(root, &format!("{DEPUTY} down .; cp cluster.toml later.toml"));
+    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    start(&cluster, &[0, 1, 2]);
+    let mut server = Command::new(DEPUTY);
+    server.args("server --id 3 --data server-3 --cluster later.toml".split(' ')).current_dir(root);
+    cluster.start(Server(3), server);
+    eventually("it knows", || {
+        status_of(&cluster, "later.toml").contains("the store of server 3 has gone back")
+    });
+    cluster.revive();
+    assert_eq!(list(&cluster.mount(0)), ["early"]);
+    assert_eq!(cluster.status()["servers"][2]["id"], 2);
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use crate::backups::{accept_the_store, await_new_stamps, await_the_news_that_the_store_has_gone_back};
 use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, succeed, syncfs, under_load};
 
 fn with_another_disk() -> (TestCluster, Cover) {
@@ -49,13 +50,13 @@ fn the_guides_way_to_move_the_store_loses_nothing() {
 #[should_panic(expected = "known issue: mv deletes packs that it has not copied")]
 fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
     let (cluster, _disk) = with_another_disk();
-    let script = "
-        echo early >mnt0/early; sync -f mnt0
-        until cp -aT store disk/store; do :; done
-        echo late >mnt0/late; sync -f mnt0
-        until rm -rf store; do :; done
-        ln -s disk/store store";
-    bash(cluster.layout.root(), script);
+    let root = cluster.layout.root();
+    bash(root, "echo early >mnt0/early; sync -f mnt0; until cp -aT store disk/store; do :; done");
+    bash(root, "echo late >mnt0/late; sync -f mnt0");
+    await_new_stamps(&cluster);
+    bash(root, "until rm -rf store; do :; done; ln -s disk/store store");
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    accept_the_store(&cluster);
     assert_eq!(fs::read(cluster.mount(1).join("early")).unwrap(), b"early\n");
     assert!(
         fs::read(cluster.mount(1).join("late")).is_ok(),

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use deputy_admin::Admin;
 use deputy_cluster::Cluster;
-use deputy_local::Node::Server;
+use deputy_local::Node::{Mount, Server};
 use deputy_local::reserve_ports;
 use deputy_proto::ServerId;
 
 use crate::harness::{TestCluster, bash, eventually, list, loss, succeed};
 use crate::shared_packs::shared_bytes;
 
-fn start(cluster: &TestCluster, servers: &[u32]) {
+pub(crate) fn start(cluster: &TestCluster, servers: &[u32]) {
     for &id in servers {
         let mut server = cluster.command(&format!("server --id {id} --checkpoint-bytes 20000"));
         server.arg("--data").arg(cluster.layout.disk(id));
@@ -50,7 +50,7 @@ fn restore_and_override(cluster: &TestCluster, stopped: &str) {
 }
 
 /// Runs `add-server` or `replace-server`, and starts the newcomer `id`.
-fn admit(cluster: &TestCluster, command: &str, id: u32) {
+pub(crate) fn admit(cluster: &TestCluster, command: &str, id: u32) {
     let address = reserve_ports(cluster.layout.root(), 1).unwrap()[0];
     scope(|scope| {
         scope.spawn(|| succeed(&mut cluster.command(&format!("{command} --address {address}"))));
@@ -164,6 +164,7 @@ fn no_file_points_into_the_holes_of_a_shared_pack_whose_compaction_an_override_g
     eventually("the pack is compacted", || shared_bytes(&cluster) < 400_000);
     cluster.kill(&[Server(2)]);
     restore_and_override(&cluster, "2");
+    succeed(&mut cluster.command("release-packs"));
 
     sleep(Duration::from_secs(3));
     job("new");
@@ -191,4 +192,89 @@ fn a_voter_and_a_server_without_a_vote_go_on_when_the_other_voter_is_gone() {
     admit(&cluster, "replace-server 1", 3);
     save(&cluster, 0, "after");
     assert_eq!(list(&cluster.mount(1).join("d")).len(), 6);
+}
+
+fn override_until_it_serves(cluster: &TestCluster, options: &str) {
+    eventually("every shard serves", || {
+        _ = cluster.command(&format!("override {options} --accept-data-loss")).output();
+        cluster.status()["available"] == true
+    });
+}
+
+#[test]
+fn the_packs_of_files_that_were_given_up_stay_until_they_are_released() {
+    let cluster = TestCluster::up_uploading_all("--mounts 1 --shards 1");
+    let is_stored =
+        |words| !bash(cluster.layout.root(), &format!("grep -rls {words} store || true")).is_empty();
+    bash(&cluster.mount(0), "mkdir d; echo in-both >old; sync -f .");
+    cluster.kill(&[Server(2)]);
+    back_up(&cluster);
+    bash(&cluster.mount(0), "echo given-up >lost; sync -f .");
+    restore_and_override(&cluster, "2");
+    cluster.kill(&[Mount(0)]);
+    // Its disk is from before the backup, so it catches up.
+    cluster.revive();
+    loss(&cluster.mount(0)).arg("--accept").output().unwrap();
+    bash(&cluster.mount(0), "rm old; echo short-lived >new; sync -f .; rm new; sync -f .");
+    eventually("the collector has been at work", || !is_stored("short-lived"));
+    assert!(is_stored("given-up") && is_stored("in-both"));
+    await_status(&cluster, "keeps old packs");
+    succeed(&mut cluster.command("release-packs"));
+    eventually("they are collected", || !is_stored("in-both"));
+}
+
+#[test]
+fn a_mount_whose_session_had_ended_hears_that_its_saved_work_was_given_up() {
+    let cluster = TestCluster::up("--mounts 1 --shards 1");
+    cluster.kill(&[Server(2)]);
+    back_up(&cluster);
+    save(&cluster, 0, "given-up");
+    succeed(&mut cluster.command("evict --label mount-0"));
+    eventually("the mount knows", || cluster.log(Mount(0)).contains("evicted"));
+    cluster.kill(&[Server(0), Server(1)]);
+    bash(cluster.layout.root(), "rm -r server-0 server-1; cp -a backup/* .");
+    start(&cluster, &[0, 1]);
+    override_until_it_serves(&cluster, "--stopped 2");
+    eventually("the mount has a loss", || cluster.metric(Mount(0), "deputy_mount_lost_records") > 0.0);
+}
+
+#[test]
+fn a_server_that_returns_with_a_roster_that_was_given_up_shuts_nobody_out() {
+    let cluster = TestCluster::up("--mounts 0 --shards 1 --store-lease 10s");
+    let root = cluster.layout.root();
+    back_up(&cluster);
+    bash(root, "cp cluster.toml backup");
+    admit(&cluster, "replace-server 1", 3);
+    cluster.kill(&cluster.servers());
+    bash(root, "rm -r server-0 server-1; mv cluster.toml later.toml; cp -a backup/* .");
+    start(&cluster, &[0, 1]);
+    override_until_it_serves(&cluster, "--stopped 2,3");
+
+    let mut server = std::process::Command::new(crate::harness::DEPUTY);
+    server.args("server --id 3 --data server-3 --cluster later.toml".split(' ')).current_dir(root);
+    cluster.start(Server(3), server);
+    let servers =
+        || Vec::from_iter(Admin::new(&cluster.description()).unwrap().cluster_status().servers.into_keys());
+    // It brings its roster after each refusal.
+    eventually("it has called many times", || {
+        assert_eq!(servers(), [0, 1, 2].map(ServerId));
+        cluster.metric(Server(0), "deputy_server_refusals_total") > 10.0
+    });
+}
+
+#[test]
+fn the_backup_of_a_server_that_has_been_replaced_can_be_gone_on_with() {
+    let cluster = TestCluster::up("--mounts 1 --shards 1");
+    let root = cluster.layout.root();
+    save(&cluster, 0, "early");
+    eventually("server 0 has applied it", || cluster.status()["shards"][0]["replicas"][0]["lag"] == 0);
+    back_up(&cluster);
+    bash(root, "cp cluster.toml backup");
+    admit(&cluster, "replace-server 0", 3);
+    cluster.kill(&cluster.servers());
+    // The roster outlives the shard, as it would on a server that holds other shards.
+    bash(root, "rm -r server-0 server-[123]/{log,checkpoints}; cp -a backup/{server-0,cluster.toml} .");
+    start(&cluster, &[0, 1, 2]);
+    override_until_it_serves(&cluster, "--from 0 --stopped 3");
+    assert_eq!(list(&cluster.mount(0).join("d")), ["early1", "early2", "early3"]);
 }

@@ -71,6 +71,9 @@ fn why(cause: LossCause) -> String {
         LossCause::GivenUp { shard } => {
             format!("shard {shard} has gone back in time, and lacks changes that it had confirmed")
         }
+        LossCause::Restore => {
+            "the servers and the store have been restored from a backup; mount again".into()
+        }
         LossCause::Eviction { shard, is_certain, was_waiting_for_store } => {
             let what = match is_certain {
                 true => format!("shard {shard} evicted this mount"),

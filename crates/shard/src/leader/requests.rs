@@ -40,6 +40,9 @@ impl Leader {
             return self.refuse(conn, limit);
         }
         let command = match (request, self.clients.session_on(conn)) {
+            (Request::Hello { seen, .. }, _) if state.era_names().clashes_with(seen.era, self.era) => {
+                Command::Disown { conn }
+            }
             (Request::Hello { sent, resume, label, seen, .. }, _) => {
                 Command::Hello { conn, who, sent, resume, label, seen }
             }

@@ -16,7 +16,8 @@ impl Leader {
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
         if self.config.id == INDEX_SHARD && self.index.is_none() {
             let (leader, grace) = (state.recalls().leader_number(), self.config.policy.shared_pack_grace);
-            self.index = Some(Index::new(self.liveness.now(), leader, grace));
+            let first_number = state.era_names().pack_base(state.era()).0;
+            self.index = Some(Index::new(self.liveness.now(), leader, first_number, grace));
             self.obey_index(state, out);
         }
     }

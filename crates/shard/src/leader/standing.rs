@@ -25,7 +25,7 @@ impl Leader {
             self.with_liveness(state, out, |liveness, shard| liveness.on_greeted(conn, session, shard));
         self.clients.attach(conn, session);
         let term = state.recalls().leader_number();
-        let era = state.era();
+        let era = state.era_names().name_of(state.era());
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease, term, era }, out);
         self.send_forfeit(session, state, out);
         self.send_saved(session, saved, out);

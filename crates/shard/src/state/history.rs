@@ -15,7 +15,7 @@ use super::skip::Skip;
 const MOMENTS_PER_ERA: u64 = 1 << 40;
 const MAX_GAPS: usize = 1024;
 /// An override goes further than this past the ids that have been reached, and a cold start not so far.
-const COLD_ERAS: u64 = 32;
+pub(super) const COLD_ERAS: u64 = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct History {

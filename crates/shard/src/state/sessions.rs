@@ -119,6 +119,11 @@ impl Session {
         (self.changes, self.last_dir) = (self.changes + changes, last_dir.unwrap_or(self.last_dir));
     }
 
+    /// Only for one that has just opened.
+    pub(super) fn begin_after(&mut self, watermark: Seq) {
+        self.saved = watermark;
+    }
+
     pub(super) fn save_handback(&mut self) {
         self.handed_back = self.handed_back.next();
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::confirmed::ConfirmedPacks;
+use super::era_names::EraNames;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
@@ -47,6 +48,8 @@ enum Item<'a> {
     Watch(Ino, SessionId),
     Format(Format),
     ConfirmedPacks(Arc<ConfirmedPacks>),
+    EraNames(Cow<'a, EraNames>),
+    KeptThrough(SessionId),
 }
 
 impl Snapshot {
@@ -128,6 +131,8 @@ impl Snapshot {
                         restored = Some(State { tree: Namespace::empty(head.id), ..head.into_owned() })
                     }
                     (Item::Format(format), Some(state)) => state.format = format,
+                    (Item::EraNames(names), Some(state)) => state.era_names = names.into_owned(),
+                    (Item::KeptThrough(session), Some(state)) => state.kept_through = Some(session),
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
@@ -164,6 +169,8 @@ impl Snapshot {
         let State { tree, rights, residents, .. } = &self.0;
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain([Item::Format(self.0.format)])
+            .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
+            .chain(self.0.kept_through.map(Item::KeptThrough))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
