@@ -27,7 +27,7 @@ pub struct ServerStatus {
     pub buffered_bytes: u64,
     /// Connections that this server ended, or never admitted, because of what came on them.
     pub refusals: u64,
-    /// The latest client or server that it has refused lately for describing another cluster.
+    /// The latest client or server that it has refused lately, for describing another cluster or for want of room.
     pub refused_node: Option<String>,
     pub client_traffic: Traffic,
     pub peer_traffic: Traffic,

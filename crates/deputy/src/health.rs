@@ -116,7 +116,7 @@ impl Health {
             }
         }
         for node in statuses.answers().filter_map(|server| server.refused_node.as_ref()) {
-            let advice = "Give that machine this cluster's cluster.toml, and start its mount or server again";
+            let advice = "Start it again with this cluster's cluster.toml, or raise the servers' limit (--max-connections)";
             health.report(format!("the servers refuse {node}"), None, advice);
         }
         health

@@ -56,7 +56,7 @@ impl MarksName {
         })
     }
 
-    fn is_sign(self) -> bool {
+    pub(crate) fn is_sign(self) -> bool {
         self.random == SIGNS && self.number > 0
     }
 

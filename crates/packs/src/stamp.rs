@@ -43,7 +43,7 @@ impl Objects {
         let Some(wanted) = MarksName::of(pack) else { return Ok(false) };
         let listed = self.list(MARKS).await?.objects;
         let mut names = listed.iter().filter_map(|(key, _)| MarksName::of(key.pack));
-        Ok(names.any(|name| name.server() == wanted.server() && name >= wanted))
+        Ok(names.any(|name| name.server() == wanted.server() && name >= wanted && !name.is_sign()))
     }
 
     fn gone_back(&self) -> StoreError {

@@ -117,8 +117,10 @@ impl Acceptor {
         let outcome = match outcome {
             Err(LinkError::Refused(refusal)) => {
                 self.shared.counters.refused(address, &refusal);
-                if let Refusal::OtherCluster { .. } = refusal
+                if let Refusal::OtherCluster { .. } | Refusal::Limit(_) = refusal
                     && let Some((role @ (Role::Client | Role::Server(_)), _)) = self.callers[slot].link.peer()
+                    // A server that redials quickly meets a limit for a moment.
+                    && (role == Role::Client || !matches!(refusal, Refusal::Limit(_)))
                 {
                     let place = address.map(|it| format!(" at {}", it.ip())).unwrap_or_default();
                     self.shared.counters.note_refused_node(format!("{role}{place}: {refusal}"));

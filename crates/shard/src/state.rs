@@ -33,6 +33,7 @@ mod two_phase;
 mod txns;
 mod verdicts;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +90,9 @@ pub(crate) struct State {
     /// A disk that an override has passed over may need the packs of the sessions up to this, and any shared one.
     #[serde(skip)]
     kept_through: Option<SessionId>,
+    /// What was kept of the sessions that overrides have ended. Those may be more at once than there are tombstones.
+    #[serde(skip)]
+    set_back: Arc<BTreeMap<SessionId, Seq>>,
     leaders_build: Build,
     limits: Limits,
     lease_bound: LeaseBound,
@@ -278,6 +282,7 @@ impl State {
             history: History::default(),
             era_names: EraNames::default(),
             kept_through: None,
+            set_back: Arc::default(),
             leaders_build: Build::default(),
             limits: Limits::default(),
             lease_bound: LeaseBound::default(),
@@ -430,6 +435,13 @@ impl State {
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {
+                if self.format >= Format::V8 {
+                    let set_back = Arc::make_mut(&mut self.set_back);
+                    set_back.extend(self.sessions.iter().map(|(id, session)| (id, session.saved())));
+                    while set_back.len() > self.limits.sessions {
+                        set_back.pop_first();
+                    }
+                }
                 let live = Vec::from_iter(self.sessions.iter().map(|(id, _)| id));
                 live.into_iter().for_each(|id| self.evict(id, EvictionReason::Setback, events));
             }
@@ -494,9 +506,9 @@ impl State {
     ) {
         let own = |id| self.sessions.live_or_ended(id).filter(|session| session.is_owned_by(who));
         let is_unknown = |id| self.history.has_skipped(id) || self.sessions.is_yet_to_open(id);
-        let lost_work = seen
-            .work
-            .filter(|&(id, saved)| is_unknown(id) || own(id).is_some_and(|session| session.saved() < saved));
+        let kept = |id| own(id).map(|session| session.saved()).or(self.set_back.get(&id).copied());
+        let lost_work =
+            seen.work.filter(|&(id, saved)| is_unknown(id) || kept(id).is_some_and(|kept| kept < saved));
         let lost_promise = seen.prepared.filter(|&(_, at)| self.history.lacks_moment(at));
         let given_up = lost_work.map(|(id, _)| id).or(lost_promise.map(|(id, _)| id));
         let is_ahead = |id: &SessionId| {

@@ -85,7 +85,9 @@ pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
     change.admit(server)?;
     change.rebalance(Some(old))?;
     change.dismiss(old)?;
-    println!("Server {new} has replaced server {old}, whose disk is no longer needed.");
+    println!(
+        "Server {new} has replaced server {old}, whose disk is needed only if an override has passed it over."
+    );
     Ok(())
 }
 
@@ -94,7 +96,9 @@ pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
     let old = member(&change, args.old)?;
     change.rebalance(Some(old))?;
     change.dismiss(old)?;
-    println!("Server {old} has left the cluster. It can be stopped, and its disk is no longer needed.");
+    println!(
+        "Server {old} has left the cluster. It can be stopped, and its disk is needed only if an override has passed it over."
+    );
     Ok(())
 }
 

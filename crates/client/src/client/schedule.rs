@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Client;
-use crate::api::{Done, Event, FsError};
+use crate::api::{Call, Done, Event, FsError};
 use crate::calls::PendingCall;
 use crate::ops::{self, Attempt};
 use crate::recall::Responder;
@@ -94,7 +94,7 @@ impl Client {
 
     #[inline]
     pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
-        if self.base.sessions.is_disowned() {
+        if self.base.sessions.is_disowned() && !matches!(call.call(), Call::ShowLoss) {
             return Err(OpError::Failed(FsError::Lost));
         }
         let (call, state) = call.parts_mut();
@@ -142,7 +142,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::api::{Call, CallId, Caller, Config};
+    use crate::api::{CallId, Caller, Config};
     use crate::fixtures::*;
 
     #[test]

@@ -334,6 +334,10 @@ impl Sessions {
                     session.send_goodbye(rt);
                 }
                 session.link.detach();
+                if let Some(kept) = saved.filter(|kept| (Seq(1)..session.stream().saved()).contains(kept)) {
+                    // Another override may give that up too.
+                    session.seen.work = Some((id, kept));
+                }
                 session.on_saved(rt, saved.unwrap_or_default());
                 self.queries.cancel(rt, shard);
                 self.end_holds(rt, shard);

@@ -18,6 +18,14 @@ fn status_of(cluster: &TestCluster, file: &str) -> String {
     bash(cluster.layout.root(), &format!("{DEPUTY} status --cluster {file} || true"))
 }
 
+/// What runs server `k` of the cluster that `file` describes, on the disk `{disks}K`.
+pub(crate) fn server(cluster: &TestCluster, k: u32, file: &str, disks: &str) -> Command {
+    let (root, mut server) = (cluster.layout.root(), Command::new(DEPUTY));
+    server.args(["server", "--id", &k.to_string(), "--data"]).arg(root.join(format!("{disks}{k}")));
+    server.arg("--cluster").arg(root.join(file));
+    server
+}
+
 /// Writes `description` to `file`, with other addresses, and starts its servers on the disks `{disks}K`.
 fn start_elsewhere(cluster: &TestCluster, mut description: Cluster, file: &str, disks: &str) {
     let root = cluster.layout.root();
@@ -26,10 +34,7 @@ fn start_elsewhere(cluster: &TestCluster, mut description: Cluster, file: &str, 
     }
     description.save(&root.join(file)).unwrap();
     for ServerId(k) in description.server_ids() {
-        let mut server = Command::new(DEPUTY);
-        server.args(["server", "--id", &k.to_string(), "--data"]).arg(root.join(format!("{disks}{k}")));
-        server.arg("--cluster").arg(root.join(file));
-        cluster.start(Server(100 + k), server);
+        cluster.start(Server(100 + k), server(cluster, k, file, disks));
     }
 }
 
@@ -98,6 +103,7 @@ fn a_mount_that_still_has_the_old_place_of_a_copied_store_saves_nothing_there() 
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let root = cluster.layout.root();
     bash(root, "echo early >mnt0/early; sync -f mnt0");
+    await_new_stamps(&cluster);
     cluster.kill(&[cluster.servers(), vec![Mount(1)]].concat());
     bash(root, r#"cp -aT store new-store; sed -i 's/"store"/"new-store"/' cluster.toml"#);
     cluster.revive();
@@ -112,6 +118,8 @@ fn a_mount_that_still_has_the_old_place_of_a_copied_store_saves_nothing_there() 
 fn with_an_old_copy_of_the_store() -> TestCluster {
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let root = cluster.layout.root();
+    // By then the store has every kind of object that servers write.
+    await_new_stamps(&cluster);
     bash(root, "echo early >mnt0/early; sync -f mnt0; until cp -aT store copy; do :; done");
     bash(root, "echo late >mnt0/late; sync -f mnt0");
     await_new_stamps(&cluster);
@@ -249,9 +257,7 @@ fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() 
     bash(root, &format!("{DEPUTY} down .; cp cluster.toml later.toml"));
     follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
     start(&cluster, &[0, 1, 2]);
-    let mut server = Command::new(DEPUTY);
-    server.args("server --id 3 --data server-3 --cluster later.toml".split(' ')).current_dir(root);
-    cluster.start(Server(3), server);
+    cluster.start(Server(3), server(&cluster, 3, "later.toml", "server-"));
     eventually("it knows", || {
         status_of(&cluster, "later.toml").contains("the store of server 3 has gone back")
     });
@@ -259,4 +265,19 @@ fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() 
     assert_eq!(list(&cluster.mount(0)), ["early"]);
     assert_eq!(cluster.status()["servers"][2]["id"], 2);
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn frozen_servers_whose_copies_have_gone_on_elsewhere_stop_when_they_thaw() {
+    let cluster = TestCluster::up("--mounts 0 --servers 1 --shards 1");
+    await_beacons(&cluster);
+    cluster.pause_every_thread(Server(0));
+    bash(cluster.layout.root(), "mkdir backup; until cp -a server-0 backup; do :; done");
+    start_elsewhere(&cluster, cluster.description(), "moved.toml", "backup/server-");
+    let is_copy_healthy = || status_of(&cluster, "moved.toml").contains("is healthy");
+    eventually("the copy serves", is_copy_healthy);
+    cluster.resume(&[Server(0)]);
+    eventually("the first has stopped", || status_of(&cluster, "cluster.toml").contains("no voter holds it"));
+    cluster.kill(&[Server(0)]);
+    eventually("the copy is healthy", is_copy_healthy);
 }

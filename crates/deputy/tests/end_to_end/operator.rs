@@ -265,3 +265,27 @@ fn status_names_a_shard_with_fewer_replicas_than_the_description_asks_for() {
     bash(cluster.layout.root(), "sed -i 's/^replicas = 1/replicas = 2/' cluster.toml");
     eventually("status says so", || fail(&mut cluster.command("status")).contains("has 1 of the 2 replicas"));
 }
+
+#[test]
+fn status_says_that_mounts_are_refused_for_want_of_room() {
+    let cluster = TestCluster::up("--servers 1 --mounts 0 --no-start");
+    cluster.set_environment_of_servers("DEPUTY_MAX_CONNECTIONS=1");
+    cluster.revive();
+    let description = cluster.description();
+    let credentials =
+        deputy_net::Credentials::load(&description.client_credentials(), description.identity()).unwrap();
+    let (server, purpose) = (&description.servers[0], deputy_net::Purpose::Sessions);
+    let patience = std::time::Duration::from_secs(60);
+    let mut links = Vec::new();
+    eventually("a client is refused", || {
+        links.push(deputy_net::BlockingLink::dial(
+            &credentials,
+            server.id,
+            &server.address.to_string(),
+            purpose,
+            patience,
+        ));
+        matches!(links.last(), Some(Err(deputy_net::LinkError::Refused(_))))
+    });
+    assert!(fail(&mut cluster.command("status")).contains("the servers refuse client at 127.0.0.1"));
+}

@@ -11,7 +11,8 @@ use deputy_local::Node::{Mount, Server};
 use deputy_local::reserve_ports;
 use deputy_proto::ServerId;
 
-use crate::harness::{TestCluster, bash, eventually, list, loss, succeed};
+use crate::backups::{await_new_stamps, server};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, list, loss, succeed};
 use crate::shared_packs::shared_bytes;
 
 pub(crate) fn start(cluster: &TestCluster, servers: &[u32]) {
@@ -250,9 +251,7 @@ fn a_server_that_returns_with_a_roster_that_was_given_up_shuts_nobody_out() {
     start(&cluster, &[0, 1]);
     override_until_it_serves(&cluster, "--stopped 2,3");
 
-    let mut server = std::process::Command::new(crate::harness::DEPUTY);
-    server.args("server --id 3 --data server-3 --cluster later.toml".split(' ')).current_dir(root);
-    cluster.start(Server(3), server);
+    cluster.start(Server(3), server(&cluster, 3, "later.toml", "server-"));
     let servers =
         || Vec::from_iter(Admin::new(&cluster.description()).unwrap().cluster_status().servers.into_keys());
     // It brings its roster after each refusal.
@@ -277,4 +276,25 @@ fn the_backup_of_a_server_that_has_been_replaced_can_be_gone_on_with() {
     start(&cluster, &[0, 1, 2]);
     override_until_it_serves(&cluster, "--from 0 --stopped 3");
     assert_eq!(list(&cluster.mount(0).join("d")), ["early1", "early2", "early3"]);
+}
+
+#[test]
+fn a_second_override_that_goes_further_back_is_another_loss() {
+    let cluster = TestCluster::up("--servers 1 --mounts 1 --shards 1");
+    let root = cluster.layout.root();
+    for backup in ["older", "newer", "newest"] {
+        bash(root, &format!("mkdir mnt0/{backup}; sync -f mnt0"));
+        cluster.pause_every_thread(Server(0));
+        bash(root, &format!("cp -a server-0 {backup}"));
+        cluster.resume(&[Server(0)]);
+    }
+    await_new_stamps(&cluster);
+    for backup in ["newer", "older"] {
+        cluster.kill(&[Server(0)]);
+        bash(root, &format!("rm -r server-0; mv {backup} server-0"));
+        start(&cluster, &[0]);
+        override_until_it_serves(&cluster, "");
+        eventually("the mount has a loss", || cluster.metric(Mount(0), "deputy_mount_lost_records") > 0.0);
+        accept_loss(&cluster.mount(0));
+    }
 }

@@ -1,12 +1,13 @@
 //! A shard's state at one log index, for checkpoints, catching up, checking and collecting packs.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, SessionId, ShardId, Xattrs,
+    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, Seq, SessionId, ShardId, Xattrs,
     decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,7 @@ enum Item<'a> {
     ConfirmedPacks(Arc<ConfirmedPacks>),
     EraNames(Cow<'a, EraNames>),
     KeptThrough(SessionId),
+    SetBack(Arc<BTreeMap<SessionId, Seq>>),
 }
 
 impl Snapshot {
@@ -133,6 +135,7 @@ impl Snapshot {
                     (Item::Format(format), Some(state)) => state.format = format,
                     (Item::EraNames(names), Some(state)) => state.era_names = names.into_owned(),
                     (Item::KeptThrough(session), Some(state)) => state.kept_through = Some(session),
+                    (Item::SetBack(sessions), Some(state)) => state.set_back = sessions,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
@@ -171,6 +174,7 @@ impl Snapshot {
             .chain([Item::Format(self.0.format)])
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
             .chain(self.0.kept_through.map(Item::KeptThrough))
+            .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))

@@ -176,3 +176,19 @@ fn a_repair_replaces_no_inode_and_takes_no_number_that_may_yet_be_used() {
     rig.join();
     assert!(repair(&mut rig, ungranted), "the new era has skipped it");
 }
+
+#[test]
+fn a_client_is_told_of_work_that_was_given_up_though_its_tombstone_has_been_crowded_out() {
+    let (mut rig, mut config) = (Rig::new(), config(5 * SECOND));
+    let [client, _, _] = [(); 3].map(|()| rig.join());
+    config.policy.limits.tombstones = 1;
+    rig.shard = Shard::restore(config, rig.shard.snapshot());
+    rig.shard.lead(Instant::default(), 64);
+    rig.shard.on_setback();
+    let (session, (sent, label, in_touch_for)) = (SessionId(1), Default::default());
+    let seen = Seen { work: Some((session, Seq(1))), ..Seen::default() };
+    rig.send(client, Request::Hello { sent, resume: Some(session), label, in_touch_for, seen });
+    let has = |is_it: fn(&Reply) -> bool| rig.replies(client).iter().any(is_it);
+    assert!(has(|it| matches!(it, Reply::Ended { saved: None, .. })), "it has a tombstone");
+    assert!(has(|it| matches!(it, Reply::GivenUp { .. })));
+}
