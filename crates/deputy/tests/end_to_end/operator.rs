@@ -233,11 +233,11 @@ fn and_no_longer_once_it_is_back_though_nothing_changes() {
 
 #[test]
 fn status_says_so_while_an_idle_clusters_store_has_no_room_for_a_pack() {
-    let cluster = TestCluster::up("--mounts 0 --shards 1");
-    let (store, copy) = (cluster.layout.root().join("store"), cluster.scratch().join("store"));
-    crate::harness::bash(&store, &format!("cp -a . {}", copy.display()));
+    let cluster = TestCluster::empty();
+    let store = cluster.layout.root().join("store");
     let small = crate::harness::Cover::new(store.clone(), "size=32m");
-    crate::harness::bash(&copy, &format!("cp -a . {0}; head -c 28M /dev/zero >{0}/filler", store.display()));
+    succeed(cluster.up_command().args(["--mounts", "0", "--shards", "1"]));
+    bash(&store, "head -c 28M /dev/zero >filler");
     eventually("status is told", || cluster.status()["problems"].to_string().contains("a pack's size"));
     std::fs::remove_file(store.join("filler")).unwrap();
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
