@@ -217,6 +217,9 @@ impl Change {
     /// Fails if another change has begun. Each announces before it moves a shard, so only the latest goes on.
     fn statuses(&mut self) -> anyhow::Result<ClusterStatus> {
         let statuses = self.admin.cluster_status();
+        if let Some(restated) = statuses.roster().filter(|newest| newest.restates(&self.roster)) {
+            self.roster = self.roster.clone().max(restated.clone());
+        }
         ensure!(
             statuses.roster().is_none_or(|newest| *newest <= self.roster),
             "someone else has changed the cluster's servers; run this again once they have finished"

@@ -26,6 +26,22 @@ pub struct Roster {
     pub last_id: ServerId,
 }
 
+impl Roster {
+    const GENERATIONS_PER_OVERRIDE: u64 = 1_000_000;
+
+    /// The generation that follows this one if the shards have then had so many `overrides` in all.
+    pub fn generation_after(&self, overrides: u64) -> u64 {
+        let leaps = overrides.saturating_sub(self.generation / Self::GENERATIONS_PER_OVERRIDE).max(1);
+        self.generation + leaps * Self::GENERATIONS_PER_OVERRIDE
+    }
+
+    /// Whether only overrides have come since `earlier`, and have changed no server.
+    pub fn restates(&self, earlier: &Roster) -> bool {
+        self.addresses == earlier.addresses
+            && self.generation.abs_diff(earlier.generation).is_multiple_of(Self::GENERATIONS_PER_OVERRIDE)
+    }
+}
+
 /// An address that `name` has. Blocks if it takes a name server.
 ///
 /// IPv4 is preferred, so that a server and its clients choose alike among `localhost`'s two.

@@ -17,7 +17,6 @@ const ELECTION_TIME: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server records an override with several calls to the store. One that dies meanwhile is missed by its heartbeats.
 const RECORDING_TIME: Duration = Duration::from_secs(600);
-const GENERATIONS_PER_OVERRIDE: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -115,17 +114,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// So each override gives these a generation that no earlier history has reached.
 fn announce_roster(admin: &mut Admin, statuses: &ClusterStatus) -> anyhow::Result<()> {
     let (known, mut addresses) = (statuses.roster().cloned().unwrap_or_default(), admin.addresses());
-    addresses.extend(known.addresses);
+    addresses.extend(known.addresses.clone());
     let overrides_of = |shard| {
         let replicas = survey(statuses, ShardId(shard)).into_values().flatten();
         replicas.map(|replica| replica.known.overrides).max()
     };
     let overrides: u64 = (0..admin.shards).filter_map(overrides_of).sum();
-    let generation = (known.generation + 1).max((overrides + 1) * GENERATIONS_PER_OVERRIDE);
+    let generation = known.generation_after(overrides + 1);
     let last_id = addresses.keys().copied().fold(known.last_id, ServerId::max);
     let call = Call::Adopt(Roster { generation, addresses, last_id });
+    let usual = std::mem::replace(&mut admin.timeout, PATIENCE);
     // A server whose disk is full follows it all the same, and the others pass it on.
     let answers = admin.call_each::<()>(&call, |id| statuses.answers().any(|it| it.id == id));
+    admin.timeout = usual;
     answers.into_values().reduce(Result::or).transpose().map(drop).context("cannot announce the servers")
 }
 

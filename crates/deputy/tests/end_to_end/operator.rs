@@ -269,8 +269,9 @@ fn status_names_a_shard_with_fewer_replicas_than_the_description_asks_for() {
 #[test]
 fn status_says_that_mounts_are_refused_for_want_of_room() {
     let cluster = TestCluster::up("--servers 1 --mounts 0 --no-start");
-    cluster.set_environment_of_servers("DEPUTY_MAX_CONNECTIONS=1");
-    cluster.revive();
+    let mut server = cluster.command("server --id 0 --max-connections 1");
+    server.arg("--data").arg(cluster.layout.disk(0));
+    cluster.start(Node::Server(0), server);
     let description = cluster.description();
     let credentials =
         deputy_net::Credentials::load(&description.client_credentials(), description.identity()).unwrap();

@@ -209,6 +209,9 @@ fn a_crowd_that_calls_at_once_gets_its_own_replies() {
     eventually("each has saved a batch", || {
         dialer.turn(None).unwrap();
         while let Some(event) = dialer.poll_event() {
+            if let DialEvent::Stamp(_) = event {
+                continue;
+            }
             let DialEvent::Reply { client, reply, .. } = event else { panic!("{event:?}") };
             match reply {
                 Reply::Welcome { sent, .. } => {
