@@ -16,7 +16,7 @@ use crate::key::{Key, NewKey, nonce};
 use crate::store::Objects;
 use crate::tries::Failure;
 use crate::whole::{self, Contents};
-use crate::{Beacon, Store, StoreError};
+use crate::{Store, StoreError};
 
 /// What the names of tickets have in place of a random number.
 pub(crate) const TICKETS: SessionId = SessionId(1);
@@ -47,9 +47,10 @@ impl MarksName {
         self.server
     }
 
+    /// Beacons are named as remainders are.
     pub(crate) fn of(pack: PackId) -> Option<MarksName> {
         let (server, number) = (ServerId(pack.batch.0 as u32), pack.batch.0 >> 32);
-        (pack.session != TICKETS && Beacon::of(pack).is_none()).then_some(MarksName {
+        (pack.session != TICKETS && pack != pack.remainder()).then_some(MarksName {
             server,
             number,
             random: pack.session,

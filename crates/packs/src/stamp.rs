@@ -6,19 +6,11 @@ use std::time::{Duration, Instant};
 
 use deputy_proto::Stamp;
 use futures_util::future::try_join_all;
-use parking_lot::Mutex;
 
 use crate::backend::MARKS;
 use crate::key::Key;
-use crate::store::Objects;
+use crate::store::{ExpectedStamp, Objects};
 use crate::{MarksName, Store, StoreError};
-
-#[derive(Default)]
-pub(crate) struct ExpectedStamp {
-    stamp: Mutex<Option<Stamp>>,
-    /// When the latest look began, if it found the stamp.
-    found_at: Mutex<Option<Instant>>,
-}
 
 impl Objects {
     /// Fails unless the store has the stamp that is expected, or had within `max_age`.

@@ -4,11 +4,12 @@ use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
-use deputy_proto::{PackId, ShardId};
+use deputy_proto::{PackId, ShardId, Stamp};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::backend::{DISCARD_PATIENCE, Slice};
@@ -19,7 +20,6 @@ use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
 use crate::read_back::ReadBack;
-use crate::stamp::ExpectedStamp;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -150,6 +150,13 @@ pub(crate) struct Objects {
     name: String,
     cluster: String,
     pub(crate) expected: ExpectedStamp,
+}
+
+#[derive(Default)]
+pub(crate) struct ExpectedStamp {
+    pub(crate) stamp: Mutex<Option<Stamp>>,
+    /// When the latest look began, if it found the stamp.
+    pub(crate) found_at: Mutex<Option<Instant>>,
 }
 
 enum Backend {
