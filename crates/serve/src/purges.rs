@@ -4,19 +4,26 @@
 //! and a drop that met one would wait for the read. So the drop goes around them. They hold no bytes that anybody can use.
 //!
 //! The drop waits for earlier requests, though not for long. It then *overtakes* them: a read is held after all, and must be made again.
+//!
+//! The kernel sends only so many reads ahead, and locks the pages of the next unseen. So only a few are held, and the rest refused.
 
 use std::ops::Range;
 
 use deputy_client::{CallId, Purge};
-use deputy_kernel_cache::NodeId;
+use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::Ino;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
+
+/// For one file, before those that no thread waits for are refused.
+const MAX_HELD: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Purges {
     /// Those that have a purge, or a request that keeps pages locked.
     files: FxHashMap<Ino, File>,
+    /// Counts the reads that have passed a purge.
+    passes: u64,
     pub(crate) doubted: Doubted,
 }
 
@@ -44,13 +51,16 @@ impl Doubted {
 struct File {
     purge: Option<Purge>,
     requests: FxHashMap<CallId, Request>,
-    /// Counts the requests that have got in the way of a drop, or out of it.
-    obstacles: u64,
+    /// The count of passes at its last.
+    last_pass: u64,
     /// The client core has been told that the pages are gone.
     is_dropped: bool,
 }
 
+#[derive(Default)]
 struct Request {
+    reader: Option<Tid>,
+    is_refused: bool,
     pages: Range<u64>,
     is_in_way: bool,
     /// A read that has its bytes waits only for this machine.
@@ -60,7 +70,7 @@ struct Request {
 impl File {
     fn overtake(&mut self, is_over: bool) {
         for request in self.requests.values_mut().filter(|it| is_over || !it.has_bytes) {
-            self.obstacles += u64::from(!std::mem::replace(&mut request.is_in_way, true));
+            request.is_in_way = true;
         }
     }
 }
@@ -91,46 +101,53 @@ impl Purges {
         self.files.get(&ino).is_some_and(|file| file.purge.is_some())
     }
 
-    /// Returns whether it is held.
-    pub(crate) fn enter_read(&mut self, ino: Ino, id: CallId, pages: Range<u64>) -> bool {
+    /// Returns whether that has refused others. A thread that sends a read is not waiting for its earlier ones.
+    pub(crate) fn enter_read(&mut self, ino: Ino, (id, thread): (CallId, Tid), pages: Range<u64>) -> bool {
         self.with(ino, |file| {
-            let is_in_way = file.purge.is_some();
-            file.obstacles += u64::from(is_in_way);
-            file.requests.insert(id, Request { pages, is_in_way, has_bytes: false });
-            is_in_way
+            let (is_in_way, reader) = (file.purge.is_some(), Some(thread));
+            let refuses = is_in_way && file.requests.len() >= MAX_HELD && thread.is_visible();
+            if refuses {
+                for (&other, request) in &mut file.requests {
+                    request.is_refused |= other < id && request.reader == reader;
+                }
+            }
+            file.requests.insert(id, Request { reader, pages, is_in_way, ..Request::default() });
+            refuses
         })
+    }
+
+    pub(crate) fn is_refused(&self, ino: Ino, id: CallId) -> bool {
+        self.files[&ino].requests[&id].is_refused
     }
 
     /// It is never held. It may wait all the same, for the right to write.
     pub(crate) fn enter_write_back(&mut self, ino: Ino, id: CallId, pages: Range<u64>) {
-        self.with(ino, |file| {
-            file.requests.insert(id, Request { pages, is_in_way: false, has_bytes: false })
-        });
+        self.with(ino, |file| file.requests.insert(id, Request { pages, ..Request::default() }));
     }
 
     /// Whether the read may be made. A purge must then wait for it, like any that came before.
     /// One that `is_urgent` passes a purge that can still begin again.
     pub(crate) fn try_pass(&mut self, ino: Ino, id: CallId, is_urgent: bool) -> bool {
-        self.with(ino, |file| {
-            let request = file.requests.get_mut(&id).expect("it has entered");
-            if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
-                (request.is_in_way, request.has_bytes) = (false, false);
-                file.obstacles += 1;
-            }
-            !request.is_in_way
-        })
+        let file = self.files.get_mut(&ino).expect("it has entered");
+        let request = file.requests.get_mut(&id).expect("it has entered");
+        if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
+            (request.is_in_way, request.has_bytes) = (false, false);
+            self.passes += u64::from(file.purge.is_some());
+            file.last_pass = self.passes;
+        }
+        !request.is_in_way
     }
 
     pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId) {
         self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = true));
     }
 
-    /// Whether the drop that was planned at so many `obstacles` has missed nothing.
-    pub(crate) fn try_finish(&mut self, purge: Purge, obstacles: u64) -> bool {
+    /// Whether the drops that began at so many [`passes`](Self::passes) have missed nothing.
+    pub(crate) fn try_finish(&mut self, purge: Purge, passes: Option<u64>) -> bool {
         let Some(file) = self.files.get_mut(&purge.ino).filter(|file| file.purge == Some(purge)) else {
-            return true;
+            return passes.is_none_or(|passes| passes == self.passes);
         };
-        file.is_dropped = file.obstacles == obstacles;
+        file.is_dropped = Some(file.last_pass) <= passes;
         file.is_dropped
     }
 
@@ -152,16 +169,19 @@ impl Purges {
     }
 
     /// `None` once the purge is over.
-    pub(crate) fn obstacles(&self, purge: Purge) -> Option<u64> {
-        self.files.get(&purge.ino).filter(|file| file.purge == Some(purge)).map(|file| file.obstacles)
+    pub(crate) fn passes(&self, purge: Purge) -> Option<u64> {
+        self.during(purge).map(|_| self.passes)
     }
 
-    /// The obstacles so far, and the pages that none of those has.
-    pub(crate) fn plan(&self, purge: Purge) -> (u64, Vec<Range<u64>>) {
-        let file = self.files.get(&purge.ino).filter(|file| file.purge == Some(purge));
-        let in_way = file.into_iter().flat_map(|file| file.requests.values()).filter(|it| it.is_in_way);
+    /// The pages of `stretch` that no request in the way has. `None` once the purge is over.
+    pub(crate) fn plan(&self, purge: Purge, stretch: &Range<u64>) -> Option<Vec<Range<u64>>> {
+        let in_way = self.during(purge)?.requests.values().filter(|it| it.is_in_way);
         let locked = RangeSet::from_iter(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
-        (file.map_or(0, |file| file.obstacles), locked.gaps(&(0..u64::MAX)).collect())
+        Some(locked.gaps(stretch).collect())
+    }
+
+    fn during(&self, purge: Purge) -> Option<&File> {
+        self.files.get(&purge.ino).filter(|file| file.purge == Some(purge))
     }
 }
 
@@ -170,18 +190,21 @@ mod tests {
     use super::*;
 
     const FILE: Ino = Ino(7);
-    const PURGE: Purge = Purge { ino: FILE, number: 1 };
+    const PURGE: Purge = Purge { ino: FILE, number: 1, has_more: false };
+    const ALL: &Range<u64> = &(0..u64::MAX);
 
     #[test]
     fn a_drop_goes_around_held_reads_and_then_around_all_that_it_has_overtaken() {
         let mut purges = Purges::default();
-        assert!(!purges.enter_read(FILE, CallId(1), 0..1));
+        assert!(!purges.enter_read(FILE, (CallId(1), Tid(1)), 0..1));
         purges.begin(PURGE);
-        assert!(purges.enter_read(FILE, CallId(2), 4..5) && !purges.try_pass(FILE, CallId(2), false));
+        assert!(
+            !purges.enter_read(FILE, (CallId(2), Tid(1)), 4..5) && !purges.try_pass(FILE, CallId(2), false)
+        );
         purges.enter_write_back(FILE, CallId(3), 6..7);
-        assert_eq!(purges.plan(PURGE), (1, vec![0..4, 5..u64::MAX]));
+        assert_eq!(purges.plan(PURGE, ALL), Some(vec![0..4, 5..u64::MAX]));
         purges.overtake(PURGE);
-        assert_eq!(purges.plan(PURGE), (3, vec![1..4, 5..6, 7..u64::MAX]));
+        assert_eq!(purges.plan(PURGE, ALL), Some(vec![1..4, 5..6, 7..u64::MAX]));
         assert!(!purges.try_answer(FILE, CallId(1)));
         purges.end(FILE);
         for id in [1, 2].map(CallId) {
@@ -195,15 +218,36 @@ mod tests {
     fn an_urgent_read_has_a_purge_begin_again_unless_that_has_dropped_its_pages() {
         let mut purges = Purges::default();
         purges.begin(PURGE);
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
-        assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, 2));
-        assert!(purges.try_finish(PURGE, 3) && !purges.try_pass(FILE, CallId(2), true));
+        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, (CallId(id), Tid(1)), 0..1));
+        assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, Some(0)));
+        assert!(purges.try_finish(PURGE, Some(1)) && !purges.try_pass(FILE, CallId(2), true));
+    }
+
+    #[test]
+    fn a_purge_that_is_no_longer_waited_for_begins_again_if_a_read_has_passed_it() {
+        let mut purges = Purges::default();
+        purges.begin(PURGE);
+        let passes = purges.passes(PURGE);
+        purges.enter_read(FILE, (CallId(1), Tid(1)), 0..1);
+        assert!(purges.try_pass(FILE, CallId(1), true) && purges.try_answer(FILE, CallId(1)));
+        purges.end(FILE);
+        assert!(!purges.try_finish(PURGE, passes) && purges.try_finish(PURGE, purges.passes(PURGE)));
+    }
+
+    #[test]
+    fn of_many_held_reads_only_the_last_of_each_thread_is_kept() {
+        let (mut purges, last) = (Purges::default(), 2 * MAX_HELD as u64);
+        purges.begin(PURGE);
+        for id in 0..=last {
+            purges.enter_read(FILE, (CallId(id), Tid(if id == 0 { 1 } else { 2 })), id..id + 1);
+        }
+        assert!((0..=last).filter(|&id| !purges.is_refused(FILE, CallId(id))).eq([0, last]));
     }
 
     #[test]
     fn a_read_is_answered_during_a_purge_that_waits_for_it_and_never_after_one() {
         let mut purges = Purges::default();
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
+        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, (CallId(id), Tid(1)), 0..1));
         purges.begin(PURGE);
         assert!(purges.try_answer(FILE, CallId(1)));
         purges.end(FILE);

@@ -46,6 +46,8 @@ pub enum Event {
 pub struct Purge {
     pub ino: Ino,
     pub number: u64,
+    /// Set it to tell `on_purged` that only a further part of the pages has gone. The right is then kept for longer.
+    pub has_more: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -96,6 +96,8 @@ impl Recalls {
             && let Some(holdup) = sessions.holdup(shard, now, now)
         {
             holdup
+        } else if open().any(|open| self.purges.is_advancing(open.recall.ino, now)) {
+            Progress::Purging
         } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
         } else {

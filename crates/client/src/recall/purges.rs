@@ -20,33 +20,51 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Purges {
-    /// With each, its number, and until when it is waited for.
-    open: BTreeMap<Ino, (u64, Instant)>,
+    open: BTreeMap<Ino, OpenPurge>,
     last: u64,
     /// For each shard, the end of the last lease that has run out.
     lapses: BTreeMap<ShardId, Instant>,
+}
+
+struct OpenPurge {
+    number: u64,
+    /// It is waited for until then.
+    until: Instant,
+    /// The mount has said that some pages have gone, and more are to follow.
+    is_long: bool,
+    /// It has done so since `until` was set.
+    has_advanced: bool,
 }
 
 impl Purges {
     /// Begins one if need be, and returns until when the right on `ino` must be kept for it.
     ///
     /// A starved thread can keep a page locked for any time. No deadline comes before the lease's end, so to wait for half
-    /// of what is left gets nobody evicted.
+    /// of what is left gets nobody evicted. That wait starts again whenever the purge has advanced.
     pub(super) fn ensure(&mut self, wb: &mut Writeback<'_>, shard: ShardId, ino: Ino) -> Instant {
         let now = wb.rt.now();
         let wait = MAX_WAIT.min(wb.sessions[shard].lease_expires_at().since(now) / 2);
+        if let Some(open) = self.open.get_mut(&ino)
+            && std::mem::take(&mut open.has_advanced)
+        {
+            open.until = now + wait;
+        }
         self.begin(wb.rt, ino, now + wait)
+    }
+
+    pub(super) fn is_advancing(&self, ino: Ino, now: Instant) -> bool {
+        self.open.get(&ino).is_some_and(|open| open.is_long && open.until > now)
     }
 
     fn begin(&mut self, rt: &mut Runtime, ino: Ino, until: Instant) -> Instant {
         let new = || {
             self.last += 1;
-            rt.emit(Event::Purge(Purge { ino, number: self.last }));
-            (self.last, until)
+            rt.emit(Event::Purge(Purge { ino, number: self.last, has_more: false }));
+            OpenPurge { number: self.last, until, is_long: false, has_advanced: false }
         };
-        let (_, end) = self.open.entry(ino).or_insert_with(new);
-        *end = until.min(*end);
-        *end
+        let open = self.open.entry(ino).or_insert_with(new);
+        open.until = until.min(open.until);
+        open.until
     }
 
     /// The rights from `shard` may be taken, or have been, with no recall. Call before its session is forgotten.
@@ -94,15 +112,16 @@ impl Purges {
     }
 
     pub(crate) fn on_purged(&mut self, purge: Purge) {
-        if let Some((_, until)) = self.open.get_mut(&purge.ino).filter(|(number, _)| *number == purge.number)
-        {
-            *until = Instant::default();
+        let Some(open) = self.open.get_mut(&purge.ino).filter(|it| it.number == purge.number) else { return };
+        (open.is_long, open.has_advanced) = (purge.has_more, purge.has_more);
+        if !purge.has_more {
+            open.until = Instant::default();
         }
     }
 
     /// Ends those that are waited for no longer, unless their file `is_recalled`.
     pub(super) fn end_finished(&mut self, rt: &mut Runtime, is_recalled: impl Fn(Ino) -> bool) {
-        self.open.retain(|&ino, &mut (_, until)| {
+        self.open.retain(|&ino, &mut OpenPurge { until, .. }| {
             if until > rt.now() {
                 rt.set_timer(until);
             } else if !is_recalled(ino) {

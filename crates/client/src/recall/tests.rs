@@ -56,7 +56,7 @@ fn with_an_open_file() -> Rig {
     rig
 }
 
-const PURGE: Purge = Purge { ino: FILE, number: 1 };
+const PURGE: Purge = Purge { ino: FILE, number: 1, has_more: false };
 
 /// The lease ends after 60 s.
 #[test]
@@ -85,6 +85,23 @@ fn the_last_right_on_an_open_file_goes_once_its_pages_have_or_half_of_the_lease_
         let is_over =
             std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::PurgeOver { .. }));
         assert_eq!([!wb.cache.contains(FILE), is_over], [goes; 2]);
+    }
+}
+
+#[test]
+fn a_right_is_kept_for_as_long_as_its_purge_advances_and_the_shard_is_told_why() {
+    let mut rig = with_an_open_file();
+    let mut recalls = recall(&mut rig, RecallKind::Revoke);
+    for (millis, advances, is_kept) in [(9000, true, true), (18_000, true, true), (28_000, false, false)] {
+        rig.writeback().rt.set_now(at(millis));
+        if advances {
+            recalls.purges.on_purged(Purge { has_more: true, ..PURGE });
+        }
+        Responder::new(rig.writeback(), &Calls::default(), &mut Prefixes::default())
+            .acknowledge_ready(&mut recalls);
+        let wb = rig.writeback();
+        let is_told = recalls.progress(SHARD, wb.sessions, ms(millis)) == Progress::Purging;
+        assert_eq!([wb.cache.contains(FILE), is_told], [is_kept; 2]);
     }
 }
 

@@ -2,16 +2,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use deputy_local::Node;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::mm::ProtFlags;
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, succeed, syncfs};
+use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, succeed, syncfs, under_load};
 use crate::loss::{cluster_with, lose, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -122,4 +124,27 @@ fn lost_bytes_leave_the_pages_of_a_file_whose_removal_is_lost_too() {
     accept_loss(&mount);
     syncfs(&mount).unwrap();
     assert_eq!(fs::read(&path).unwrap(), b"old\n");
+}
+
+#[test]
+fn a_mapping_shows_another_mounts_write_while_a_thread_reads_its_file_ahead() {
+    const SIZE: u64 = 256 << 20;
+    const STEP: u64 = 128 << 10;
+    let cluster = three_mounts();
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    let writer = File::create(there).unwrap();
+    writer.set_len(SIZE + 8192).unwrap();
+    let reader = File::open(here).unwrap();
+    let (mapping, steps) = (Mapping::at(&reader, SIZE, ProtFlags::READ).unwrap(), AtomicU64::new(0));
+    let read_ahead = |_| {
+        let offset = steps.fetch_add(1, Ordering::Relaxed) * STEP % SIZE;
+        fadvise(&reader, offset, NonZeroU64::new(4096), Advice::WillNeed).unwrap();
+    };
+    under_load(1, read_ahead, || {
+        for round in 1..=20 {
+            assert_eq!(mapping.load(0), round - 1);
+            writer.write_all_at(&[round], SIZE).unwrap();
+        }
+    });
+    assert_ne!(steps.into_inner(), 0);
 }

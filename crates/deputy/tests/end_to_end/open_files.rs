@@ -19,14 +19,18 @@ use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fa
 
 const PAGE: usize = 4096;
 
-/// A shared mapping of a file's first two pages.
+/// A shared mapping of two of a file's pages, usually the first.
 pub(crate) struct Mapping(*mut u8);
 
 #[expect(unsafe_code, reason = "a mapping that others change has no safe form")]
 impl Mapping {
     pub(crate) fn new(file: &File, access: ProtFlags) -> Result<Mapping, Errno> {
+        Mapping::at(file, 0, access)
+    }
+
+    pub(crate) fn at(file: &File, offset: u64, access: ProtFlags) -> Result<Mapping, Errno> {
         // SAFETY: the kernel chooses the address.
-        unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, MapFlags::SHARED, file, 0) }
+        unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, MapFlags::SHARED, file, offset) }
             .map(|start| Mapping(start.cast()))
     }
 

@@ -10,7 +10,7 @@ use deputy_client::Purge;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::Ino;
 use deputy_proto::probe::{self, Defence};
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, select_all};
 
 use super::hold::Holds;
 use super::{Origin, Server};
@@ -21,8 +21,18 @@ use crate::host::{Host, Job};
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a drop waits for a request that has pages locked. It is well within what the client core waits for the drop.
 const PATIENCE: Duration = Duration::from_millis(100);
-/// Each leaves a thread or two waiting in the kernel. After so many the right goes, and the last drop ends when it can.
-const MAX_DETOURS: u32 = 256;
+/// After this long a drop is begun again around the requests that have got in its way. Each may leave a thread waiting, so this doubles.
+const FIRST_LOOK: Duration = Duration::from_micros(200);
+/// A large file's pages are dropped a stretch at a time. The client core goes on waiting while those are being finished.
+const STRETCH_BYTES: u64 = 8 << 20;
+const MAX_STRETCHES: u64 = 1024;
+
+/// All the pages of a file of that size. The last come first, so that a program which reads ahead is met only once.
+fn stretches(size: u64) -> impl Iterator<Item = Range<u64>> {
+    let len = (size / MAX_STRETCHES + 1).next_multiple_of(STRETCH_BYTES);
+    let last = size.saturating_sub(1) / len;
+    (0..=last).rev().map(move |n| n * len..if n == last { u64::MAX } else { (n + 1) * len })
+}
 
 impl<H: Host> Server<H> {
     /// For [`Event::Purge`](deputy_client::Event::Purge).
@@ -40,8 +50,8 @@ impl<H: Host> Server<H> {
 
     fn finish_purge_now(&self, purge: Purge) {
         let mut purges = self.purges.lock();
-        let (obstacles, _) = purges.plan(purge);
-        purges.try_finish(purge, obstacles);
+        let passes = purges.passes(purge);
+        purges.try_finish(purge, passes);
         drop(purges);
         self.host.purged(purge);
     }
@@ -57,40 +67,49 @@ impl<H: Host> Server<H> {
         self.purge_waiters.lock().get(&ino).cloned().unwrap_or_default()
     }
 
+    /// It goes on to its end even if the client core stops waiting.
     pub(super) async fn purge(&self, purge: Purge) {
-        let node = NodeId::of(purge.ino);
-        for _ in 0..MAX_DETOURS {
-            let (obstacles, free) = self.purges.lock().plan(purge);
-            let dropped = async {
-                for pages in free {
-                    self.host.drop_pages(node, pages).await;
+        let mut reported = u64::MAX;
+        loop {
+            let passes = self.purges.lock().passes(purge);
+            for stretch in stretches(self.inspect_cache(|cache| cache.size(purge.ino))) {
+                self.drop_around_requests(purge, &stretch).await;
+                if (1..reported).contains(&stretch.start) {
+                    reported = stretch.start;
+                    self.host.purged(Purge { has_more: true, ..purge });
                 }
-                self.let_readers_pass(purge.ino).await;
-                // After another mount's change, their sizes would be old ones.
-                self.await_cutters(purge.ino, Tid(0), u64::MAX).await;
-            };
-            if let Either::Left(_) = select(pin!(dropped), pin!(self.next_obstacle(purge, obstacles))).await
-                && self.purges.lock().try_finish(purge, obstacles)
-            {
+            }
+            self.let_readers_pass(purge.ino).await;
+            // After another mount's change, their sizes would be old ones.
+            self.await_cutters(purge.ino, Tid(0), u64::MAX).await;
+            if self.purges.lock().try_finish(purge, passes) {
                 return self.host.purged(purge);
             }
-            probe::reached("mount: a purge went around a request");
         }
-        self.finish_purge_now(purge);
-        self.host.drop_pages(node, 0..u64::MAX).await;
     }
 
-    async fn next_obstacle(&self, purge: Purge, obstacles: u64) {
-        loop {
-            let progress = self.waiters_for_purge(purge.ino).next_progress();
-            let now = self.purges.lock().obstacles(purge);
-            match now {
-                None => return std::future::pending().await,
-                Some(now) if now != obstacles => return,
-                Some(_) => {}
+    /// Any of its drops that ends will do, since no page is filled meanwhile.
+    async fn drop_around_requests(&self, purge: Purge, stretch: &Range<u64>) {
+        let drop_all = |free: Vec<Range<u64>>| async move {
+            for pages in free {
+                self.host.drop_pages(NodeId::of(purge.ino), pages).await;
             }
-            if let Either::Right(_) = select(progress, pin!(self.host.sleep(PATIENCE))).await {
+        };
+        let mut planned = self.purges.lock().plan(purge, stretch).unwrap_or_else(|| vec![stretch.clone()]);
+        let (mut drops, mut pause) = (vec![Box::pin(drop_all(planned.clone()))], FIRST_LOOK);
+        while matches!(select(select_all(&mut drops), pin!(self.host.sleep(pause))).await, Either::Right(_)) {
+            pause = PATIENCE.min(2 * pause);
+            if pause == PATIENCE {
                 self.purges.lock().overtake(purge);
+            }
+            let Some(free) = self.purges.lock().plan(purge, stretch) else {
+                select_all(drops).await;
+                return;
+            };
+            if free != planned {
+                probe::reached("mount: a purge went around a request");
+                drops.push(Box::pin(drop_all(free.clone())));
+                planned = free;
             }
         }
     }
@@ -109,7 +128,7 @@ impl<H: Host> Server<H> {
         reserves: bool,
         read: impl Fn() -> F,
     ) -> Result<T> {
-        if self.purges.lock().enter_read(ino, origin.id, pages) {
+        if self.purges.lock().enter_read(ino, (origin.id, origin.request.thread), pages) {
             self.waiters_for_purge(ino).wake_all();
         }
         let outcome = async {
@@ -130,16 +149,15 @@ impl<H: Host> Server<H> {
         outcome.await.inspect_err(|_| self.purges.lock().leave(ino, origin.id))
     }
 
-    /// Waits until the file has no purge, or a cut seems to be waiting for these pages. Fails if its thread is being killed, or the mount is leaving.
+    /// Waits until the file has no purge, or a cut seems to be waiting for these pages. Fails if it is refused, its thread is being killed, or the mount is leaving.
     async fn wait_out(&self, origin: Origin, ino: Ino) -> Result<()> {
         let mut is_urgent = false;
         loop {
             let progress = self.waiters_for_purge(ino).next_progress();
             if self.purges.lock().try_pass(ino, origin.id, is_urgent) {
-                if is_urgent {
-                    self.waiters_for_purge(ino).wake_all();
-                }
                 return Ok(());
+            } else if self.purges.lock().is_refused(ino, origin.id) {
+                return Err(Errno::AGAIN);
             }
             if let Either::Right(_) = select(progress, pin!(self.host.sleep(WAIT_INTERVAL))).await {
                 if self.host.is_dying(origin.request.thread) {
