@@ -208,13 +208,17 @@ impl OpenModes {
         opens.filter(|open| open.client == client).for_each(|open| open.suspend(now, false));
     }
 
-    /// Whether another client has done what this descriptor's mode would have kept it from, but for a forfeit.
+    /// Whether another client has done what this descriptor's mode would have kept it from, but for a forfeit or an eviction.
     pub(crate) fn was_violated(&self, client: ClientId, ino: Ino, handle: Handle) -> bool {
         let mut opens = self.files.get(&ino).into_iter().flatten();
         opens.find(|open| (open.client, open.handle) == (client, handle)).is_some_and(|open| {
-            open.suspended.as_ref().is_some_and(|it| {
-                open.mode.executes && it.is_written || self.has_had_rival(client, ino, open.mode, it.since)
-            })
+            let mut writers = self.written.get(&ino).into_iter().flatten();
+            let is_written = writers.any(|(&it, &at)| it != client && open.ended.is_some_and(|end| at > end));
+            open.mode.executes && is_written
+                || open.suspended.as_ref().is_some_and(|it| {
+                    open.mode.executes && it.is_written
+                        || self.has_had_rival(client, ino, open.mode, it.since)
+                })
         })
     }
 
