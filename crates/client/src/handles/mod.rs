@@ -186,8 +186,14 @@ impl Handles {
     pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
         match self.files.get(&ino).filter(|file| file.mode().reserves()) {
             Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
-            None => self.needs_fresh_pages(ino),
+            None => self.needs_fresh_pages(ino) || self.unprotected_programs(ino).next().is_some(),
         }
+    }
+
+    /// The descriptors that run it and keep no writer out, as after an eviction.
+    fn unprotected_programs(&self, ino: Ino) -> impl Iterator<Item = Handle> {
+        let modes = self.files.get(&ino).into_iter().flat_map(|file| &file.modes);
+        modes.filter(|(it, mode)| self.descriptors[it].runs && !mode.executes).map(|&(it, _)| it)
     }
 
     /// Whether any of its descriptors allows stores through a mapping.
@@ -212,7 +218,8 @@ impl Handles {
     /// This client no longer holds `ino`, which had these `extents` and this `size`.
     pub(crate) fn on_released(&mut self, ino: Ino, extents: Extents, size: u64) {
         let Some(file) = self.files.get_mut(&ino) else { return };
-        let is_run = file.mode().executes || self.suspended.contains_key(&ino);
+        let is_run =
+            file.modes.iter().any(|(it, _)| self.descriptors[it].runs) || self.suspended.contains_key(&ino);
         file.program = is_run.then(|| Box::new((extents.clone(), size)));
         file.mapped.iter_mut().for_each(|mapped| mapped.on_released(extents.clone(), size));
     }
@@ -236,10 +243,13 @@ impl Handles {
         let Some(file) = self.files.get_mut(&ino) else { return false };
         file.mapped.iter_mut().for_each(|mapped| mapped.on_regained(extents, size));
         let program = file.program.take();
-        let Some(suspended) = self.suspended.remove(&ino) else { return false };
+        let suspended = self.suspended.remove(&ino).unwrap_or_default();
         let is_rewritten = program.is_some_and(|was| was.1 != size || !was.0.iter().eq(extents.iter()));
-        self.outdated.extend((is_rewritten && nlink == 0).then_some(ino));
-        let violated = suspended.resume(&mut file.modes, is_rewritten, elsewhere);
+        let mut violated = suspended.resume(&mut file.modes, is_rewritten, elsewhere);
+        if is_rewritten {
+            violated.extend(self.unprotected_programs(ino));
+            self.outdated.extend((nlink == 0 || !violated.is_empty()).then_some(ino));
+        }
         violated
             .iter()
             .for_each(|handle| self.descriptors.get_mut(handle).expect("it has a mode").has_lost = true);

@@ -548,7 +548,6 @@ fn with_a_lost_file(use_it: impl FnOnce(&File)) {
 
 /// It keeps its pages through an eviction, as a program does, and a read within its size sends no request.
 #[test]
-#[should_panic(expected = "known issue: old bytes from a library")]
 fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_bytes() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
@@ -567,8 +566,25 @@ fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_byte
     writer.write_all_at(b"x", 100).and_then(|()| writer.sync_all()).unwrap();
     cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    fs::write(cluster.mount(0).join("other"), "").unwrap();
-    assert_ne!(read().ok(), Some([0]), "known issue: old bytes from a library");
+    eventually("its page has gone", || read().ok() != Some([0]));
+    assert_eq!(errno_of(read()), Some(Errno::IO));
+}
+
+/// An eviction ends its protection from writers for good.
+#[test]
+fn a_library_outlasts_an_eviction_but_gives_no_old_bytes_once_it_is_overwritten() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
+    write_library(&here, 128 << 10);
+    syncfs(&cluster.mount(0)).unwrap();
+    let library = File::open(&here).unwrap();
+    let read = || errno_of(library.read_exact_at(&mut [0; 832], 0));
+    assert_eq!(read(), None);
+    succeed(&mut cluster.command("evict --label mount-0"));
+    eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
+    assert_eq!((errno_of(File::open(&here)), read()), (None, None));
+    File::options().write(true).open(&there).unwrap().write_all_at(b"x", 100).unwrap();
+    eventually("its page has gone", || read() == Some(Errno::IO));
 }
 
 /// The pages are filled through a reader, which reserves nothing.
