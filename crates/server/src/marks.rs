@@ -399,6 +399,7 @@ impl Marks {
             self.record_eras(&eras).inspect_err(|error| debug!(%error, "cannot record a cold start"))?;
             *read_at = Instant::now();
         }
+        self.is_reading_wanted.fetch_or(known.iter().any(|(_, status)| status.is_reading_due), Relaxed);
         if *read_at <= Instant::now()
             || self.is_extra_reading_due()
             || known.iter().any(|(_, status)| status.mark.is_none())

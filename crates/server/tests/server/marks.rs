@@ -113,3 +113,26 @@ fn an_override_ends_the_wait_for_marks_that_cannot_be_read() {
         await_leader(&cluster, ROOT_SHARD);
     }
 }
+
+#[test]
+fn a_short_store_lease_has_the_store_read_more_often_than_every_ten_seconds() {
+    let mut cluster = TestCluster::described(1, 1, |_| ());
+    cluster.description.store_lease = Duration::from_secs(5);
+    cluster.found(FIRST);
+    let (mut writer, mut begun) =
+        (MarksWriter::new(Store::open(&cluster.description).unwrap(), ServerId(1)), 0);
+    let mut await_reading = || {
+        begun += 1;
+        let record =
+            (Vec::<ServerId>::new(), BTreeMap::from([(ROOT_SHARD, Mark { begun, ..Mark::default() })]), 0u64);
+        writer.write(encode(&record).into()).unwrap();
+        eventually("it has read that", || {
+            cluster.status(FIRST).shards[0].replica.mark.filter(|it| it.begun == begun)
+        });
+    };
+    eventually("one reading soon follows another", || {
+        let began = std::time::Instant::now();
+        (0..2).for_each(|_| await_reading());
+        (began.elapsed() < Duration::from_secs(8)).then_some(())
+    });
+}
