@@ -6,7 +6,9 @@ use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
 
 use deputy_local::Node;
 use rustix::fs::{Advice, fadvise};
@@ -147,4 +149,38 @@ fn a_mapping_shows_another_mounts_write_while_a_thread_reads_its_file_ahead() {
         }
     });
     assert_ne!(steps.into_inner(), 0);
+}
+
+/// A `stat` during an `ftruncate` puts the size in doubt. A page that is refused ends the test with `SIGBUS`.
+#[test]
+fn stores_below_the_end_of_a_file_that_only_grows_all_succeed_beside_a_stat() {
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let path = cluster.mount(0).join("f");
+    fs::write(&path, [0; 8]).unwrap();
+    let file = open_both_ways(&path);
+    let (is_growing, start) = (AtomicBool::new(true), Barrier::new(4));
+    thread::scope(|scope| {
+        let (file, is_growing, start) = (&file, &is_growing, &start);
+        for byte in 0..3 {
+            scope.spawn(move || {
+                let mapping = Mapping::new(file, ProtFlags::WRITE).unwrap();
+                mapping.store(byte, 1);
+                start.wait();
+                while is_growing.load(Ordering::Relaxed) {
+                    mapping.store(byte, 1);
+                    thread::yield_now();
+                }
+            });
+        }
+        start.wait();
+        let mut grown = Ok(());
+        under_load(
+            1,
+            |_| drop(file.metadata()),
+            || grown = (9..1000).try_for_each(|size| file.set_len(size)),
+        );
+        is_growing.store(false, Ordering::Relaxed);
+        grown.unwrap();
+    });
+    assert_eq!(fs::read(&path).unwrap()[..4], [1, 1, 1, 0]);
 }

@@ -95,6 +95,10 @@ impl<H: Host> Server<H> {
             Box::pin(self.follow_stores(origin, ino)).await?;
         }
         let _unstable = set.size.map(|_| self.sizes.unstable(origin, ino));
+        let before = match set.size.is_some() && self.inspect_cache(|cache| cache.may_hide_data(ino)) {
+            true => Some(Box::pin(self.call(origin, op::GetAttr { ino })).await?),
+            false => None,
+        };
         let stat = if Box::pin(self.may_undo_write(origin, request)).await {
             let stat = self.call(origin, op::GetAttr { ino }).await?;
             if set.size != Some(stat.attr.size) {
@@ -119,7 +123,10 @@ impl<H: Host> Server<H> {
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
             cache.setattr(node, &stat);
-            cache.may_zero(known);
+            // From the true old end on, the file has only zeros too. A fill that waited for that would be in its way, and be refused.
+            if !before.is_some_and(|it| it.version == stat.version && known == Some(it.attr.size)) {
+                cache.may_zero(known);
+            }
             attr_reply(&stat)
         };
         Ok(self.reply(origin, say).await)
