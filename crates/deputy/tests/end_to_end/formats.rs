@@ -1,4 +1,4 @@
-//! What an earlier release stored opens whole. `tests/formats/README.md` says what the recorded cluster holds.
+//! What an earlier release stored opens whole. `tests/formats/README.md` says what the recorded clusters hold.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,10 +13,6 @@ use deputy_shard::Shard;
 use crate::harness::{TestCluster, bash, eventually, succeed};
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-
-fn format_6() -> TestCluster {
-    recorded("6.tar.xz")
-}
 
 /// The cluster as its crash left it, with ports that are free here.
 fn recorded(archive: &str) -> TestCluster {
@@ -62,7 +58,15 @@ fn stored_bytes(cluster: &TestCluster) -> u64 {
 
 #[test]
 fn the_recorded_format_6_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
-    let cluster = format_6();
+    holds_a_prepared_transaction_and_resident_bytes(recorded("6.tar.xz"));
+}
+
+#[test]
+fn the_recorded_format_7_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
+    holds_a_prepared_transaction_and_resident_bytes(recorded("7.tar.xz"));
+}
+
+fn holds_a_prepared_transaction_and_resident_bytes(cluster: TestCluster) {
     let snapshots = [0, 1].map(|shard| {
         let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
         checkpoint::read::<Shard>(file).unwrap().snapshot
@@ -73,7 +77,15 @@ fn the_recorded_format_6_checkpoints_hold_a_prepared_transaction_and_resident_by
 
 #[test]
 fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
-    let cluster = format_6();
+    opens_whole_twice(recorded("6.tar.xz"));
+}
+
+#[test]
+fn a_crashed_format_7_cluster_opens_whole_and_again_after_another_crash() {
+    opens_whole_twice(recorded("7.tar.xz"));
+}
+
+fn opens_whole_twice(cluster: TestCluster) {
     start(&cluster);
     assert_is_whole(&cluster, &cluster.mount(0), &[]);
     succeed(&mut cluster.command("fsck"));
@@ -83,7 +95,15 @@ fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
 
 #[test]
 fn a_format_6_cluster_whose_log_ends_in_an_unsaved_batch_opens_with_each_file_in_one_place() {
-    let cluster = recorded("6-busy.tar.xz");
+    opens_with_each_file_in_one_place(recorded("6-busy.tar.xz"));
+}
+
+#[test]
+fn a_format_7_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_place() {
+    opens_with_each_file_in_one_place(recorded("7-busy.tar.xz"));
+}
+
+fn opens_with_each_file_in_one_place(cluster: TestCluster) {
     start(&cluster);
     let expected = String::from_iter((0..8).map(|n| format!("file {n}\n")));
     assert_eq!(bash(&cluster.mount(0), "cat */file* | sort"), expected);
@@ -92,7 +112,15 @@ fn a_format_6_cluster_whose_log_ends_in_an_unsaved_batch_opens_with_each_file_in
 
 #[test]
 fn a_blank_server_catches_up_with_two_format_6_disks() {
-    let cluster = format_6();
+    brings_a_blank_server_up_to_date(recorded("6.tar.xz"));
+}
+
+#[test]
+fn a_blank_server_catches_up_with_two_format_7_disks() {
+    brings_a_blank_server_up_to_date(recorded("7.tar.xz"));
+}
+
+fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
     fs::remove_dir_all(cluster.layout.disk(2)).unwrap();
     start(&cluster);
     eventually("all have caught up", || cluster.status()["healthy"] == true);
@@ -102,7 +130,15 @@ fn a_blank_server_catches_up_with_two_format_6_disks() {
 
 #[test]
 fn a_format_6_cluster_goes_on_with_new_numbers_and_checkpoints() {
-    let cluster = format_6();
+    goes_on_with_new_numbers_and_checkpoints(recorded("6.tar.xz"));
+}
+
+#[test]
+fn a_format_7_cluster_goes_on_with_new_numbers_and_checkpoints() {
+    goes_on_with_new_numbers_and_checkpoints(recorded("7.tar.xz"));
+}
+
+fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     let environment = "DEPUTY_CHECKPOINT_BYTES=2000";
     cluster.set_environment_of_servers(environment);
     start(&cluster);
@@ -123,7 +159,15 @@ fn a_format_6_cluster_goes_on_with_new_numbers_and_checkpoints() {
 
 #[test]
 fn format_6_packs_are_rewritten_and_deleted_as_their_files_go() {
-    let cluster = format_6();
+    collects_its_packs(recorded("6.tar.xz"));
+}
+
+#[test]
+fn format_7_packs_are_rewritten_and_deleted_as_their_files_go() {
+    collects_its_packs(recorded("7.tar.xz"));
+}
+
+fn collects_its_packs(cluster: TestCluster) {
     let hasty = Cluster { shared_pack_grace: std::time::Duration::from_secs(3), ..cluster.description() };
     hasty.save(&cluster.layout.cluster_file()).unwrap();
     let before = stored_bytes(&cluster);
