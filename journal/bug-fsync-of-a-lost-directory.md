@@ -1,0 +1,13 @@
+# `fsync` of a lost directory succeeded once the loss was accepted
+
+**Found by** a tester of dropped sessions.
+
+**Cause.** A loss marked only the descriptors of files, and did not count a directory as hit when a name in it was lost.
+
+**Fix.** A descriptor fails for good if its `fsync` would have saved any of the lost work. For a directory that is all which fails, since no other request names its descriptor. A program that wants to go on opens it again.
+
+The oracle demands the failure: without the fix 78 of 2,300 seeds broke that. Both judges now allow `EIO` for such a sync after the acceptance, as they did for files.
+
+**Test.** `loss::fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too`.
+
+**Left.** `syncfs` through such a descriptor succeeds after the acceptance. Its request names no descriptor.
