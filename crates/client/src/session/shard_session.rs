@@ -16,6 +16,8 @@ use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
 use crate::stream::{Diversion, Hold, Reach, Stream, Window};
 
+/// No change waits longer for a renewal, however rare those are.
+const LONGEST_TRICKLE: Duration = Duration::from_secs(1);
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const NEAR: Duration = Duration::from_millis(250);
@@ -104,7 +106,11 @@ impl Session {
             // A steady trickle shares a packet and a commit with each renewal. So a client that trickles changes to
             // many shards costs little more than an idle one.
             let is_steady = self.link.is_attached() && rt.now() < self.steady_until;
-            let at = if is_steady { self.lease.renew_at() } else { rt.now() + self.linger };
+            let at = if is_steady {
+                self.lease.renew_at().min(rt.now() + LONGEST_TRICKLE.max(self.linger))
+            } else {
+                rt.now() + self.linger
+            };
             rt.set_timer(*self.flush_at.insert(at));
         }
         &mut self.stream
