@@ -250,6 +250,7 @@ impl Paths {
             Answer::Glimpse(_) => "glimpse".to_owned(),
             Answer::Moved(home) => format!("moved to shard{home}"),
             Answer::Finished => "finished".to_owned(),
+            Answer::Stalled => "stalled".to_owned(),
             Answer::Flushed => "flushed".to_owned(),
             Answer::Gone => "gone".to_owned(),
             Answer::Numbers(range) => format!("{} inode numbers", range.end.0 - range.start.0),

@@ -303,6 +303,10 @@ impl CallState {
         self.found = None;
     }
 
+    pub(crate) fn forget_stall(&mut self) {
+        self.answers.retain(|(_, answer)| !matches!(answer, Answer::Stalled));
+    }
+
     pub(crate) fn note_found(&mut self, target: Target) {
         self.found = Some(target);
     }

@@ -212,11 +212,11 @@ impl<'a> Attempt<'a> {
         }
         self.wb.sessions.ensure_attached(self.wb.rt, shard)?;
         self.wb.ensure_released(shard, ino, &Span::Whole)?;
-        if !self.wb.sessions.queries().has_room() {
-            return Ok(Wait::QuerySlot);
+        if let Some(wait) = self.wait_for_slot(ino) {
+            return Ok(wait);
         }
         let query = self.right_query(ino, intent, Duration::ZERO);
-        Ok(self.wb.sessions.query(self.wb.rt, shard, ticket, query))
+        Ok(self.send_query(shard, ino, query))
     }
 
     fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
@@ -238,14 +238,34 @@ impl<'a> Attempt<'a> {
         if let Some(open) = self.query_to_await(ino, &intent) {
             return Ok(Wait::Answer(open));
         }
-        if !self.wb.sessions.queries().has_room() {
-            return Ok(Wait::QuerySlot);
+        if let Some(wait) = self.wait_for_slot(ino) {
+            return Ok(wait);
         }
         if let Some(span) = self.span_to_await(ino, &intent) {
             self.wb.ensure_released(shard, ino, &span)?;
         }
         let query = self.right_query(ino, intent, now.since(self.call.began()));
-        Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
+        Ok(self.send_query(shard, ino, query))
+    }
+
+    fn has_stalled(&self, ino: Ino) -> bool {
+        self.call.answers_about(ino).any(|it| matches!(it, Answer::Stalled))
+    }
+
+    /// Queries that have stalled before leave half of the slots to others.
+    fn wait_for_slot(&self, ino: Ino) -> Option<Wait> {
+        let queries = self.wb.sessions.queries();
+        let crowded_by = self.has_stalled(ino).then(|| queries.oldest_of_too_many_repeats()).flatten();
+        crowded_by.map(Wait::Answer).or((!queries.has_room()).then_some(Wait::QuerySlot))
+    }
+
+    fn send_query(&mut self, shard: ShardId, ino: Ino, query: Query) -> Wait {
+        let wait = self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query);
+        if let (true, Wait::Answer(id)) = (self.has_stalled(ino), &wait) {
+            self.call.forget_stall();
+            self.wb.sessions.note_repeat(*id);
+        }
+        wait
     }
 
     /// Unsaved work keeps the rights that it used, for as long as an outage lasts. Idle ones then go back by themselves.

@@ -137,6 +137,10 @@ impl Sessions {
         usize::from(shard.0) < self.sessions.len()
     }
 
+    pub(crate) fn note_repeat(&mut self, query: QueryId) {
+        self.queries.note_repeat(query);
+    }
+
     pub(crate) fn queries(&self) -> &Queries {
         &self.queries
     }

@@ -18,6 +18,8 @@ pub(crate) struct OpenQuery {
     /// The call that sent it, which may have ended since.
     pub(crate) owner: Option<Ticket>,
     pub(crate) subject: Subject,
+    /// The shard has sent an earlier one back as [stalled](Answer::Stalled).
+    is_repeat: bool,
     /// How many parts have come ahead of its answer, and what they make.
     parts: Option<Box<(u32, Bulk)>>,
 }
@@ -69,7 +71,7 @@ impl Queries {
             Query::Announce { ino, .. } => Subject::Announcement(*ino),
         };
         self.last_id = self.last_id.next();
-        self.open.insert(self.last_id, OpenQuery { shard, owner, subject, parts: None });
+        self.open.insert(self.last_id, OpenQuery { shard, owner, subject, is_repeat: false, parts: None });
         self.last_id
     }
 
@@ -111,6 +113,15 @@ impl Queries {
 
     pub(crate) fn has_room(&self) -> bool {
         self.open.len() < MAX_QUERIES
+    }
+
+    pub(super) fn note_repeat(&mut self, id: QueryId) {
+        self.open.entry(id).and_modify(|query| query.is_repeat = true);
+    }
+
+    pub(crate) fn oldest_of_too_many_repeats(&self) -> Option<QueryId> {
+        let repeats = self.open.values().filter(|query| query.is_repeat).count();
+        self.find(|query| query.is_repeat).filter(|_| repeats >= MAX_QUERIES / 2)
     }
 
     /// A query whose grant would serve `intent` too.

@@ -156,6 +156,10 @@ impl Queues {
         self.counts.len()
     }
 
+    pub(super) fn count_of(&self, session: SessionId) -> usize {
+        self.counts.get(&session).copied().unwrap_or(0)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.counts.is_empty()
     }

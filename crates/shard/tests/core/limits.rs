@@ -99,12 +99,16 @@ fn flushes_do_not_pile_up_behind_a_holder_that_is_held_up() {
     let mut rig = Rig::new();
     let (holder, reader) = (rig.join(), rig.join());
     rig.take_root(holder);
+    let is_no_failure = |reply: &Reply| match reply {
+        Reply::Answer { answer, .. } => *answer == deputy_proto::Answer::Stalled,
+        _ => true,
+    };
     for _ in 0..2 * MAX_QUERIES {
-        rig.ask(reader, Ino::ROOT, Intent::Stat);
+        assert!(rig.ask(reader, Ino::ROOT, Intent::Stat).iter().all(is_no_failure));
         rig.wait(SECOND / 4, &[holder, reader]);
     }
-    // No query fails for the outage, so each that waits has its flush. Those go when the queries do.
-    assert_eq!(rig.shard.status().open_recalls as usize, MAX_QUERIES);
+    // No query fails for the outage. Most are sent back, and each that waits has its flush. Those go when the queries do.
+    assert!((1..16).contains(&rig.shard.status().open_recalls), "{:?}", rig.shard.status());
     for _ in 0..100 {
         rig.greet(reader);
         rig.ask(reader, Ino::ROOT, Intent::Stat);

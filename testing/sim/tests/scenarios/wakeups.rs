@@ -94,3 +94,48 @@ fn one_input_retries_only_so_many_calls_and_the_timer_brings_the_rest() {
     }
     assert!(client.counters().retries >= calls);
 }
+
+#[test]
+fn hundreds_of_calls_that_wait_for_the_store_hold_up_no_stat_of_a_saved_file() {
+    let (mut world, a, b) = cluster();
+    let files = must(&mut world, a, async |fs| {
+        let mut files = Vec::new();
+        for n in 0..=CALLS {
+            files.push(fs.touch(&format!("f{n}")).await?);
+        }
+        fs.syncfs().await.and(Ok(files))
+    });
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| {
+        for n in 1..=CALLS {
+            let file = fs.open(fs.stat(&format!("f{n}")).await?.ino).await?;
+            fs.append(file, vec![n as u8; 4000]).await.and(fs.close(file).await)?;
+        }
+        Ok(())
+    });
+    let stat = |world: &mut World, ino| {
+        world.spawn(b, async move |fs| fs.call(deputy_client::op::GetAttr { ino }).await)
+    };
+    let waiting = Vec::from_iter(files[1..].iter().map(|&ino| stat(&mut world, ino)));
+    world.run_for(secs(10));
+    assert!(waiting.iter().all(|it| !it.is_done()));
+
+    let of_saved = stat(&mut world, files[0]);
+    assert!(world.run_until(secs(5), |_| of_saved.is_done()));
+    world.set_store_stalled(false);
+    waiting.into_iter().for_each(|task| assert_eq!(world.join(task).unwrap().attr.size, 4000));
+    assert_eq!(evictions(&mut world), 0);
+}
+
+#[test]
+fn a_trickle_of_changes_is_sent_within_a_second_however_long_the_recall_timeout() {
+    let (mut world, a, _) =
+        cluster_with(Settings { recall_timeout: secs(60), ..Settings::default() }, |_| ());
+    let inodes = |world: &World| world.shard(ShardId(0)).namespace().usage().inodes;
+    let before = inodes(&world);
+    for n in 0..100 {
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/{n}")).await);
+        world.run_for(deputy_sim::millis(100));
+        assert!(inodes(&world) + 12 > before + n, "after {n} files");
+    }
+}
