@@ -268,3 +268,15 @@ fn clients_agree_on_the_times_of_a_directory_that_one_got_whole_with_an_older_na
     });
     assert!(were_hidden.contains(&true));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a writer that has left unheard hides the times")]
+fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye() {
+    let (mut world, a, b) = cluster();
+    share(&mut world, [a, b]);
+    must(&mut world, a, async |fs| fs.save().await);
+    world.crash_client(a);
+    syncfs(&mut world, b).unwrap();
+    world.run_for(secs(30));
+    assert_eq!(attr(&mut world, b).nlink, 8, "known issue: a writer that has left unheard hides the times");
+}
