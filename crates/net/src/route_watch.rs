@@ -23,7 +23,8 @@ pub struct RouteWatch {
     until: Instant,
     /// When the latest urgent message was sent.
     urged_at: Option<Instant>,
-    is_retransmitting: bool,
+    /// The bytes acknowledged at the last look, if the socket was retransmitting then.
+    retransmitting_at: Option<u64>,
     /// The bytes acknowledged and received, at the first look or the latest report.
     counts: Option<(u64, u64)>,
     /// The bytes acknowledged at the last look, if the socket was holding others back then.
@@ -49,7 +50,7 @@ impl RouteWatch {
         RouteWatch {
             until: now,
             urged_at: None,
-            is_retransmitting: false,
+            retransmitting_at: None,
             counts: None,
             held_back_at: None,
             bulk_from: None,
@@ -73,8 +74,10 @@ impl RouteWatch {
 
     fn note(&mut self, now: Instant, tcp: TcpInfo) -> Sighting {
         let is_retransmitting = tcp.delivery == Delivery::Retransmitting;
-        let has_resumed =
-            std::mem::replace(&mut self.is_retransmitting, is_retransmitting) && !is_retransmitting;
+        // An acknowledgement need not raise the timeout. The next packet is then overdue already, and no look falls between the two.
+        let retransmitting_at = is_retransmitting.then_some(tcp.bytes_acked);
+        let has_resumed = std::mem::replace(&mut self.retransmitting_at, retransmitting_at)
+            .is_some_and(|at| !is_retransmitting || tcp.bytes_acked > at);
         if has_resumed {
             // The message may have been behind the late packet, and be leaving only now.
             self.keep_watching(now);
@@ -149,6 +152,14 @@ mod tests {
     fn only_the_end_of_retransmissions_is_reported_however_long_they_last() {
         let looks = [Working, Retransmitting, Retransmitting, Working, Working, Working].map(|it| (it, 0, 0));
         assert_eq!(seen(200, looks), [Nothing, Nothing, Nothing, SlowButWorking, Nothing, Clear]);
+    }
+
+    /// As seen beside a mount that had just become 1.4 s away. The timeout stayed as it was for over two seconds.
+    #[test]
+    fn a_late_acknowledgement_is_reported_though_the_next_packet_is_retransmitted_at_once() {
+        let looks = [(93514, 37014, 0), (93514, 37114, 41), (93561, 37114, 0), (93561, 37313, 101)];
+        let looks = looks.map(|(acked, received, unsent)| (Retransmitting, acked, received, unsent));
+        assert_eq!(seen_with_unsent(224, looks), [Nothing, Nothing, SlowButWorking, Nothing]);
     }
 
     #[test]
