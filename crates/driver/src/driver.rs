@@ -48,6 +48,8 @@ struct State {
     on_stakes: Box<dyn FnMut(Stakes) + Send>,
     wake_up: WakeUp,
     leaving: bool,
+    /// Every session has ended, and its last notices have been passed on.
+    has_left: bool,
 }
 
 /// When the driver's thread will next look at the core.
@@ -79,6 +81,7 @@ impl Driver {
             on_stakes: Box::new(on_stakes),
             wake_up: WakeUp::Soon,
             leaving: false,
+            has_left: false,
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
@@ -169,7 +172,8 @@ impl Driver {
             state.agent.tell(|core| core.shut_down(now));
         });
         let shared = &self.0.shared;
-        let is_pending = |state: &mut State| !state.agent.core().is_shut_down();
+        shared.waker.wake();
+        let is_pending = |state: &mut State| !state.has_left;
         let wait = shared.said_goodbye.wait_timeout_while(shared.lock(), patience, is_pending);
         let confirmed = !wait.expect(UNPOISONED).1.timed_out();
         shared.stop();
@@ -234,9 +238,7 @@ impl Shared {
                 }
                 outputs.push(output);
             }
-            if state.leaving {
-                self.said_goodbye.notify_all();
-            }
+            let is_shut_down = state.leaving && state.agent.core().is_shut_down();
             let deadline = state.agent.core().deadline();
             state.wake_up = WakeUp::At(deadline.unwrap_or(Instant(u64::MAX)));
             drop(state);
@@ -248,6 +250,10 @@ impl Shared {
                     Output::Done { outcome, .. } => callbacks.next().expect("one for each")(outcome),
                     Output::Notice(notice) => notices(notice),
                 }
+            }
+            if is_shut_down {
+                self.lock().has_left = true;
+                self.said_goodbye.notify_all();
             }
             let timeout = deadline.map(|deadline| deadline.since(now().instant));
             dialer.turn(timeout).expect("waiting on our own sockets cannot fail");
