@@ -68,6 +68,10 @@ impl Chooser {
     /// For a while, whoever asks for a name in `dir` gets that name and not the whole directory.
     pub(super) fn note_fight(&mut self, dir: Ino, now: Instant) {
         self.fought_over.0.insert(dir, now + self.policy.contention_period);
+    }
+
+    /// One writer of `dir` is making way for another. The sync of either must end this.
+    pub(super) fn note_changing(&mut self, dir: Ino, now: Instant) {
         self.changing.0.insert(dir, now + CHANGING_FOR);
     }
 

@@ -84,3 +84,26 @@ fn a_glimpse_does_not_tell_a_directorys_own_writer_that_its_times_are_settled() 
         other => panic!("{other:?}"),
     }
 }
+
+#[test]
+fn a_lookup_that_never_gets_to_write_leaves_a_directory_its_true_times() {
+    let mut config = config(5 * SECOND);
+    config.policy.max_entries_unasked = 0;
+    let mut rig = Rig::with(config);
+    let [writer, looker, reader] = [(); 3].map(|()| rig.join());
+    rig.take_root(writer);
+    rig.create(writer, "file");
+    let name = crate::rig::place(Ino::ROOT, "absent").name;
+    let creating = Some(NameRange::only(&name));
+    assert_eq!(
+        rig.ask(looker, Ino::ROOT, Intent::Lookup { name, creating, opening: true, taking: false }),
+        None
+    );
+    rig.leave(looker);
+    rig.leave(writer);
+    let reply = rig.ask(reader, Ino::ROOT, Intent::Stat);
+    assert!(
+        matches!(&reply, Some(Reply::Answer { answer: Answer::Glimpse(it), .. }) if !it.is_changing),
+        "{reply:?}"
+    );
+}
