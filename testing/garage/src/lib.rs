@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use deputy_cluster::{Cluster, Store};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
 
 pub const REGION: &str = "garage";
@@ -107,8 +107,12 @@ impl Garage {
             .collect()
     }
 
+    /// Returns once every thread has stopped.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
+        for node in &self.nodes {
+            waitpid(Some(Pid::from_child(&node.process)), WaitOptions::UNTRACED).unwrap();
+        }
     }
 
     pub fn resume(&self) {
