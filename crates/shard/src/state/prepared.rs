@@ -75,8 +75,7 @@ impl PreparedTable {
         from_ino.take_while(move |&&(of, _)| of == ino).map(|(_, txn)| (*txn, &*self.all[txn]))
     }
 
-    /// Where these batches would move `dir`. There are none for a directory that an honest client moves another into, since it
-    /// holds that. One that is only being brought doesn't count: that may have failed at its origin, where others use it by now.
+    /// Where these batches would move `dir`, unless they only bring it. Logs before format 8 depend on that.
     pub(crate) fn parents_for(&self, dir: Ino) -> Vec<Ino> {
         let changing = self.involving(dir).filter(|(_, it)| it.footprint.changes_whole(dir));
         changing.filter_map(|(_, it)| it.ancestor_for(dir)).collect()

@@ -286,6 +286,18 @@ fn a_move_is_taken_though_the_last_one_that_makes_it_possible_is_still_prepared(
 }
 
 #[test]
+fn an_honest_move_is_taken_beside_a_prepared_batch_whose_moves_look_like_a_cycle_only_if_mixed() {
+    let mut pair = Pair::new();
+    let (x, a, z) = (pair.chain("x", &[1, 1, 1, 1]), pair.chain("a", &[1, 1, 1]), pair.chain("z", &[1]));
+    pair.hand_over(&[x[2], x[3], a[0], a[1], z[0]]);
+    pair.prepare(1, 1, &[pair.moving(x[3], "d", z[0]), pair.moving(a[1], "d", x[3])]);
+    pair.0[1].stream(0, vec![Record::Change(pair.moving(x[1], "d", a[2]))]);
+    pair.wait(5);
+    assert_eq!(pair.0[1].shard.leftovers().prepared, 1);
+    assert_eq!((pair.parent(x[1]), pair.evictions()), (a[2], [0, 0]));
+}
+
+#[test]
 fn a_move_that_keeps_its_way_out_of_the_shard_asks_no_other() {
     let mut pair = Pair::new();
     let a = pair.chain("a", &[0, 1, 1, 1]);
