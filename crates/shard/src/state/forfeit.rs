@@ -12,7 +12,7 @@
 //! their own table, and a session with custody of any is asked for more than a read right.
 
 use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Ino, Kind, Mode, OpenMode, RecallKind, SessionId};
+use deputy_proto::{Format, Ino, Kind, Mode, OpenMode, RecallKind, SessionId};
 
 use super::State;
 use super::events::{Event, Events};
@@ -58,12 +58,13 @@ impl State {
     /// Makes way for a right that is grantable. Any other session that still reads under it is lapsed.
     pub(super) fn take_forfeited(&mut self, asker: SessionId, right: &Right) {
         let &Right { ino, mode: Mode::Write, ref span } = right else { return };
-        let is_file = self.tree.get(ino).is_some_and(|inode| inode.attr.kind == Kind::File);
+        let kind = self.tree.get(ino).map(|inode| inode.attr.kind);
+        let may_be_open = kind == Some(Kind::File) || kind == Some(Kind::Fifo) && self.format >= Format::V8;
         let readers =
             self.holders().readers_over(ino, span).filter(|&it| it != asker && self.sessions.is_lapsed(it));
         for reader in Vec::from_iter(readers) {
             self.rights.enforce(&mut self.tree, reader, ino, span, RecallKind::Revoke);
-            if is_file {
+            if may_be_open {
                 self.pins.presume(ino, reader);
             }
         }

@@ -58,6 +58,25 @@ fn it_keeps_its_unsaved_work_and_sees_what_has_changed_however_it_comes_back() {
 }
 
 #[test]
+fn a_fifo_that_a_silent_client_has_open_outlives_its_name() {
+    let (mut world, writer, reader, _) = with_a_reader(|_| ());
+    let fifo = must(&mut world, writer, async |fs| {
+        let special = NewInode::Special { kind: deputy_proto::Kind::Fifo, device: 0 };
+        fs.make(place(fs.stat("d").await?.ino, "fifo"), special).await
+    });
+    must(&mut world, reader, async |fs| fs.open_in(OpenMode::READ, fs.stat("d/fifo").await?.ino).await);
+    world.pause(reader);
+    must(&mut world, writer, async |fs| fs.unlink("d/fifo").await.and(fs.syncfs().await));
+    world.run_for(secs(30));
+    world.resume(reader);
+
+    let stat =
+        must(&mut world, reader, async move |fs| fs.call(deputy_client::op::GetAttr { ino: fifo }).await);
+    assert_eq!((stat.attr.nlink, evictions(&mut world), forfeits(&world)), (0, 0, 1));
+    world.audit();
+}
+
+#[test]
 fn it_gets_no_lease_until_it_has_heard() {
     let (mut world, writer, reader, _) = with_a_reader(|_| ());
     world.drop_replies(reader, Some(|reply| matches!(reply, Reply::Recall(_) | Reply::Forfeited { .. })));
