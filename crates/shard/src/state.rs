@@ -90,6 +90,9 @@ pub(crate) struct State {
     /// A disk that an override has passed over may need the packs of the sessions up to this, and any shared one.
     #[serde(skip)]
     kept_through: Option<SessionId>,
+    /// The highest session of which a transaction was aborted before that session had begun. Only a liar names one.
+    #[serde(skip)]
+    foretold: Option<SessionId>,
     /// What was kept of the sessions that overrides have ended. Those may be more at once than there are tombstones.
     #[serde(skip)]
     set_back: Arc<BTreeMap<SessionId, Seq>>,
@@ -282,6 +285,7 @@ impl State {
             history: History::default(),
             era_names: EraNames::default(),
             kept_through: None,
+            foretold: None,
             set_back: Arc::default(),
             leaders_build: Build::default(),
             limits: Limits::default(),

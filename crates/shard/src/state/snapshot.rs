@@ -52,6 +52,7 @@ enum Item<'a> {
     EraNames(Cow<'a, EraNames>),
     KeptThrough(SessionId),
     SetBack(Arc<BTreeMap<SessionId, Seq>>),
+    Foretold(SessionId),
 }
 
 impl Snapshot {
@@ -135,6 +136,7 @@ impl Snapshot {
                     (Item::Format(format), Some(state)) => state.format = format,
                     (Item::EraNames(names), Some(state)) => state.era_names = names.into_owned(),
                     (Item::KeptThrough(session), Some(state)) => state.kept_through = Some(session),
+                    (Item::Foretold(session), Some(state)) => state.foretold = Some(session),
                     (Item::SetBack(sessions), Some(state)) => state.set_back = sessions,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
@@ -174,6 +176,7 @@ impl Snapshot {
             .chain([Item::Format(self.0.format)])
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
             .chain(self.0.kept_through.map(Item::KeptThrough))
+            .chain(self.0.foretold.map(Item::Foretold))
             .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))

@@ -401,9 +401,8 @@ fn a_commit_goes_through_though_its_vote_and_first_questions_are_lost() {
     assert_eq!((pair.has_entry(a[0], "d"), pair.evictions()), (false, [0, 0]));
 }
 
-/// The coordinator keeps no abort for a session that does not exist, and a client can guess the next one's number.
+/// A client can guess the next session's number.
 #[test]
-#[should_panic(expected = "known issue: a vote outlives its abort")]
 fn a_late_vote_commits_nothing_in_a_session_that_began_after_its_abort() {
     let (mut pair, a, removal) = pair_and_removal();
     let session = deputy_proto::SessionId(pair.0[0].session(1).0 + 1);
@@ -421,7 +420,7 @@ fn a_late_vote_commits_nothing_in_a_session_that_began_after_its_abort() {
     pair.0[1].notes_on_their_way = late;
     pair.pass_notes();
     pair.commit(liar, 0, &removal);
-    assert!(pair.has_entry(a[0], "d"), "known issue: a vote outlives its abort");
+    assert_not_removed(&mut pair, &a);
 }
 
 /// A holder on a third shard may be waiting for that batch, and would be blamed.

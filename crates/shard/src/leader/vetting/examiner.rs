@@ -216,6 +216,10 @@ impl Examiner {
         state: &State,
     ) -> Option<SessionId> {
         state.sessions().get(txn.session).filter(|it| it.saved() < txn.batch)?;
+        if state.may_have_stale_votes(txn.session) {
+            // The exam asks for one.
+            return None;
+        }
         self.early_votes[0].insert((txn.session, from), (txn, Arc::clone(&vote)));
         let open = &self.exams.get(&txn.session)?.open;
         let (&id, _) = open.iter().find(|(_, (to, it, _))| *to == from && *it == Question::Vote(txn))?;
