@@ -120,6 +120,15 @@ fn a_job_starts_in_its_new_directory_on_a_mount_of_its_own_and_says_nothing() {
 }
 
 #[test]
+fn a_job_renames_and_links_between_relative_and_absolute_paths() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"
+        touch old; ln old $PWD/link; python3 -c "import os; os.rename('old', '$PWD/new')""#;
+    succeed(&mut job(&cluster.mount(0).join("job"), script));
+    assert_eq!(list(&cluster.mount(1).join("job")), ["link", "new"]);
+}
+
+#[test]
 fn a_commands_failure_is_passed_on_and_its_work_is_saved() {
     let cluster = cluster_with("mkdir job; touch file");
     let dir = cluster.mount(0).join("job");

@@ -63,7 +63,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
-    let mut command = command(&args.command, user.clone(), &options)?;
+    let command_in = command(&args.command, user.clone(), &options)?;
     options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
     // How it logs is for the job to say.
     let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
@@ -86,7 +86,8 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
             return Err(error.context(args.dir.display().to_string()));
         }
     };
-    start_in(command.env("PWD", &destination.dir), workplace.dir().try_clone_to_owned()?);
+    let mut command = command_in(workplace.dir().try_clone_to_owned()?);
+    command.env("PWD", &destination.dir);
     supervisor.run(command, workplace)
 }
 
@@ -106,9 +107,13 @@ fn enter_namespace() -> io::Result<()> {
     Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
 }
 
-/// It gets the limits that this process has now.
+/// Returns what makes the command, given its directory. It gets the limits that this process has now.
 #[allow(unsafe_code)]
-fn command(words: &[OsString], user: Option<User>, options: &Options) -> Result<Command> {
+fn command(
+    words: &[OsString],
+    user: Option<User>,
+    options: &Options,
+) -> Result<impl FnOnce(OwnedFd) -> Command + use<>> {
     let mut command = Command::new(&words[0]);
     let mut filter = None;
     if user.as_ref().is_some_and(|user| !user.uid.is_root()) {
@@ -117,7 +122,9 @@ fn command(words: &[OsString], user: Option<User>, options: &Options) -> Result<
     }
     command.args(&words[1..]).envs(user.iter().flat_map(User::environment));
     let (limits, supervisor) = (Limits::own(), getpid());
-    let prepare = move || {
+    let prepare = move |dir: &OwnedFd| {
+        // First, so that it moves along into the new namespace. No rename or link crosses from one to the other.
+        fchdir(dir)?;
         // SAFETY: the table of descriptors is left alone.
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
         filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
@@ -127,13 +134,9 @@ fn command(words: &[OsString], user: Option<User>, options: &Options) -> Result<
         set_parent_process_death_signal(Some(Signal::KILL))?;
         if getppid() == Some(supervisor) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
     };
-    // SAFETY: it makes only system calls, and neither allocates nor locks.
-    unsafe { command.pre_exec(prepare) };
-    Ok(command)
-}
-
-#[allow(unsafe_code)]
-fn start_in(command: &mut Command, dir: OwnedFd) {
-    // SAFETY: one system call, which neither allocates nor locks.
-    unsafe { command.pre_exec(move || Ok(fchdir(&dir)?)) };
+    Ok(move |dir| {
+        // SAFETY: it makes only system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(move || prepare(&dir)) };
+        command
+    })
 }
