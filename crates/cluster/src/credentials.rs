@@ -16,6 +16,8 @@ use crate::{Cluster, Error};
 pub struct StoreKeys {
     pub access_key_id: String,
     pub secret_access_key: String,
+    /// Temporary keys have one.
+    pub session_token: Option<String>,
 }
 
 impl Cluster {

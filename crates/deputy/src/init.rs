@@ -156,7 +156,8 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     if let (Store::S3 { .. }, Ok(access_key_id), Ok(secret_access_key)) =
         (&cluster.store, env::var("AWS_ACCESS_KEY_ID"), env::var("AWS_SECRET_ACCESS_KEY"))
     {
-        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key })?;
+        let session_token = env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty());
+        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
     }
     deputy_packs::Store::open(cluster)?.create()?;
 

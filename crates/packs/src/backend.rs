@@ -19,6 +19,7 @@
 //! mistyped bucket. Nothing counts as saved there, and nothing as missing.
 
 use std::fmt::Display;
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,27 @@ pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without thi
 
 /// It bounds how many deletions of failed tries can be under way.
 pub(crate) const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Its tries are what any node writes to test the store. No session has the number 0, so the collector deletes those that are left.
+pub(crate) const SCRATCH: PackId = PackId { shard: ShardId(0), session: SessionId(0), batch: Seq(1 << 32) };
+
+/// A read of so many `bytes` has failed as it would if the object were damaged.
+#[derive(Debug, thiserror::Error)]
+#[error("{error}")]
+pub(crate) struct MaybeDamage {
+    bytes: u64,
+    error: io::Error,
+}
+
+impl MaybeDamage {
+    pub(crate) fn error(bytes: u64, error: io::Error) -> io::Error {
+        io::Error::other(MaybeDamage { bytes, error })
+    }
+
+    pub(crate) fn bytes_of(error: &io::Error) -> Option<u64> {
+        Some(error.get_ref()?.downcast_ref::<MaybeDamage>()?.bytes)
+    }
+}
 
 /// Part of an object.
 pub(crate) struct Slice {

@@ -4,18 +4,20 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use deputy_cluster::StoreKeys;
 use deputy_proto::{PackId, ShardId};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
+use reqwest::StatusCode;
 
-use crate::backend::{DISCARD_PATIENCE, MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker};
-use crate::http::Connector;
-use crate::key::{Key, tries_dir};
+use crate::backend::{
+    DISCARD_PATIENCE, MARKER, MARKER_TEXT, MARKS, MaybeDamage, SCRATCH, Slice, dir_name, missing_marker,
+};
+use crate::http::BrokenOff;
+use crate::key::{Key, NewKey, tries_dir};
 use crate::listing::Listing;
-use crate::read_back::{ReadBack, compare};
+use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
 
 type Result<T> = std::io::Result<T>;
 
@@ -30,30 +32,10 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    /// What is not given is taken from the usual `AWS_*` variables.
-    pub(crate) fn new(
-        endpoint: Option<String>,
-        region: String,
-        bucket: String,
-        keys: Option<StoreKeys>,
-        cluster: &str,
-    ) -> Result<Bucket> {
-        let mut builder = AmazonS3Builder::from_env()
-            .with_region(region)
-            .with_bucket_name(bucket)
-            .with_allow_http(true)
-            .with_http_connector(Connector::new().map_err(std::io::Error::other)?);
-        if let Some(endpoint) = endpoint {
-            builder = builder.with_endpoint(endpoint);
-        }
-        if let Some(keys) = keys {
-            builder =
-                builder.with_access_key_id(keys.access_key_id).with_secret_access_key(keys.secret_access_key);
-        }
+    pub(crate) fn new(builder: AmazonS3Builder, cluster: &str) -> Result<Bucket> {
         let retries = |max_retries| RetryConfig { max_retries, ..RetryConfig::default() };
         let service = builder.clone().with_retry(retries(2)).build()?;
-        let writer =
-            builder.with_credentials(service.credentials().clone()).with_retry(retries(0)).build()?;
+        let writer = builder.with_retry(retries(0)).build()?;
         Ok(Bucket { service, writer, root: cluster.into(), has_seen_marker: false.into() })
     }
 
@@ -67,6 +49,29 @@ impl Bucket {
             Err(Error::NotFound { .. }) => Err(std::io::Error::other(missing_marker(&self.root))),
             found => Ok(found.map(drop)?),
         }
+    }
+
+    /// Fails only if one is refused.
+    pub(crate) async fn check_rights(&self, will_write: bool) -> Result<()> {
+        let needs = |right: &str, error: Option<Error>| match error.filter(is_refusal) {
+            Some(error) => Err(std::io::Error::other(format!("this node's keys may not {right}: {error}"))),
+            None => Ok(()),
+        };
+        // Without the marker it is not our store, and nothing is written there.
+        if let Err(error) = self.service.head(&self.marker()).await {
+            return needs("read objects (s3:GetObject)", Some(error));
+        }
+        let list = async {
+            let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
+            needs("list the bucket (s3:ListBucket)", listed.err())
+        };
+        let write = async {
+            let (service, path) = (self.service.clone(), self.path(NewKey::later(SCRATCH, &[]).key()));
+            let written = self.writer.put(&path, Bytes::new().into()).await;
+            tokio::spawn(async move { service.delete(&path).await });
+            needs("write objects (s3:PutObject)", written.err())
+        };
+        if will_write { future::try_join(list, write).await.map(drop) } else { list.await }
     }
 
     pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
@@ -110,6 +115,10 @@ impl Bucket {
                 Ok(meta) if meta.size <= range.start => {
                     Ok(Some(Slice { bytes: Bytes::new(), object_bytes: meta.size }))
                 }
+                head if may_be_damage(&error) => {
+                    let rest = head.map_or(SERVICE_BLOCK_BYTES, |meta| meta.size - range.start);
+                    Err(MaybeDamage::error(rest.min(range.end - range.start), error.into()))
+                }
                 _ => Err(error.into()),
             },
         }
@@ -121,7 +130,7 @@ impl Bucket {
     }
 
     pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
-        let objects = self.objects_in(pack.shard, self.shard_path(pack.shard).join(tries_dir(pack))).await?;
+        let objects = self.objects_in(pack.shard, self.tries_path(pack)).await?;
         Ok(objects.into_iter().map(|(key, _)| key).filter(|key| key.pack == pack).collect())
     }
 
@@ -136,7 +145,8 @@ impl Bucket {
 
     pub(crate) async fn has_packs(&self) -> Result<bool> {
         let objects = self.service.list(Some(&self.root));
-        let is_pack = |path: Path| path != self.marker() && !path.prefix_matches(&self.shard_path(MARKS));
+        let others = [self.marker(), self.shard_path(MARKS), self.tries_path(SCRATCH)];
+        let is_pack = |path: Path| !others.iter().any(|other| path.prefix_matches(other));
         Ok(objects.try_any(|object| future::ready(is_pack(object.location))).await?)
     }
 
@@ -149,6 +159,8 @@ impl Bucket {
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(Error::NotFound { .. }) => {}
+                // Garage 2.2 reports that for one key among many, and `object_store` gives only the text.
+                Err(error) if error.to_string().contains("(code: NoSuchKey)") => {}
                 Err(error) => failure = Some(error.into()),
             }
         }
@@ -159,6 +171,10 @@ impl Bucket {
         format!("{}/{key}", self.root).into()
     }
 
+    fn tries_path(&self, pack: PackId) -> Path {
+        self.shard_path(pack.shard).join(tries_dir(pack))
+    }
+
     fn shard_path(&self, shard: ShardId) -> Path {
         self.root.clone().join(dir_name(shard))
     }
@@ -166,4 +182,22 @@ impl Bucket {
     fn marker(&self) -> Path {
         self.root.clone().join(MARKER)
     }
+}
+
+/// MinIO, Garage and SeaweedFS all begin an answer, and break it off at a bad checksum. Throttling and outages have other statuses.
+fn may_be_damage(error: &Error) -> bool {
+    cause::<BrokenOff>(error).is_some()
+        || cause(error).and_then(RetryError::status) == Some(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+/// Garage and Ceph give the same status when a bucket has reached its quota.
+fn is_refusal(error: &Error) -> bool {
+    let is_full =
+        cause(error).and_then(RetryError::body).is_some_and(|it| it.to_lowercase().contains("quota"));
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) && !is_full
+}
+
+fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
+    let error: &dyn std::error::Error = error;
+    std::iter::successors(Some(error), |it| it.source()).find_map(|it| it.downcast_ref())
 }

@@ -11,6 +11,8 @@ use crate::{Reach, Source, Sweeper};
 
 /// The pause before any work on all packs is done again is at least this many times what it took.
 const REST_FACTOR: u32 = 20;
+/// More than a listing takes for each pack. Any time beyond that was a stall of the store, and no work.
+const WORK_PER_PACK: Duration = Duration::from_micros(250);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Rounds that find nothing slow down to this: an S3 service charges for listings.
 const IDLE_PAUSE: Duration = Duration::from_secs(16);
@@ -35,12 +37,16 @@ impl Collector {
                 let reach = if list_at <= Instant::now() { Reach::All } else { Reach::Shrunk };
                 pause = match sweeper.sweep_within(reach, &mut source) {
                     Ok(round) => {
-                        list_at = list_at.max(Instant::now() + REST_FACTOR * round.listing_time);
+                        list_at = list_at.max(Instant::now() + rest(round.listing_time, round.packs));
                         let is_idle = round.deleted + round.compacted + round.deferred == 0;
                         if !is_idle {
                             tracing::debug!(%shard, ?round, "collected packs");
                         }
-                        (REST_FACTOR * round.census_time).max(if is_idle { slower } else { SHORTEST_PAUSE })
+                        rest(round.census_time, round.packs).max(if is_idle {
+                            slower
+                        } else {
+                            SHORTEST_PAUSE
+                        })
                     }
                     Err(error) => {
                         tracing::warn!(%shard, %error, "cannot collect packs");
@@ -50,5 +56,21 @@ impl Collector {
             }
         })?;
         Ok(Collector { _alive: alive })
+    }
+}
+
+/// After work on so many `packs` that `took` so long.
+fn rest(took: Duration, packs: u64) -> Duration {
+    (REST_FACTOR * took).min(IDLE_PAUSE.max(REST_FACTOR * WORK_PER_PACK.mul_f64(packs as f64)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_of_the_store_earns_no_rest_but_a_long_listing_does() {
+        let took = Duration::from_secs(180);
+        assert_eq!([1000, 1_000_000].map(|packs| rest(took, packs)), [IDLE_PAUSE, REST_FACTOR * took]);
     }
 }

@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker, pack_named};
+use crate::backend::{MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named};
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
 
@@ -97,7 +97,11 @@ impl Directory {
         let Some(file) = file.map(File::from) else { return Ok(None) };
         let stat = file.metadata()?;
         let mut bytes = vec![0; range.end.min(stat.len()).saturating_sub(range.start) as usize];
-        file.read_exact_at(&mut bytes, range.start)?;
+        file.read_exact_at(&mut bytes, range.start).map_err(|error| match Errno::from_io_error(&error) {
+            // The last two are what ext4 and XFS give for a bad checksum or structure.
+            Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => MaybeDamage::error(bytes.len() as u64, error),
+            _ => error,
+        })?;
         Ok(Some(Slice { bytes: bytes.into(), object_bytes: stat.len() }))
     }
 

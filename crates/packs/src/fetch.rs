@@ -172,5 +172,5 @@ async fn segment_under(
 }
 
 pub(crate) async fn get(objects: &Objects, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
-    objects.get(key, range).await.map_err(Failure::Store)?.ok_or(Failure::NotFound)
+    objects.get_or_judge(key, range).await
 }

@@ -38,8 +38,10 @@ pub enum Damage {
     Short { header_bytes: usize },
     #[error("its header is corrupt, or is another pack's")]
     Header,
-    #[error("block {0} is cut off or fails its checksum")]
+    #[error("block {0} is unreadable, is cut off or fails its checksum")]
     Block(u32),
+    #[error("the store cannot read it")]
+    Unreadable,
 }
 
 /// Seeds a pack's checksums, so that they pass only in that try at that pack of that cluster.

@@ -33,21 +33,25 @@ impl Hedge {
         self.repeats.load(Relaxed)
     }
 
-    /// The result of whichever `read` ends first. The others are abandoned.
-    pub(crate) async fn run<F: Future>(&self, read: impl Fn() -> F) -> F::Output {
-        let timed = |turn| {
+    /// The result of the first `read`, or that of a repeat which succeeds sooner. The others are abandoned.
+    pub(crate) async fn run<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> F::Output {
+        let timed = |turn: Option<_>| {
             let (began, read) = (Instant::now(), read());
             async move {
-                let (result, _turn) = (read.await, turn);
+                let result = read.await;
                 *self.latest.lock() = Some((Instant::now(), began.elapsed()));
-                result
+                (turn.is_none() || result.is_ok()).then_some(result)
             }
         };
         let (mut reads, mut asked_at) = (FuturesUnordered::from_iter([timed(None)]), Instant::now());
         loop {
-            if let Either::Left((result, _)) = select(reads.next(), pin!(tokio::time::sleep(SLOW_READ))).await
+            if let Either::Left((ended, _)) = select(reads.next(), pin!(tokio::time::sleep(SLOW_READ))).await
+                && let Some(result) = ended.expect("the first is under way")
             {
-                return result.expect("one is under way");
+                return result;
             }
             // Twice as long for each further repeat, so that a store which has stopped is not asked for ever more.
             let is_due = asked_at.elapsed() >= SLOW_READ * (1 << (reads.len() - 1));
@@ -74,6 +78,8 @@ mod tests {
     use std::cell::Cell;
     use std::future::pending;
 
+    use futures_util::FutureExt;
+
     use super::*;
 
     fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -85,16 +91,33 @@ mod tests {
         let (hedge, asked) = (Hedge::new(), Cell::new(0));
         let read = || {
             let number = asked.replace(asked.get() + 1);
-            async move { if number < 2 { pending().await } else { number } }
+            async move { if number < 2 { pending().await } else { Ok::<_, ()>(number) } }
         };
-        assert_eq!((block_on(hedge.run(read)), hedge.repeats()), (2, 2));
+        assert_eq!((block_on(hedge.run(read)), hedge.repeats()), (Ok(2), 2));
+    }
+
+    #[test]
+    fn a_repeat_that_fails_does_not_end_a_slow_read() {
+        let (hedge, asked, is_served) = (Hedge::new(), Cell::new(0), &tokio::sync::Notify::new());
+        let read = || {
+            let number = asked.replace(asked.get() + 1);
+            async move {
+                match number {
+                    0 => is_served.notified().await,
+                    1 => {}
+                    _ => is_served.notify_one(),
+                }
+                if number == 0 { Ok(()) } else { Err(number) }
+            }
+        };
+        assert_eq!(block_on(hedge.run(read)), Ok(()));
     }
 
     #[test]
     fn nothing_is_repeated_while_all_reads_are_slow() {
         let hedge = Hedge::new();
         *hedge.latest.lock() = Some((Instant::now() + 100 * BELIEVED_FOR, 100 * SLOW_READ));
-        block_on(hedge.run(|| tokio::time::sleep(2 * SLOW_READ)));
+        block_on(hedge.run(|| tokio::time::sleep(2 * SLOW_READ).unit_error())).unwrap();
         assert_eq!(hedge.repeats(), 0);
     }
 }

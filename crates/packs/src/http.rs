@@ -35,13 +35,26 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES: u32 = 10;
 
+/// Whose certificates are believed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// For plain HTTP, which must work on a machine that has none.
+    Nobody,
+    System,
+}
+
+/// A service has said that it has succeeded, and then not sent all of its answer.
+#[derive(Debug, thiserror::Error)]
+#[error("the answer was broken off")]
+pub(crate) struct BrokenOff(#[source] reqwest::Error);
+
 /// All who connect through it share its connections.
-#[derive(Debug)]
-pub(crate) struct Connector(HttpClient);
+#[derive(Clone, Debug)]
+pub(crate) struct Connector(pub(crate) HttpClient);
 
 impl Connector {
-    pub(crate) fn new() -> reqwest::Result<Connector> {
-        Service::new(PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector)
+    pub(crate) fn new(trust: Trust) -> reqwest::Result<Connector> {
+        Service::new(trust, PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector)
     }
 }
 
@@ -61,7 +74,7 @@ struct Service {
 }
 
 impl Service {
-    fn new(patience: Duration, max_patience: Duration) -> reqwest::Result<Service> {
+    fn new(trust: Trust, patience: Duration, max_patience: Duration) -> reqwest::Result<Service> {
         // Fails only if the process has a provider already, which serves as well.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
@@ -73,8 +86,8 @@ impl Service {
             // One connection would carry every pack.
             .http1_only()
             // It would follow an upload with a GET, and hand back the success of that.
-            .redirect(reqwest::redirect::Policy::none())
-            .build()?;
+            .redirect(reqwest::redirect::Policy::none());
+        let client = if trust == Trust::Nobody { client.tls_certs_only([]) } else { client }.build()?;
         Ok(Service { client, patience, max_patience, given_up: Mutex::default() })
     }
 
@@ -91,7 +104,8 @@ impl Service {
         let request = self.client.request(head.method, head.uri.to_string()).headers(head.headers).body(body);
         let (mut incoming, mut body) = (request.send().await.map_err(classify)?, Vec::new());
         moved.notify_one();
-        while let Some(part) = incoming.chunk().await.map_err(classify)? {
+        let on_error = if incoming.status().is_success() { broken_off } else { classify };
+        while let Some(part) = incoming.chunk().await.map_err(on_error)? {
             body.extend_from_slice(&part);
             moved.notify_one();
         }
@@ -146,6 +160,10 @@ fn classify(error: reqwest::Error) -> HttpError {
     HttpError::new(kind, error.without_url())
 }
 
+fn broken_off(error: reqwest::Error) -> HttpError {
+    HttpError::new(HttpErrorKind::Request, BrokenOff(error.without_url()))
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{self, BufRead, BufReader, Read, Write};
@@ -185,7 +203,8 @@ mod tests {
         thread::spawn(move || {
             listener.incoming().flatten().for_each(|it| _ = thread::spawn(move || serve(&it, step, silent)))
         });
-        let (service, body) = (Service::new(patience, max_patience).unwrap(), vec![0; BODY_BYTES as usize]);
+        let (service, body) =
+            (Service::new(Trust::Nobody, patience, max_patience).unwrap(), vec![0; BODY_BYTES as usize]);
         let (runtime, payload) = (tokio::runtime::Runtime::new().unwrap(), PutPayload::from(body));
         (0..10).any(|number| {
             let url = if number == 0 { url.clone() } else { format!("{url}{TRIES}/{number}") };

@@ -3,6 +3,7 @@
 //! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`], and the one with the
 //! index of hashes a [`Sharer`]. All reach the directory or bucket through a [`Store`].
 
+mod access;
 mod answers;
 mod backend;
 mod beacons;
@@ -30,6 +31,7 @@ mod round;
 mod scrub;
 pub mod shared;
 mod sharer;
+mod skew;
 mod stamp;
 mod store;
 mod sweep;
@@ -37,7 +39,9 @@ mod tally;
 mod tester;
 mod tickets;
 mod tries;
+mod unreadable;
 mod upload;
+mod verdicts;
 mod whole;
 
 pub use beacons::Beacon;

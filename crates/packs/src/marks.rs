@@ -61,6 +61,10 @@ impl MarksName {
         self.random == SIGNS && self.number > 0
     }
 
+    fn outdoes(self, other: MarksName) -> bool {
+        self.server == other.server && self.number > other.number
+    }
+
     fn pack(self) -> PackId {
         PackId {
             shard: MARKS,
@@ -112,8 +116,7 @@ impl Objects {
         let read = async |name: &MarksName| {
             (*name, Contents::of_try(self, Key::first(name.pack()), MAX_BYTES).await)
         };
-        let is_outdone =
-            |name: MarksName| names.iter().any(|it| it.server == name.server && it.number > name.number);
+        let is_outdone = |name: MarksName| names.iter().any(|it| it.outdoes(name));
         let mut found = Vec::new();
         for (name, contents) in join_all(names.iter().map(read)).await {
             let bytes = match contents {
@@ -124,6 +127,14 @@ impl Objects {
                 Err(Failure::Store(error)) => Err(error),
             };
             found.push((name, bytes));
+        }
+        // A server's newer object has all that its older ones had.
+        let whole = found.iter().filter(|(_, bytes)| bytes.as_ref().is_ok_and(|it| !it.is_empty()));
+        let whole = Vec::from_iter(whole.map(|(name, _)| *name));
+        for (name, bytes) in found.iter_mut().filter(|(_, bytes)| bytes.is_err()) {
+            if whole.iter().any(|it| it.outdoes(*name)) {
+                *bytes = Ok(Bytes::new());
+            }
         }
         Some(found)
     }

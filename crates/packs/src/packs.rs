@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, SessionId, ShardId, Stamp};
@@ -37,8 +37,12 @@ pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// Uploads beyond this many wait their turn, and so do fetches.
 const MAX_UPLOADS: usize = 48;
 const MAX_FETCHES: usize = 64;
-/// Those that another client is waiting for have a queue of their own, which repeats share.
+/// Those that another client is waiting for have a queue of their own.
 const MAX_URGENT_UPLOADS: usize = 48;
+/// They have turns of their own too, since stuck uploads may hold all others.
+const MAX_REPEATS: usize = 48;
+/// A try is stuck if it has taken this many times as long as a repeat of any pack took, for each byte if it has more.
+const STUCK_FACTOR: u32 = 4;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
 /// Packs whose places are remembered, unless they are whole in their first tries.
@@ -107,6 +111,7 @@ impl Packs {
             runtime: store.runtime().handle().clone(),
             upload_turns: Semaphore::new(MAX_UPLOADS),
             urgent_turns: Semaphore::new(MAX_URGENT_UPLOADS),
+            repeat_turns: Semaphore::new(MAX_REPEATS),
             fetch_turns: Semaphore::new(MAX_FETCHES),
             compute_turns: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
             hedge: Hedge::new(),
@@ -138,11 +143,12 @@ impl Packs {
     ) {
         let (inner, repeat) = (self.inner.clone(), Arc::new(Notify::new()));
         let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
-        state.uploading.insert(pack, repeat.clone());
+        let parts = Parts::new(parts);
+        state.uploading.insert(pack, Upload { repeat: repeat.clone(), bytes: parts.len(), tried_at: None });
         state.queued.insert(pack, is_urgent.clone());
         drop(state);
         self.inner.runtime.spawn(async move {
-            inner.upload(pack, Parts::new(parts), was_stored, &repeat, &is_urgent).await;
+            inner.upload(pack, parts, was_stored, &repeat, &is_urgent).await;
             done();
         });
     }
@@ -151,8 +157,10 @@ impl Packs {
     ///
     /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has a
     /// key of its own, so it is only garbage.
+    ///
+    /// If the repeat ends first, all other uploads that it shows to be stuck are repeated too. After an outage there may be dozens.
     pub fn upload_again(&self, pack: PackId) {
-        self.inner.state.lock().uploading.get(&pack).iter().for_each(|repeat| repeat.notify_waiters());
+        self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.repeat.notify_waiters());
     }
 
     /// Lets one session's uploads overtake the others that are waiting their turn.
@@ -214,6 +222,7 @@ struct Inner {
     runtime: Handle,
     upload_turns: Semaphore,
     urgent_turns: Semaphore,
+    repeat_turns: Semaphore,
     fetch_turns: Semaphore,
     compute_turns: Semaphore,
     hedge: Hedge,
@@ -222,8 +231,7 @@ struct Inner {
 }
 
 struct State {
-    /// Each with the signal that has it written once more.
-    uploading: FxHashMap<PackId, Arc<Notify>>,
+    uploading: FxHashMap<PackId, Upload>,
     /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
     queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
@@ -232,6 +240,30 @@ struct State {
     places: LruCache<PackId, Place>,
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
+}
+
+impl State {
+    fn note_try(&mut self, pack: PackId) {
+        self.uploading.entry(pack).and_modify(|it| it.tried_at = Some(Instant::now()));
+    }
+
+    /// A repeat of so many `bytes` has ended, and `took` so long.
+    fn repeat_stuck_uploads(&self, bytes: usize, took: Duration) {
+        for upload in self.uploading.values() {
+            let usual = took.mul_f64((upload.bytes as f64 / bytes.max(1) as f64).max(1.0));
+            if upload.tried_at.is_some_and(|at| at.elapsed() >= STUCK_FACTOR * usual.max(REPEAT_AFTER)) {
+                upload.repeat.notify_waiters();
+            }
+        }
+    }
+}
+
+struct Upload {
+    /// The signal that has it written once more.
+    repeat: Arc<Notify>,
+    bytes: usize,
+    /// When it had its turn, or its latest repeat began.
+    tried_at: Option<Instant>,
 }
 
 struct Fetch {
@@ -255,6 +287,7 @@ impl Inner {
             .map(|either| either.factor_first().0)
             .await;
         self.state.lock().queued.remove(&pack);
+        self.state.lock().note_try(pack);
         // Any other that is found may be one that the store has yet to drop.
         let confirmed = self.state.lock().confirmed.get(&pack).copied().filter(|_| was_stored);
         let found = match confirmed {
@@ -299,13 +332,16 @@ impl Inner {
     async fn put_again(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
         tokio::time::sleep(REPEAT_AFTER).await;
         let try_once = |()| async {
-            let _turn = self.urgent_turns.try_acquire().ok()?;
+            let (turn, began) = (self.repeat_turns.try_acquire().ok()?, Instant::now());
             self.state.lock().counters.repeats += 1;
-            Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await.ok()
+            self.state.lock().note_try(pack);
+            let stored = Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await.ok()?;
+            drop(turn);
+            self.state.lock().repeat_stuck_uploads(parts.len(), began.elapsed());
+            Some(stored)
         };
         let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
-        let mut stored =
-            requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).filter_map(ready).boxed();
+        let mut stored = requests.map(try_once).buffer_unordered(MAX_REPEATS).filter_map(ready).boxed();
         stored.next().await.expect("requests never end")
     }
 
@@ -408,9 +444,14 @@ impl Inner {
         let read = || {
             // The likely try may be slow for the same reason as its upload was, and then there is another.
             let lists = is_repeat.swap(true, Relaxed) && scope == Scope::Any || scope == Scope::All;
-            fetch::segment(&self.objects, id, scope, (!lists).then(|| place.clone().unwrap_or_default()))
+            let likely = (!lists).then(|| place.clone().unwrap_or_default());
+            // That it is missing or damaged is an answer too.
+            fetch::segment(&self.objects, id, scope, likely).map(|found| match found {
+                Err(failure @ Failure::Store(_)) => Err(failure),
+                answer => Ok(answer),
+            })
         };
-        let found = self.hedge.run(read).await;
+        let found = self.hedge.run(read).await.flatten();
         let place = found.as_ref().ok().map(|(_, place)| place.clone());
         let result = found.map(|(segment, _)| Arc::new(segment));
         if let Some(damage) = fetch::damage_in(id, &result) {

@@ -26,7 +26,7 @@ impl Parts {
     }
 }
 
-/// `len` bytes of `pieces`, from `skip` bytes into the first. Copies only if they span several.
+/// `len` bytes of `pieces`, from `skip` bytes into the first. It is a copy, since a slice would keep a whole segment in memory.
 ///
 /// They are blocks. A short one is where some try ends, so no other may follow it.
 pub(crate) fn join<'a>(
@@ -39,7 +39,7 @@ pub(crate) fn join<'a>(
     }
     let first = pieces.next()?;
     if skip + len <= first.len() {
-        return Some(first.slice(skip..skip + len));
+        return Some(Bytes::copy_from_slice(&first[skip..skip + len]));
     }
     let (mut out, mut last) = (Vec::with_capacity(len), first);
     out.extend_from_slice(first.get(skip..)?);

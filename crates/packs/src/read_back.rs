@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::backend::Slice;
 
 /// Services keep an object in blocks of this size by default, and lose each whole or by its end.
-const SERVICE_BLOCK_BYTES: u64 = 1 << 20;
+pub(crate) const SERVICE_BLOCK_BYTES: u64 = 1 << 20;
 const SAMPLE_BYTES: u64 = 16;
 
 /// How much is read.

@@ -2,7 +2,7 @@
 
 use deputy_proto::PackId;
 
-use crate::format::Salvage;
+use crate::format::{Damage, Salvage};
 use crate::key::{Key, NewKey};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
@@ -33,8 +33,8 @@ pub(crate) async fn rewrite(
     if tries.met.len() == 1 && !live.is_little_of(old_bytes) {
         return Ok(None);
     }
-    // What is missing may be behind that header.
-    if let Some(damage) = tries.damage.filter(|_| !salvage.has_all(live)) {
+    // What is missing may be behind that header. A try that can't be read just now may be sound.
+    if let Some(damage) = tries.damage.filter(|&it| it == Damage::Unreadable || !salvage.has_all(live)) {
         return Err(Failure::Damaged(damage));
     }
     let new = NewKey::later(pack, &tries.met);

@@ -1,10 +1,11 @@
 //! Scrubbing: reading packs from the store to see what it really holds of them, for `fsck`.
 
+use bytes::Bytes;
 use deputy_proto::{Chunk, ChunkHash, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use crate::fetch::{self, SEGMENT_BLOCKS, SegmentId};
+use crate::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::key::{Key, TryId};
 use crate::sharer::list_in;
@@ -118,20 +119,27 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Re
 
 async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readable, Failure> {
     let ((layout, object_bytes), pack) = (fetch::layout(objects, key).await?, key.pack);
-    let mut damaged = Vec::new();
+    let (mut damaged, mut is_readable) = (Vec::new(), true);
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
     if depth == Depth::Contents || object_bytes != layout.object_bytes() {
         let mut known = Some(layout.clone().into());
         for index in 0..layout.block_count().div_ceil(SEGMENT_BLOCKS) {
             let id = SegmentId { pack, index };
-            let segment = fetch::segment_in(objects, key, id, &mut known).await?;
+            let segment = match fetch::segment_in(objects, key, id, &mut known).await {
+                // Readers still get the other segments.
+                Err(Failure::Damaged(Damage::Unreadable)) => {
+                    is_readable = false;
+                    Segment::decode(objects.checksum_seed(key), id, &layout, Bytes::new())
+                }
+                segment => segment?,
+            };
             damaged.extend(
                 id.blocks().zip(segment.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
             );
         }
     }
     let mut false_chunks = Vec::new();
-    if depth == Depth::Contents && pack.is_shared() {
+    if depth == Depth::Contents && pack.is_shared() && is_readable {
         let contents = Contents::of_try(objects, key, shared::MAX_BYTES).await?;
         let is_false = |chunk: &Chunk| {
             contents.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)

@@ -12,6 +12,7 @@ use deputy_proto::{PackId, ShardId, Stamp};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::access;
 use crate::backend::{DISCARD_PATIENCE, Slice};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
@@ -20,6 +21,7 @@ use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
 use crate::read_back::ReadBack;
+use crate::verdicts::Verdicts;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -27,6 +29,11 @@ const MAX_FILE_THREADS: usize = 128;
 /// A thread keeps the memory that it has read packs into until it ends. They take calls in turn, so as many live on
 /// as there are calls in this time.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
+/// A mount's start waits no longer for a store that may be away.
+const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a store may take to list what it has confirmed, and how often it is asked meanwhile.
+const MAX_LISTING_LAG: Duration = Duration::from_secs(20);
+const LISTING_INTERVAL: Duration = Duration::from_millis(250);
 /// No collector is quick enough to delete so many objects in a row, each between its write and its read.
 const GARBAGE_ATTEMPTS: u32 = 3;
 
@@ -74,15 +81,21 @@ impl Store {
             }
             deputy_cluster::Store::S3 { endpoint, region, bucket } => {
                 let name = format!("{}/{bucket}", endpoint.as_deref().unwrap_or("s3:/"));
-                let keys = cluster.store_keys().map_err(|error| StoreError::new(&name, error))?;
-                let bucket = Bucket::new(endpoint, region, bucket, keys, &id)
+                let bucket = access::configure(cluster, endpoint, region, bucket)
+                    .and_then(|service| Bucket::new(service, &id))
                     .map_err(|error| StoreError::new(&name, error))?;
                 (name, Backend::Bucket(bucket))
             }
         };
         let threads = Threads::start().map_err(|error| StoreError::new(&name, error))?;
         Ok(Store {
-            objects: Arc::new(Objects { backend, name, cluster: id, expected: ExpectedStamp::default() }),
+            objects: Arc::new(Objects {
+                backend,
+                verdicts: Verdicts::default(),
+                name,
+                cluster: id,
+                expected: ExpectedStamp::default(),
+            }),
             threads: Arc::new(threads),
         })
     }
@@ -98,6 +111,13 @@ impl Store {
     /// Whether the store answers, and is this cluster's. Blocks.
     pub fn probe(&self) -> Result<(), StoreError> {
         self.runtime().block_on(self.objects.in_time(self.objects.probe()))?
+    }
+
+    /// Fails only if an S3 service says that this node may not do what a mount must, and not if it is away or full. Blocks briefly.
+    pub fn check_rights(&self, will_write: bool) -> Result<(), StoreError> {
+        let Backend::Bucket(bucket) = &self.objects.backend else { return Ok(()) };
+        let check = async { tokio::time::timeout(RIGHTS_PATIENCE, bucket.check_rights(will_write)).await };
+        self.objects.name_in_error(self.runtime().block_on(check).unwrap_or(Ok(())))
     }
 
     /// Whether any client of this cluster has a pack in the store. Blocks.
@@ -147,6 +167,7 @@ impl Drop for Threads {
 /// Single attempts at the store's operations.
 pub(crate) struct Objects {
     backend: Backend,
+    pub(crate) verdicts: Verdicts,
     name: String,
     cluster: String,
     pub(crate) expected: ExpectedStamp,
@@ -180,7 +201,23 @@ impl Objects {
     /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        self.name_in_error(self.write(new, parts, ReadBack::Whole).await)
+        let key = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
+        if !key.is_first() && matches!(self.backend, Backend::Bucket(_)) {
+            self.wait_until_listed(key).await?;
+        }
+        Ok(key)
+    }
+
+    /// Readers find a later try only by a listing, which may lag. It may also have been collected already.
+    async fn wait_until_listed(&self, key: Key) -> Result<(), StoreError> {
+        let began = Instant::now();
+        while !self.later_tries(key.pack).await?.contains(&key) && self.get(key, 0..1).await?.is_some() {
+            if began.elapsed() >= MAX_LISTING_LAG {
+                return Err(self.error(format!("it does not list {key}")));
+            }
+            tokio::time::sleep(LISTING_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
@@ -225,6 +262,7 @@ impl Objects {
         &self,
         pack: PackId,
         bytes: Bytes,
+        read_back: ReadBack,
         garbage: &mut Vec<Key>,
     ) -> Result<(), StoreError> {
         let mut attempts = 0;
@@ -232,7 +270,7 @@ impl Objects {
             let new = NewKey::later(pack, &[]);
             garbage.push(new.key());
             attempts += 1;
-            match self.write(new, vec![bytes.clone()], ReadBack::Samples).await {
+            match self.write(new, vec![bytes.clone()], read_back).await {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.error(error)),
                 Err(_) if matches!(self.backend, Backend::Directory(_)) => return Ok(()),
                 Err(_) if attempts < GARBAGE_ATTEMPTS => {}
@@ -260,10 +298,14 @@ impl Objects {
 
     /// As much of `range` as the object has. `None` if it was not found, which proves nothing unless a probe shows that the store is there.
     pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
-        self.name_in_error(match &self.backend {
+        self.name_in_error(self.read(key, range).await)
+    }
+
+    pub(crate) async fn read(&self, key: Key, range: Range<u64>) -> io::Result<Option<Slice>> {
+        match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.get(key, range)).await,
             Backend::Bucket(bucket) => bucket.get(key, range).await,
-        })
+        }
     }
 
     pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing, StoreError> {

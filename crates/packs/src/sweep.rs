@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use deputy_proto::{PackId, ShardId};
 use futures_util::{StreamExt, stream};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::listing::{Listing, TempFile};
 use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
@@ -16,6 +16,8 @@ use crate::{Census, Key, Noticeboard, Store, StoreError, Tally};
 const CONCURRENT_REWRITES: usize = 4;
 /// No rewrite starts later in a round than this, so that deleting never falls far behind.
 const REWRITING_TIME: Duration = Duration::from_secs(10);
+/// A damaged pack may have been mended or restored by then.
+const DAMAGE_BELIEVED_FOR: Duration = Duration::from_secs(600);
 
 pub struct Sweeper {
     store: Store,
@@ -26,8 +28,8 @@ pub struct Sweeper {
     /// Packs that were mostly dead last round. Only these are compacted: the rest of a tree that is being
     /// removed will be gone by the next round, and rewriting it would be wasted.
     sparse: FxHashSet<PackId>,
-    /// Packs that are too damaged to compact. They go when their files do.
-    damaged: FxHashSet<PackId>,
+    /// Packs that were too damaged to compact, and when.
+    damaged: FxHashMap<PackId, Instant>,
     /// What rewrites have left. No more start until it is deleted, or a store that deletes nothing would fill up with them.
     garbage: Vec<Key>,
 }
@@ -62,8 +64,8 @@ impl Sweeper {
         let mut shelves = StoreAndBoard { store: &self.store, board: &self.board };
         let settled = delete_dead_packs(shard, &mut shelves, (source, &mut self.tally), reach, &mut round)?;
         if let Some(mut settled) = settled {
-            self.damaged.retain(|id| settled.contains_key(id) || reach == Reach::Shrunk);
-            settled.retain(|id, pack| is_worth_rewriting(pack) && !self.damaged.contains(id));
+            self.damaged.retain(|_, found_at| found_at.elapsed() < DAMAGE_BELIEVED_FOR);
+            settled.retain(|id, pack| is_worth_rewriting(pack) && !self.damaged.contains_key(id));
             if settled.is_empty() || source.has_no_rival() {
                 self.compact(&settled, &mut round)?;
             }
@@ -99,7 +101,7 @@ impl Sweeper {
                 Err(Failure::Store(error)) => outcome = Err(error),
                 Err(Failure::Damaged(damage)) => {
                     tracing::error!(object = %objects.path(id), %damage, "a pack is damaged");
-                    self.damaged.insert(id);
+                    self.damaged.insert(id, Instant::now());
                 }
             }
         }

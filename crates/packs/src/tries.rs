@@ -28,7 +28,7 @@ pub(crate) struct Tries<'a> {
     /// Those that were there, even if damaged.
     pub(crate) met: Vec<Key>,
     has_read_any: bool,
-    /// The first that was in a header.
+    /// The first that was in a header, unless the store could not read one of them.
     pub(crate) damage: Option<Damage>,
     error: Option<StoreError>,
 }
@@ -65,7 +65,7 @@ impl<'a> Tries<'a> {
                 }
                 Err(Failure::Damaged(damage)) => {
                     self.met.push(key);
-                    self.damage.get_or_insert(damage);
+                    self.damage = self.damage.filter(|_| damage != Damage::Unreadable).or(Some(damage));
                 }
                 Err(Failure::NotFound) => self.must_list = true,
                 Err(Failure::Store(error)) => self.error = Some(error),

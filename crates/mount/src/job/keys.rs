@@ -42,7 +42,7 @@ fn secrets(options: &Options) -> Result<Vec<OsString>> {
         return Ok(Vec::new());
     }
     if let Some(keys) = cluster.store_keys()? {
-        return Ok(vec![keys.secret_access_key.into()]);
+        return Ok([keys.secret_access_key].into_iter().chain(keys.session_token).map(Into::into).collect());
     }
     let variables = options.environment.variables.iter();
     let sources = variables.filter(|(name, value)| SOURCES.iter().any(|it| name == it) && !value.is_empty());

@@ -23,6 +23,13 @@ pub(crate) fn behind(
     site: &Site,
     answer: impl Fn(&str, Service<'_>) -> Vec<u8> + Send + Sync + 'static,
 ) -> Store {
+    behind_one_that_reads_headers(site, move |head, service| answer(head.lines().next().unwrap(), service))
+}
+
+pub(crate) fn behind_one_that_reads_headers(
+    site: &Site,
+    answer: impl Fn(&str, Service<'_>) -> Vec<u8> + Send + Sync + 'static,
+) -> Store {
     let (listener, mut cluster) = (TcpListener::bind("127.0.0.1:0").unwrap(), site.cluster.clone());
     let deputy_cluster::Store::S3 { endpoint: Some(endpoint), .. } = &mut cluster.store else { panic!() };
     let service = std::mem::replace(endpoint, format!("http://{}", listener.local_addr().unwrap()));
@@ -38,7 +45,7 @@ pub(crate) fn behind(
             stream.write_all(&request).and_then(|()| stream.read_to_end(&mut reply)).unwrap();
             reply
         };
-        head.lines().next().map_or(Ok(()), |line| client.write_all(&answer(line, &pass_on)))
+        if head.is_empty() { Ok(()) } else { client.write_all(&answer(&head, &pass_on)) }
     });
     thread::spawn(move || {
         for (client, serve) in listener.incoming().flatten().zip(std::iter::repeat(serve)) {

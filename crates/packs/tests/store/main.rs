@@ -1,5 +1,6 @@
 //! Packs in a real store. Each scenario runs against a directory, and against a Garage of one node and of three.
 
+mod access;
 mod collection;
 mod faults;
 mod gateway;
@@ -8,6 +9,7 @@ mod reading;
 mod sharing;
 mod site;
 mod tries;
+mod unreadable;
 
 /// Makes three tests of each function named. Some count what is listed, so the three nodes keep two copies.
 macro_rules! on_each_store {

@@ -115,3 +115,13 @@ fn the_cache_keeps_to_its_size(site: Site) {
         }
     }
 }
+
+/// A read keeps its pieces until it has all, and each may come from another segment.
+#[test]
+fn a_short_piece_does_not_keep_its_segment_in_memory() {
+    let site = Site::directory();
+    let packs = site.client();
+    wait(start_upload(&packs, pack(1), MIB));
+    let piece = packs.read_cached(pack(1), 100, 50).unwrap();
+    assert!(piece.try_into_mut().is_ok_and(|own| own.capacity() < 4096));
+}

@@ -6,6 +6,7 @@ use deputy_packs::format::{ChecksumSeed, Layout};
 use deputy_packs::{Depth, Fault, Key, ReadError, Sharer, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
 
+use crate::gateway::{behind, reply};
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
 
 crate::on_each_store!(
@@ -187,4 +188,36 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     assert_eq!((checkup(&list, &spares[..2]), site.tries(shared())), (Health::Damaged(list.clone()), before));
     assert_eq!((checkup(&list, &spares), is_whole()), (Health::Sound, true));
     assert_eq!(checkup(&[], &[]), Health::Sound, "its own list is back too");
+}
+
+#[test]
+fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
+    let site = Site::garage();
+    site.write(pack(1), 9000);
+    let list = share(&site, &[chunk(0, 9000)]).unwrap();
+    site.drop_object(&site.name(shared()));
+    let [failing, working] = [
+        behind(&site, |request, service| match request.split(' ').next() {
+            Some("PUT") => (service(), reply("500 Internal Error", "")).1,
+            Some("POST" | "DELETE") => reply("403 Forbidden", ""),
+            _ => service(),
+        }),
+        site.store(),
+    ]
+    .map(Sharer);
+    let checkup = |sharer: &Sharer| {
+        let ((done, health), spares) = (channel(), vec![(pack(1), chunk(0, 9000))]);
+        sharer
+            .check(Checkup { pack: shared(), list: list.clone(), spares }, move |it| done.send(it).unwrap());
+        wait(health)
+    };
+    assert_eq!(checkup(&failing), Health::Unknown);
+    let [unconfirmed] = &site.tries(shared())[..] else { panic!("it should be visible") };
+
+    let (done, health) = channel();
+    let inspection = Inspection { number: 0, pack: shared(), chunks: list.clone() };
+    working.inspect(inspection, move |it| done.send(it).unwrap());
+    let verdicts = [wait(health), checkup(&working)];
+    site.drop_object(unconfirmed);
+    assert_eq!((verdicts, check(&site, list[0])), ([Health::Damaged(Vec::new()), Health::Sound], Ok(())));
 }

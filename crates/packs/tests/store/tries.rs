@@ -319,3 +319,76 @@ fn an_empty_directory_for_tries_goes_with_its_pack() {
     assert!(collect(site.store(), &Shard::new(1, &[])));
     assert!(!left.exists());
 }
+
+/// As after an outage, while their connections are in TCP's back-off. They hold all turns, the urgent ones too.
+#[test]
+fn one_repeat_that_gets_through_has_every_stuck_upload_repeated() {
+    const UPLOADS: u32 = 96;
+    let (site, stuck) = (Site::garage(), Arc::new(AtomicU32::new(0)));
+    let count = stuck.clone();
+    let store = behind(&site, move |request, service| {
+        if is_put(request) && !request.contains(".tries/") {
+            count.fetch_add(1, SeqCst);
+            loop {
+                std::thread::park();
+            }
+        }
+        service()
+    });
+    let writer = Packs::new(store, 0);
+    let uploads = Vec::from_iter((1..=UPLOADS).map(|batch| start_upload(&writer, pack(batch.into()), 10)));
+    eventually(|| stuck.load(SeqCst) == UPLOADS / 2);
+    writer.expedite(SHARD, pack(1).session);
+    eventually(|| stuck.load(SeqCst) == UPLOADS);
+    // On a busy machine it takes longer until the others are slow beside a repeat.
+    for batch in (1..).take_while(|_| writer.counters().pending_uploads > 0) {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        writer.upload_again(pack(batch));
+    }
+    uploads.into_iter().for_each(wait);
+    assert_eq!(writer.counters().retries, 0, "some have waited until their requests were given up");
+}
+
+/// Garage 2.2 says so of a key that it has never had.
+#[test]
+fn a_deletion_that_finds_no_such_key_has_succeeded() {
+    let site = Site::garage();
+    site.write(pack(1), MIB);
+    let (refused, has_stored) = (std::sync::OnceLock::new(), AtomicBool::new(false));
+    let store = behind(&site, move |request, service| match refused.get() {
+        None if is_put(request) => {
+            let path = request.split(' ').nth(1).unwrap();
+            refused.set(path.splitn(3, '/').last().unwrap().to_owned()).unwrap();
+            reply("503 Slow Down", "")
+        }
+        Some(key) if is_deletion(request) && !has_stored.load(SeqCst) => {
+            let error = format!("<Key>{key}</Key><Code>NoSuchKey</Code><Message>Key not found</Message>");
+            reply("200 OK", &format!("<DeleteResult><Error>{error}</Error></DeleteResult>"))
+        }
+        _ => {
+            has_stored.fetch_or(is_put(request), SeqCst);
+            service()
+        }
+    });
+    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    let compacted = [(); 3].map(|()| sweeper.sweep(&mut using(10)).ok().map(|round| round.compacted));
+    assert_eq!(compacted, [Some(0), None, Some(1)]);
+}
+
+#[test]
+fn an_old_try_stays_until_a_listing_shows_the_new_one() {
+    let (site, late_listings) = (Site::garage(), Mutex::new(0..0));
+    site.write(pack(1), MIB);
+    let store = behind(&site, move |request, service| {
+        if is_put(request) {
+            *late_listings.lock().unwrap() = 0..3;
+        }
+        match request.contains("list-type") && late_listings.lock().unwrap().next().is_some() {
+            true => reply("200 OK", "<ListBucketResult></ListBucketResult>"),
+            false => service(),
+        }
+    });
+    assert!(collect(store.clone(), &using(10)));
+    assert!(!site.tries(pack(1)).contains(&site.name(pack(1))));
+    assert_eq!(read(&Packs::new(store, 0), pack(1), 0, 10), Ok(()));
+}

@@ -1,0 +1,70 @@
+//! Telling an object that the store can't read from a store that is in trouble.
+//!
+//! A service or a disk has checksums of its own, so it answers for a bad byte with an error, as it does in an outage. An object
+//! counts as damaged only if it goes on failing, in a way that [may be its own](MaybeDamage), between *witnesses*: new objects as
+//! large as the read, which the store takes and gives back whole. The marker would not do, since it is served without the disks that
+//! hold packs.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use crate::backend::{MARKS, MaybeDamage, SCRATCH, Slice};
+use crate::format::Damage;
+use crate::key::Key;
+use crate::read_back::ReadBack;
+use crate::store::Objects;
+use crate::tester::filler;
+use crate::tries::Failure;
+use crate::verdicts::Witness;
+
+/// With the pauses, that is longer than a hiccup. A service that lacks one of its nodes is likely to fail one of them.
+const WITNESSES: usize = 8;
+const PAUSE: Duration = Duration::from_millis(500);
+/// For so long, one more failure is enough. A pack may have thousands of files.
+const BELIEVED_FOR: Duration = Duration::from_secs(60);
+
+impl Objects {
+    /// Like `get`, but it takes some seconds over an error that may be damage. It always asks the store, so a verdict ends as soon as
+    /// the object can be read.
+    pub(crate) async fn get_or_judge(&self, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
+        let (verdicts, mut witnesses) = (&self.verdicts.reached, 0);
+        loop {
+            let error = match self.read(key, range.clone()).await {
+                Ok(slice) => return slice.ok_or(Failure::NotFound),
+                Err(error) => error,
+            };
+            // Damaged marks count as empty, and only an operator may give up what these may have.
+            let Some(bytes) = MaybeDamage::bytes_of(&error).filter(|_| key.pack.shard != MARKS) else {
+                return Err(Failure::Store(self.error(error)));
+            };
+            if witnesses == WITNESSES {
+                tracing::error!(%key, %error, "the object store works, but cannot read this object");
+                verdicts.lock().put(key, Instant::now());
+            }
+            if verdicts.lock().get(&key).is_some_and(|reached| reached.elapsed() < BELIEVED_FOR) {
+                return Err(Failure::Damaged(Damage::Unreadable));
+            }
+            let failed_at = Instant::now();
+            tokio::time::sleep(PAUSE).await;
+            self.witness(failed_at, bytes).await.map_err(|why| {
+                Failure::Store(self.error(format!("cannot read {key}: {error}; and it fails a test: {why}")))
+            })?;
+            witnesses += 1;
+        }
+    }
+
+    async fn witness(&self, after: Instant, bytes: u64) -> Result<(), String> {
+        let mut latest = self.verdicts.witness.lock().await;
+        if let Some(witness) = latest.as_ref().filter(|it| it.began >= after && it.bytes >= bytes) {
+            return witness.result.clone();
+        }
+        let began = Instant::now();
+        let (contents, mut keys) = (filler(bytes.try_into().unwrap_or(u32::MAX)), Vec::new());
+        let result = self.upload_garbage(SCRATCH, contents, ReadBack::Whole, &mut keys).await;
+        _ = self.delete_keys(&keys).await;
+        latest
+            .insert(Witness { began, bytes, result: result.map_err(|error| error.to_string()) })
+            .result
+            .clone()
+    }
+}

@@ -1,0 +1,95 @@
+//! A real service answers for a bad byte with an error, which must be told from an outage.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::channel;
+
+use deputy_packs::{Depth, Fault, MarksWriter, Packs, ReadError, Sharer, Store, Sweeper};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, ServerId};
+
+use crate::gateway::{behind, reply};
+use crate::site::{SHARD, SHARDS, Shard, Site, contents, pack, read, wait};
+
+const LEN: u32 = 200_000;
+
+/// It breaks off every long answer to the reads that it `spoils`.
+fn breaking_off(site: &Site, spoils: impl Fn(&str) -> bool + Send + Sync + 'static) -> Store {
+    behind(site, move |request, service| {
+        let mut answer = service();
+        if request.starts_with("GET") && spoils(request) {
+            answer.truncate(10_000);
+        }
+        answer
+    })
+}
+
+#[test]
+fn a_pack_that_a_working_store_cannot_read_is_damaged_until_it_can_and_is_not_deleted() {
+    let (site, is_bad) = (Site::garage(), Arc::new(AtomicBool::new(true)));
+    (1..=2).for_each(|batch| site.write(pack(batch), LEN));
+    let (name, is_still_bad) = (site.name(pack(1)) + " ", is_bad.clone());
+    let store = breaking_off(&site, move |request| request.contains(&name) && is_still_bad.load(SeqCst));
+    let conditions = store.scrub([1, 2].map(pack), Depth::Contents).unwrap();
+    assert!(matches!(conditions[&pack(1)].fault(0, 1), Some(Fault::Damaged(_))));
+    assert!(conditions[&pack(2)].is_sound());
+    let reader = Packs::new(store.clone(), 0);
+    assert_eq!(read(&reader, pack(1), 0, LEN), Err(ReadError::Damaged));
+    is_bad.store(false, SeqCst);
+    assert_eq!(read(&reader, pack(1), 0, LEN), Ok(()));
+
+    is_bad.store(true, SeqCst);
+    site.write_again(pack(1), LEN);
+    let (before, mut sweeper) = (site.tries(pack(1)), Sweeper::new(store, SHARD, SHARDS));
+    (0..2).for_each(|_| _ = sweeper.sweep(&mut Shard::new(1, &[(1, 0, 10)])).unwrap());
+    assert_eq!((site.tries(pack(1)), read(&reader, pack(1), 0, LEN)), (before, Ok(())));
+}
+
+#[test]
+fn neither_throttling_nor_a_service_without_its_disks_is_damage_though_the_marker_is_served() {
+    let site = Site::garage();
+    site.write(pack(1), LEN);
+    let refusing = ["503 Slow Down", "429 Too Many", "502 Bad Gateway", "403 Forbidden"].map(|status| {
+        let name = site.name(pack(1));
+        behind(
+            &site,
+            move |request, service| if request.contains(&name) { reply(status, "") } else { service() },
+        )
+    });
+    for store in refusing.into_iter().chain([breaking_off(&site, |_| true)]) {
+        assert_eq!(store.probe(), Ok(()));
+        assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+    }
+}
+
+#[test]
+fn a_shared_pack_that_the_store_cannot_read_is_mended() {
+    let (site, shared) = (Site::garage(), PackId::shared(1, 0));
+    site.write(pack(1), LEN);
+    let chunk = Chunk { hash: ChunkHash::of([&contents(pack(1), 0, LEN)[..]]), offset: 0, len: LEN };
+    let ((done, list), sharer) = (channel(), Sharer(site.store()));
+    sharer.copy(pack(1), shared, vec![chunk], move |list| done.send(list).unwrap());
+    let checkup = Checkup { pack: shared, list: wait(list).unwrap(), spares: vec![(pack(1), chunk)] };
+    let (name, (done, health)) = (site.name(shared) + " ", channel());
+    let store = breaking_off(&site, move |request| request.contains(&name));
+    Sharer(store.clone()).check(checkup, move |health| done.send(health).unwrap());
+    assert_eq!(wait(health), Health::Sound);
+    assert!(store.scrub([shared], Depth::Contents).unwrap()[&shared].is_sound());
+}
+
+#[test]
+fn unreadable_marks_hold_up_a_cold_start_only_if_their_server_has_no_newer_ones() {
+    let (site, server) = (Site::garage(), ServerId(1));
+    let mut writer = MarksWriter::new(site.store(), server);
+    for turn in 1..=2 {
+        writer.write(vec![turn].into()).unwrap();
+    }
+    let is_all_known = [1u64, 2].map(|number| {
+        let ending = format!("-{} ", number << 32 | u64::from(server.0));
+        let store = behind(&site, move |request, service| match request.contains(&ending) {
+            true => reply("500 Internal Error", ""),
+            false => service(),
+        });
+        store.marks(server).unwrap().iter().all(|(_, bytes)| bytes.is_ok())
+    });
+    assert_eq!(is_all_known, [true, false]);
+}
