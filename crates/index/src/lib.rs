@@ -185,7 +185,7 @@ impl Index {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
-        self.repairs.on_checked(pack, health);
+        self.repairs.on_checked(pack, health, |chunk| self.catalogue.has(&chunk.hash));
     }
 
     fn on_inspected(&mut self, now: Instant, number: u64, health: Health) {

@@ -26,6 +26,8 @@ struct Damaged {
     list: Vec<Chunk>,
     /// Of the hashes in the list.
     prefixes: BTreeSet<u64>,
+    /// It has been reported again, or its checkup has failed.
+    is_due: bool,
 }
 
 impl Damaged {
@@ -36,13 +38,18 @@ impl Damaged {
 
 impl Repairs {
     pub(crate) fn suspect(&mut self, pack: PackId) {
-        if pack.is_shared() && !self.damaged.contains_key(&pack) && self.suspects.len() < MAX_SUSPECTS {
+        if let Some(damaged) = self.damaged.get_mut(&pack) {
+            damaged.is_due = true;
+        } else if pack.is_shared() && self.suspects.len() < MAX_SUSPECTS {
             self.suspects.insert(pack);
         }
     }
 
+    /// Once in each round of the collector, which also paces the checkups of damaged packs.
     pub(crate) fn scrub(&mut self, packs: impl Iterator<Item = PackId>) {
-        self.routine.extend(packs);
+        let due =
+            self.damaged.iter_mut().filter_map(|(&pack, it)| std::mem::take(&mut it.is_due).then_some(pack));
+        self.routine.extend(packs.chain(due));
     }
 
     /// The pack to check now, with its list if it is known to be damaged.
@@ -56,11 +63,18 @@ impl Repairs {
     }
 
     /// The checkup may have been an earlier leader's.
-    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health) {
+    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health, has_spare: impl Fn(&Chunk) -> bool) {
         self.under_way.take_if(|it| *it == pack);
         match health {
             Health::Sound if self.damaged.remove(&pack).is_some() => probe::reached("mended a shared pack"),
-            Health::Damaged(list) => self.note_damaged(pack, list),
+            Health::Damaged(list) => {
+                // Without the list, the checkup was given no spares.
+                if !self.damaged.contains_key(&pack) && list.iter().any(has_spare) {
+                    self.suspects.insert(pack);
+                }
+                self.note_damaged(pack, list);
+            }
+            Health::Unknown if self.damaged.contains_key(&pack) => self.suspect(pack),
             Health::Sound | Health::Unknown => {}
         }
     }
@@ -68,10 +82,12 @@ impl Repairs {
     pub(crate) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
         if !list.is_empty() {
             let prefixes = list.iter().map(|chunk| chunk.hash.prefix()).collect();
-            self.damaged.insert(pack, Damaged { list, prefixes });
+            self.damaged.insert(pack, Damaged { list, prefixes, is_due: false });
         }
-        if self.damaged.len() > MAX_DAMAGED {
-            self.damaged.pop_first();
+        if self.damaged.len() > MAX_DAMAGED
+            && let Some((oldest, _)) = self.damaged.pop_first()
+        {
+            self.suspects.remove(&oldest);
         }
     }
 

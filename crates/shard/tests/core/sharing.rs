@@ -243,6 +243,35 @@ fn a_damaged_pack_is_retired_at_once_and_checked_again_when_its_bytes_have_been_
     assert_eq!((checkup.pack, checkup.list, checkup.spares), (pack, list, vec![(source, chunk(1))]));
 }
 
+/// As after an election: the damaged pack is retired, and its bytes have been shared anew.
+#[test]
+fn a_damaged_pack_is_mended_from_bytes_that_were_shared_before_its_list_was_known() {
+    let ((mut rig, source), pack) = (rig_with_shared_pack(), PackId::shared(1, 77));
+    rig.send(0, Request::Damaged { pack });
+    assert_eq!(rig.checkups.pop().unwrap().list, []);
+    for spares in [Some(vec![(source, chunk(1))]), None] {
+        rig.shard.on_checked(pack, Health::Damaged(vec![chunk(1), chunk(9)]));
+        rig.commit();
+        assert_eq!(rig.checkups.pop().map(|it| it.spares), spares);
+    }
+}
+
+#[test]
+fn a_damaged_pack_is_checked_in_the_next_round_after_a_failed_checkup_or_a_report() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    let is_checked_after = |rig: &mut Rig, health, is_reported: bool| {
+        rig.shard.on_checked(pack, health);
+        is_reported.then(|| rig.send(0, Request::Damaged { pack }));
+        take_stock(rig, pack, false);
+        rig.checkups.pop().is_some()
+    };
+    rig.send(0, Request::Damaged { pack });
+    let list = rig.checkups.pop().unwrap().list;
+    assert!(is_checked_after(&mut rig, Health::Damaged(list.clone()), true));
+    assert!(is_checked_after(&mut rig, Health::Unknown, false));
+    assert!(!is_checked_after(&mut rig, Health::Damaged(list), false));
+}
+
 #[test]
 fn a_batch_that_points_into_a_retired_pack_bounces_with_all_that_follows() {
     let (mut rig, pack) = rig_with_shared_pack();
