@@ -58,9 +58,13 @@ impl Leader {
         let renewals = self.pipeline.on_applied();
         self.start_index(state, out);
         let policy = self.clients.headroom().restrict(&self.config.policy);
+        let was_crowded = self.is_crowded;
         self.is_crowded = state.residents().memory_bytes() > policy.crowded_above_bytes;
         let (events, freed) = events.into_parts();
         events.into_iter().for_each(|event| self.on_event(event, state, out));
+        if was_crowded && !self.is_crowded {
+            self.send_saved_to_all(state, out);
+        }
         freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
         self.with_arbiter(state, out, |arbiter, round| {
             arbiter.on_applied(round);

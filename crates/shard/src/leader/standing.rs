@@ -80,8 +80,12 @@ impl Leader {
             index.on_full();
         }
         if self.clients.set_headroom(headroom) {
-            state.sessions().iter().for_each(|(id, session)| self.send_saved(id, session.saved(), out));
+            self.send_saved_to_all(state, out);
         }
+    }
+
+    pub(super) fn send_saved_to_all(&mut self, state: &State, out: &mut VecDeque<Output>) {
+        state.sessions().iter().for_each(|(id, session)| self.send_saved(id, session.saved(), out));
     }
 
     pub(super) fn send_forfeit(&mut self, session: SessionId, state: &State, out: &mut VecDeque<Output>) {

@@ -74,6 +74,19 @@ fn a_shard_on_small_servers_is_crowded_and_shelves_sooner() {
     assert_eq!(rig.to_shelve, [(pack(1, 2), true)]);
 }
 
+#[test]
+fn an_idle_client_hears_when_a_shard_is_no_longer_crowded() {
+    let (mut rig, ino) = rig(usize::MAX);
+    rig.shard.set_headroom(Headroom { resident_bytes: 3000, ..Headroom::UNLIMITED });
+    rig.stream(0, write(ino, pack(1, 2), 10, 3000));
+    assert!(matches!(rig.replies(0), [.., Reply::Crowded]));
+    rig.wait(20 * SECOND, &[]);
+    rig.shard.on_shelved(pack(1, 2), true);
+    rig.commit();
+    assert_eq!(rig.shard.resident_bytes(), 0);
+    assert!(matches!(rig.replies(0), [.., Reply::Saved { .. }]));
+}
+
 /// Whether each try is the first, when the pack of batch 2 is shelved twice after `prelude`.
 fn tries_at_shelving(prelude: fn(&mut Rig)) -> Vec<bool> {
     let (mut rig, _) = rig(usize::MAX);
