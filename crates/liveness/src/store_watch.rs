@@ -57,6 +57,8 @@ pub(crate) struct StoreWatch {
     passed: VecDeque<(StoreTest, Duration)>,
     /// When the latest test failed, if it did.
     failed_at: Option<Instant>,
+    /// When a test last passed while the store counted as down.
+    recovered_at: Option<Instant>,
     scouting: Scouting,
 }
 
@@ -147,6 +149,7 @@ impl StoreWatch {
         let Some(index) = self.under_way.iter().position(|&it| it == test) else { return Vec::new() };
         if !has_passed || self.is_down(now) {
             self.passed.clear();
+            self.recovered_at = has_passed.then_some(now);
         }
         self.under_way.remove(index);
         self.scouting = Scouting::default();
@@ -167,6 +170,10 @@ impl StoreWatch {
         Some(match self.passed.iter().filter(|(test, _)| upload.is_overtaken_by(test)).count() {
             _ if self.is_down(now) => Blame::StoreIsSlow,
             0 if self.stuck_for(now) >= SLOW_WRITE => Blame::StoreIsSlow,
+            // An upload's age includes the outage. Its holder gets all its patience from the end of that.
+            _ if self.recovered_at.is_some_and(|at| now.since(at) < self.longest_wait / 2) => {
+                Blame::Undecided
+            }
             WITNESSES if upload.had_lasted(self.allowance(now), now) => Blame::Overtaken,
             _ => Blame::Undecided,
         })
@@ -259,7 +266,7 @@ mod tests {
     #[test]
     fn tests_that_sat_out_an_outage_blame_nobody() {
         let (blames, _) = follow(|began| (began.max(6000) + 50, true));
-        assert_eq!(blames[1..], [(500, StoreIsSlow), (6050, Undecided), (6400, Overtaken)]);
+        assert_eq!(blames[1..], [(500, StoreIsSlow), (6050, Undecided), (8250, Overtaken)]);
     }
 
     #[test]
