@@ -87,7 +87,9 @@ impl Service {
         });
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
-        let packs = Packs::new(Store::open(cluster)?, (options.cache_mib as usize) << 20);
+        let store = Store::open(cluster)?;
+        store.check_rights(!setting.restrictions.read_only)?;
+        let packs = Packs::new(store, (options.cache_mib as usize) << 20);
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
         let driver = Driver::start(
             configure(options, cluster, &setting.label, synchronous),

@@ -54,6 +54,33 @@ fn another_users_job_inherits_any_keys_but_those_of_its_mount() {
 }
 
 #[test]
+fn a_mount_goes_by_the_clusters_files_and_needs_no_certificates_for_plain_http() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+    succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+    let other = TcpListener::bind("127.0.0.1:0").unwrap();
+    other.set_nonblocking(true).unwrap();
+    let mut up = cluster.up_command();
+    up.env("AWS_ENDPOINT_URL_S3", format!("http://{}", other.local_addr().unwrap()));
+    succeed(up.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR"));
+    fs::write(cluster.mount(0).join("file"), "bytes").unwrap();
+    syncfs(&cluster.mount(0)).unwrap();
+    assert!(other.accept().is_err(), "a node has gone to the other service");
+}
+
+#[test]
+fn temporary_keys_are_saved_with_their_token() {
+    let (garage, dir) = (Garage::start(), tempfile::tempdir().unwrap());
+    let mut init = Command::new(DEPUTY);
+    init.arg("init").arg(dir.path()).args(["--server", "127.0.0.1:7400", "--s3-region", REGION]);
+    init.args(["--store", &format!("s3://{BUCKET}"), "--s3-endpoint", &garage.endpoint()]);
+    init.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]);
+    succeed(init.env("AWS_SESSION_TOKEN", "brief"));
+    let saved = fs::read_to_string(dir.path().join("credentials/store.toml")).unwrap();
+    assert!(saved.contains("session_token = \"brief\""));
+}
+
+#[test]
 fn a_jobs_proxy_is_not_its_mounts() {
     let garage = Garage::start();
     let cluster = cluster_on(&garage, "--mounts 1 --shards 1");

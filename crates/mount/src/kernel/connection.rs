@@ -37,7 +37,7 @@ pub(crate) struct Restrictions {
     // machines that only read, rather than remount them so later. See journal/bug-read-only-remount.md.
     /// Refuse all changes
     #[arg(long)]
-    read_only: bool,
+    pub(crate) read_only: bool,
     // Gains setuid programs and file capabilities; nothing to measure. Off since any client can make a file setuid
     // root. Turn it on only if all who have a client's certificate may be root here. No journal entry decides it;
     // journal/bug-former-owner-changes-a-file.md shows what is at stake.
