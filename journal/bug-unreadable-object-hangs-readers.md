@@ -1,0 +1,23 @@
+# One bad byte on an S3 service's disk hung readers for good
+
+Found by a tester of the store, with MinIO, Garage and SeaweedFS. A tester of the clients found the same for marks.
+
+**How it showed.** A `read` never returned, `fsck` gave up without naming a file, and a shared pack was never mended. A bad byte in superseded marks kept a cold start waiting.
+
+**The cause.** These services check their own sums. All three begin a successful answer and break it off, and every error but 404 counted as an outage. The tests damaged objects through S3, so the service served the bad bytes.
+
+**The fix** (`packs/src/unreadable.rs`). An object is damaged if nine reads in a row are broken off, or give 500 or a disk's `EIO`, and between each two the store takes and gives back a new object as large as the read.
+Throttling, refusals, a gateway's errors and timeouts never count. Every read still asks the store, so the verdict ends by itself. Compaction leaves such a pack alone; a mend replaces it only by a copy that has every hash.
+Marks get no such verdict, since damaged ones count as empty. Unreadable ones are passed over only if a newer object of their server was read whole.
+
+| Other witness | Why not |
+|---|---|
+| The marker | Garage keeps so small an object with its metadata, and a directory's is cached. Both are served with the data disks gone |
+| Another pack | There may be none, or none as large, and a link may cut only long answers |
+
+**The cost.** The first read takes 4 s or more to give `EIO`, and writes eight objects, which readers share.
+
+**What is left.** A store that also takes no writes gives no verdict, so readers wait and `fsck` stops. If a service has lost the only node with an object and writes elsewhere, reads give `EIO` until that is back.
+The verdict on a directory's `EIO` has no test.
+
+**The tests.** `packs/tests/store/unreadable.rs`.
