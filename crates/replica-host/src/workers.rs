@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_proto::ShardId;
 use deputy_replica::{Job, LogWrite, Machine, Role};
@@ -13,6 +13,9 @@ use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
 use crate::inbox::{Event, Inbox};
 
 const CROWDING_INTERVAL: Duration = Duration::from_millis(250);
+/// An idle shard keeps its checkpoint for good, so that is read back now and then, while the state is there to replace it.
+const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 
 pub(crate) struct Workers<M: Machine> {
     log: Sender<LogWrite>,
@@ -37,7 +40,12 @@ impl<M: Machine> Workers<M> {
                 if loads_first {
                     inbox.answer(Event::Loaded(Box::new(disk::load(&log, &checkpoints))));
                 }
-                for job in jobs.into_iter().take_while(|_| !inbox.is_closed()) {
+                let mut scrub_at = Instant::now() + MIN_SCRUB_INTERVAL;
+                let next = || match loads_first {
+                    true => jobs.recv().ok(),
+                    false => scrub_until_job(&jobs, &mut scrub_at, &checkpoints, &inbox),
+                };
+                for job in std::iter::from_fn(next).take_while(|_| !inbox.is_closed()) {
                     inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints))));
                 }
             }));
@@ -61,6 +69,26 @@ impl<M: Machine> Workers<M> {
     }
 }
 
+/// For the thread that saves checkpoints, so that none is replaced while it is judged.
+fn scrub_until_job<M: Machine>(
+    jobs: &Receiver<Job<M>>,
+    scrub_at: &mut Instant,
+    checkpoints: &Checkpoints,
+    inbox: &Inbox<M>,
+) -> Option<Job<M>> {
+    loop {
+        match jobs.recv_timeout(scrub_at.saturating_duration_since(Instant::now())) {
+            Err(RecvTimeoutError::Timeout) => {}
+            outcome => return outcome.ok(),
+        }
+        if disk::is_checkpoint_damaged(checkpoints) {
+            inbox.answer(Event::Closure(Box::new(|replica| replica.on_checkpoint_damaged())));
+        }
+        let bytes = inbox.status.lock().checkpoint_bytes;
+        *scrub_at = Instant::now() + MIN_SCRUB_INTERVAL + Duration::from_secs(bytes / SCRUB_BYTES_PER_SECOND);
+    }
+}
+
 fn write_log<M: Machine>(
     mut writer: LogWriter,
     queue: &Receiver<LogWrite>,
@@ -68,12 +96,13 @@ fn write_log<M: Machine>(
     trimmed: &SyncSender<()>,
 ) {
     while let Ok(first) = queue.recv() {
-        let writes: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
+        let mut writes: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
         while !writer.has_room_for(&writes) {
             if inbox.is_closed() {
                 return;
             }
             thread::sleep(FULL_DISK_PAUSE);
+            writes.extend(queue.try_iter());
         }
         let last = writes[writes.len() - 1].id;
         let frees_space = writes.iter().any(|write| write.clear || write.trim.is_some());
@@ -91,13 +120,20 @@ pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<I
         let status = shard.status.lock();
         (status.role != Role::Loading).then_some(status.log_bytes)
     };
-    let is_crowded =
-        || shards.iter().map(live_bytes).sum::<Option<u64>>().is_some_and(|live| log.is_crowded(live));
+    let mut has_garbage = true;
     loop {
-        match trims.recv_timeout(CROWDING_INTERVAL) {
+        let is_trimmed = match trims.recv_timeout(CROWDING_INTERVAL) {
             Err(RecvTimeoutError::Disconnected) => return,
-            Err(RecvTimeoutError::Timeout) if !is_crowded() => {}
-            _ => log.purge().unwrap_or_else(|error| error.stop()),
+            outcome => outcome.is_ok(),
+        };
+        has_garbage |= is_trimmed;
+        let live = shards.iter().map(live_bytes).sum::<Option<u64>>();
+        let is_short = shards.iter().any(|shard| shard.status.lock().is_disk_short);
+        if has_garbage && live.is_some_and(|live| log.is_cramped(live)) {
+            has_garbage = false;
+            log.compact();
+        } else if is_trimmed || live.is_some_and(|live| log.is_crowded(live, is_short)) {
+            log.purge().unwrap_or_else(|error| error.stop());
         }
     }
 }

@@ -77,13 +77,7 @@ fn write_chunks(mut out: impl Write, chunks: impl Iterator<Item = Vec<u8>>) -> i
 
 /// Reads a checkpoint. Damage gives [`io::ErrorKind::InvalidData`] or [`io::ErrorKind::UnexpectedEof`].
 pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
-    let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
-    if frames.array()? != MAGIC {
-        return Err(invalid("it is not a checkpoint"));
-    }
-    let format = Format::try_from(u16::from_le_bytes(frames.array()?))
-        .map_err(|unknown| invalid(format!("it is in {unknown}")))?;
-    frames.hasher = first_hasher(format);
+    let mut frames = Frames::open(input)?;
     let header: Header = decode(&frames.next()?.unwrap_or_default()).map_err(invalid)?;
     if !header.members.is_valid() {
         return Err(invalid("its membership is impossible"));
@@ -97,6 +91,13 @@ pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
         return Err(invalid("it has chunks to spare"));
     }
     Ok(Checkpoint { header, snapshot, bytes: frames.bytes })
+}
+
+/// Reads a checkpoint for its checksums alone.
+pub fn verify(input: impl Read) -> io::Result<()> {
+    let mut frames = Frames::open(input)?;
+    while frames.frame()?.is_some() {}
+    Ok(())
 }
 
 fn first_hasher(format: Format) -> Hasher {
@@ -115,6 +116,17 @@ struct Frames<R> {
 }
 
 impl<R: Read> Frames<R> {
+    fn open(input: R) -> io::Result<Frames<R>> {
+        let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
+        if frames.array()? != MAGIC {
+            return Err(invalid("it is not a checkpoint"));
+        }
+        let format = Format::try_from(u16::from_le_bytes(frames.array()?))
+            .map_err(|unknown| invalid(format!("it is in {unknown}")))?;
+        frames.hasher = first_hasher(format);
+        Ok(frames)
+    }
+
     fn array<const N: usize>(&mut self) -> io::Result<[u8; N]> {
         let mut array = [0; N];
         self.input.read_exact(&mut array)?;

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Instant, ServerId};
+use deputy_proto::{Instant, ServerId, ShardId};
 use deputy_shard::Reachability;
 
 /// A deterministic state machine with a leader's side that makes up its entries.
@@ -22,6 +22,10 @@ pub trait Machine: Send + Sized + 'static {
     /// How large the state is, in any unit that a checkpoint's bytes are roughly proportional to.
     fn size(&self) -> u64 {
         0
+    }
+    /// Whose state it is, if it says.
+    fn shard_of(_snapshot: &Self::Snapshot) -> Option<ShardId> {
+        None
     }
     fn to_chunks(snapshot: &Self::Snapshot) -> impl Iterator<Item = Vec<u8>>;
     fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Self::Snapshot, String>;

@@ -286,6 +286,41 @@ impl Raft {
         proposed.expect("a leader that is not transferring takes every proposal");
     }
 
+    /// The log's last membership, if that has not been applied.
+    pub(crate) fn proposed_members(&self) -> Option<&Membership> {
+        self.log().memberships().last().filter(|last| last.version > self.applied.version)
+    }
+
+    fn has_committed(&self, members: &Membership) -> bool {
+        self.committed_members().1.is_some_and(|committed| committed.version >= members.version)
+    }
+
+    /// The voter that an uncommitted entry of this leader's log would demote.
+    pub(crate) fn uncommitted_demotion(&self) -> Option<ServerId> {
+        let is_all_logged = self.node.raft.raft_log.unstable_entries().is_empty();
+        let proposed = self
+            .proposed_members()
+            .filter(|it| self.is_leader() && is_all_logged && !self.has_committed(it))?;
+        let demoted = proposed.learners.iter().copied().find(|it| self.applied.voters.contains(it));
+        demoted.filter(|_| proposed.version == self.applied.version + 1)
+    }
+
+    /// Follows that with an entry that undoes it. Two changes at once are safe here, since they have only two sets of voters between them.
+    pub(crate) fn undo_demotion(&mut self) {
+        self.node.raft.pending_conf_index = 0;
+        self.propose_members(&Membership { version: self.applied.version + 2, ..self.applied.clone() });
+    }
+
+    /// Whether this leader has yet to commit such an entry. Until then it must not apply the demotion, which would cost it that voter.
+    pub(crate) fn is_undoing_demotion(&self) -> bool {
+        self.is_leader()
+            && self.proposed_members().is_some_and(|it| {
+                it.version == self.applied.version + 2
+                    && it.voters == self.applied.voters
+                    && !self.has_committed(it)
+            })
+    }
+
     pub(crate) fn members(&self) -> &Membership {
         &self.applied
     }

@@ -45,6 +45,10 @@ impl Machine for Shard {
         self.namespace().usage().tree_bytes + self.resident_bytes()
     }
 
+    fn shard_of(snapshot: &Snapshot) -> Option<ShardId> {
+        Some(snapshot.namespace().shard())
+    }
+
     fn to_chunks(snapshot: &Snapshot) -> impl Iterator<Item = Vec<u8>> {
         snapshot.chunks()
     }

@@ -259,7 +259,7 @@ fn is_changing_vote(server: ServerId, raft: &Raft) -> bool {
     let members = raft.members();
     let mut later = raft.log().memberships().filter(|later| later.version > members.version);
     if members.voters.contains(&server) {
-        later.any(|later| later.learners.contains(&server))
+        raft.proposed_members().is_some_and(|last| last.learners.contains(&server))
     } else {
         members.voters.len() < 3 && later.any(|later| later.voters.contains(&server))
     }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Room;
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::{Role, Status};
+use deputy_replica::{Limits, Role, Status};
 use deputy_replica_host::Handle;
 use deputy_shard::{Headroom, Shard};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub(crate) struct Capacity {
     reserved_bytes: AtomicU64,
     /// Shards write checkpoints sooner while their logs would crowd the disk.
     checkpoint_after_bytes: AtomicU64,
+    /// Each shard's part of the memory for entries that wait for the disk.
+    backlog_bytes: AtomicU64,
     is_disk_short: AtomicBool,
     room: Mutex<Option<Room>>,
 }
@@ -59,6 +61,7 @@ impl Capacity {
             sizes: (0..shards).map(|_| Mutex::default()).collect(),
             checkpoint_after_bytes: AtomicU64::new(u64::MAX),
             reserved_bytes: AtomicU64::new(0),
+            backlog_bytes: AtomicU64::new(Limits::default().backlog_bytes),
             is_disk_short: AtomicBool::new(false),
             room: Mutex::default(),
         })
@@ -122,6 +125,8 @@ impl Capacity {
         let checkpoint_after_bytes =
             room::checkpoint_threshold(settings.limits.checkpoint_after_bytes, disk_limit, shards.len());
         self.checkpoint_after_bytes.store(checkpoint_after_bytes, Relaxed);
+        self.backlog_bytes
+            .store(room::backlog(settings.limits.backlog_bytes, memory_limit, shards.len()), Relaxed);
         let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
         let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
         let unused_bytes = disk.unused_bytes(disk_limit) + self.reserved_bytes.load(Relaxed);
@@ -148,9 +153,11 @@ impl Capacity {
         drop(reports);
         let (index, sizes) = (usize::from(replica.shard.0), self.sizes.clone());
         let checkpoint_after_bytes = self.checkpoint_after_bytes.load(Relaxed);
-        let is_disk_short = self.is_disk_short.load(Relaxed);
+        let (is_disk_short, backlog_bytes) =
+            (self.is_disk_short.load(Relaxed), self.backlog_bytes.load(Relaxed));
         handle.with(move |replica| {
             replica.set_disk_short(is_disk_short);
+            replica.set_backlog_bytes(backlog_bytes);
             replica.set_checkpoint_after_bytes(checkpoint_after_bytes);
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();

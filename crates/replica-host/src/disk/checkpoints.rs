@@ -52,6 +52,7 @@ fn rename_if_there(from: &Path, to: &Path) -> Result<(), DiskError> {
 
 #[derive(Clone)]
 pub(crate) struct Checkpoints {
+    shard: ShardId,
     path: PathBuf,
     incoming: PathBuf,
 }
@@ -59,7 +60,7 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     pub(crate) fn new(disk: &Path, shard: ShardId) -> Checkpoints {
         let path = disk.join(DIR).join(shard.to_string());
-        Checkpoints { incoming: path.with_extension("incoming"), path }
+        Checkpoints { shard, incoming: path.with_extension("incoming"), path }
     }
 
     pub(super) fn exists(&self) -> bool {
@@ -102,8 +103,25 @@ impl Checkpoints {
     pub(super) fn load<M: Machine>(&self) -> Result<Option<Checkpoint<M>>, DiskError> {
         match File::open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => file.and_then(|file| checkpoint::read(BufReader::new(file))).map(Some).at(&self.path),
+            file => file.and_then(|file| self.read(&file)).map(Some).at(&self.path),
         }
+    }
+
+    fn read<M: Machine>(&self, file: &File) -> io::Result<Checkpoint<M>> {
+        let found = checkpoint::read::<M>(BufReader::new(file))?;
+        match M::shard_of(&found.snapshot) {
+            Some(other) if other != self.shard => {
+                Err(io::Error::other(format!("it is a checkpoint of shard {other}")))
+            }
+            _ => Ok(found),
+        }
+    }
+
+    /// Reads the checkpoint from the disk itself, if there is one.
+    pub(super) fn verify(&self) -> Result<(), DiskError> {
+        // Failing to open it says nothing of its bytes.
+        let Ok(file) = File::open(&self.path) else { return Ok(()) };
+        files::drop_clean_pages(&file).and_then(|()| checkpoint::verify(BufReader::new(file))).at(&self.path)
     }
 
     pub(super) fn save<M: Machine>(&self, header: &Header, snapshot: &M::Snapshot) -> Result<u64, DiskError> {
@@ -135,7 +153,7 @@ impl Checkpoints {
         let path = &self.incoming;
         let file = File::options().read(true).write(true).open(path).at(path)?;
         file.set_len(bytes).at(path)?;
-        let found = checkpoint::read::<M>(BufReader::new(&file)).at(path)?;
+        let found = self.read::<M>(&file).at(path)?;
         if found.header.position != position {
             return Err(io::Error::other("it is not the checkpoint that was offered")).at(path);
         }
@@ -175,7 +193,7 @@ impl<'a> Paced<'a> {
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let reserve = if self.offset < SMALL_BYTES { log::RESERVE_BYTES } else { RESERVE_BYTES };
+        let reserve = if self.offset < SMALL_BYTES { log::LEAST_FREE_BYTES } else { RESERVE_BYTES };
         if self.offset + bytes.len() as u64 > self.allocated
             && !files::has_room(self.file, reserve + bytes.len() as u64)
         {
@@ -214,6 +232,26 @@ mod tests {
         io::copy(&mut io::repeat(1), &mut File::create(disk.0.join("filler")).unwrap()).unwrap_err();
         prepare(&disk.0).unwrap();
 
+        let bytes = save_shard_0(&checkpoints);
+        assert_eq!(fs::metadata(&checkpoints.path).unwrap().len(), bytes);
+        assert!(checkpoints.load::<Shard>().unwrap().is_some());
+    }
+
+    #[test]
+    fn a_checkpoint_of_another_shard_is_neither_loaded_nor_installed() {
+        let disk = tempfile::tempdir().unwrap();
+        prepare(disk.path()).unwrap();
+        let checkpoints = Checkpoints::new(disk.path(), ShardId(1));
+        let bytes = save_shard_0(&checkpoints);
+        fs::copy(&checkpoints.path, &checkpoints.incoming).unwrap();
+        let errors = [
+            checkpoints.load::<Shard>().err(),
+            checkpoints.install::<Shard>(Position::default(), bytes).err(),
+        ];
+        assert!(errors.into_iter().all(|error| error.unwrap().to_string().contains("of shard 0")));
+    }
+
+    fn save_shard_0(checkpoints: &Checkpoints) -> u64 {
         let (recall_timeout, reconnect_window, policy) = Default::default();
         let config = Config {
             id: ShardId(0),
@@ -232,9 +270,6 @@ mod tests {
             },
             cuts: Vec::new(),
         };
-        let snapshot = Shard::new(config).snapshot();
-        let bytes = checkpoints.save::<Shard>(&header, &snapshot).unwrap();
-        assert_eq!(fs::metadata(&checkpoints.path).unwrap().len(), bytes);
-        assert!(checkpoints.load::<Shard>().unwrap().is_some());
+        checkpoints.save::<Shard>(&header, &Shard::new(config).snapshot()).unwrap()
     }
 }

@@ -107,7 +107,11 @@ pub(super) fn sync_files(dir: &Path) -> Result<(), DiskError> {
 pub(super) fn drop_from_cache(path: &Path) -> Result<(), DiskError> {
     let file = File::open(path).at(path)?;
     sync(&file, path);
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(io::Error::from).at(path)
+    drop_clean_pages(&file).at(path)
+}
+
+pub(super) fn drop_clean_pages(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
 /// The bytes that the files in `dir` take, as far as they can be read.

@@ -21,8 +21,10 @@ use super::log_files::LogFiles;
 use super::salvage;
 
 pub(super) const DIR: &str = "log";
-/// Writes wait while less than this is free, so that a purge usually has room to work, and the server to start.
+/// Writes wait while others have left less than this free, so that a purge usually has room to work, and the server to start.
 pub(super) const RESERVE_BYTES: u64 = 32 << 20;
+/// The log and small checkpoints may themselves take the rest of the reserve. Otherwise a dead log could keep itself from being freed.
+pub(super) const LEAST_FREE_BYTES: u64 = RESERVE_BYTES / 2;
 pub(super) const FILE_BYTES: u64 = 32 << 20;
 /// The engine purges only a log of more files than this.
 const UNPURGED_FILES: u64 = 4;
@@ -52,6 +54,8 @@ struct Shared {
     writers: GroupCommit,
     /// The engine can panic if a read meets a purge, so a purge holds this for writing.
     reading: RwLock<()>,
+    /// A compaction could delete a batch that the engine has yet to index, so it holds this for writing.
+    appending: RwLock<()>,
     /// The disk's directory, locked.
     disk: File,
 }
@@ -67,8 +71,8 @@ impl Log {
             mark_damaged(&engine).at(&path)?;
             files::remove_for_good(&partial)?;
         }
-        let (writers, reading) = Default::default();
-        Ok(Log(Arc::new(Shared { path, engine, writers, reading, disk: lock })))
+        let (writers, reading, appending) = Default::default();
+        Ok(Log(Arc::new(Shared { path, engine, writers, reading, appending, disk: lock })))
     }
 
     fn group(&self, shard: ShardId) -> Option<u64> {
@@ -76,9 +80,11 @@ impl Log {
         groups.filter(|group| *group != SCRATCH_GROUP && group % GENERATION == u64::from(shard.0)).max()
     }
 
+    /// One that has only been told who the founders are is still blank.
     pub(super) fn is_blank(&self, shard: ShardId) -> bool {
         let state = self.reader(shard).load(u64::MAX).0;
-        !state.members.is_known()
+        let has_entries = self.group(shard).and_then(|group| self.0.engine.last_index(group)).is_some();
+        !state.members.is_known() || state.members.version == 1 && state.term <= 1 && !has_entries
     }
 
     /// A shard has one writer at a time.
@@ -90,11 +96,25 @@ impl Log {
         LogReader { log: self.clone(), shard }
     }
 
-    /// Whether dead entries take more of the disk than is free, and there is room to move the `live_bytes` among them.
-    pub(crate) fn is_crowded(&self, live_bytes: u64) -> bool {
+    /// Whether dead entries take more of the disk than is free, or much of one that `is_short`, and there is room to move the `live_bytes` among them.
+    pub(crate) fn is_crowded(&self, live_bytes: u64, is_short: bool) -> bool {
         let dead_bytes = (self.0.engine.get_used_size() as u64).saturating_sub(live_bytes);
-        !files::has_room(&self.0.disk, dead_bytes)
+        (is_short && dead_bytes > UNPURGED_FILES * FILE_BYTES || !files::has_room(&self.0.disk, dead_bytes))
             && files::has_room(&self.0.disk, RESERVE_BYTES + live_bytes)
+    }
+
+    /// Whether the log is half dead, and could not grow large enough to be purged, but there is room to move the `live_bytes`.
+    pub(crate) fn is_cramped(&self, live_bytes: u64) -> bool {
+        !files::has_room(&self.0.disk, 3 * RESERVE_BYTES)
+            && files::has_room(&self.0.disk, LEAST_FREE_BYTES / 2 + live_bytes)
+            && files::usage(&self.0.path) > (2 * live_bytes).max(LEAST_FREE_BYTES / 4)
+    }
+
+    /// Moves all that is live to new files, and deletes the old. Writers wait meanwhile. The engine panics if the disk fails.
+    pub(crate) fn compact(&self) {
+        let _alone = (self.0.reading.write(), self.0.appending.write());
+        self.0.engine.purge_manager().must_rewrite_append_queue(None, None);
+        self.0.engine.purge_manager().must_rewrite_rewrite_queue();
     }
 
     /// Frees the files that trimming has emptied, moving what idle shards have left in them. The engine moves more than a
@@ -143,12 +163,17 @@ impl LogWriter {
     /// Whether `writes` can be made without eating into the reserve.
     pub(crate) fn has_room_for(&self, writes: &[LogWrite]) -> bool {
         let bytes: u64 = writes.iter().flat_map(|write| &write.entries).map(Entry::bytes).sum();
-        files::has_room(&self.log.0.disk, RESERVE_BYTES + bytes)
+        let Shared { disk, path, .. } = &*self.log.0;
+        let frees_space = writes.iter().any(|write| write.trim.is_some());
+        // A trim must get past the writes that have filled the log's part.
+        let least_free = if frees_space { LEAST_FREE_BYTES * 3 / 4 } else { LEAST_FREE_BYTES };
+        files::has_room(disk, RESERVE_BYTES + bytes)
+            || files::has_room(disk, RESERVE_BYTES.saturating_sub(files::usage(path)).max(least_free) + bytes)
     }
 
     /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
     pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
-        let Shared { path, engine, writers, .. } = &*self.log.0;
+        let Shared { path, engine, writers, appending, .. } = &*self.log.0;
         let Some(state) = writes.last().map(|write| encode(&write.state)) else { return Ok(()) };
         let mut batch = LogBatch::default();
         for write in writes {
@@ -163,7 +188,12 @@ impl LogWriter {
             }
         }
         batch.put(self.group, STATE_KEY.to_vec(), state).at(path)?;
-        writers.commit(batch, |merged| engine.write(merged, true)).at(path)
+        writers
+            .commit(batch, |merged| {
+                let _no_compaction = appending.read();
+                engine.write(merged, true)
+            })
+            .at(path)
     }
 }
 

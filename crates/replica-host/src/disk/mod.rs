@@ -128,6 +128,13 @@ pub(crate) fn run<M: Machine>(job: Job<M>, log: &LogReader, checkpoints: &Checkp
     }
 }
 
+pub(crate) fn is_checkpoint_damaged(checkpoints: &Checkpoints) -> bool {
+    checkpoints
+        .verify()
+        .inspect_err(|error| tracing::error!(%error, "the checkpoint is damaged; another will be saved"))
+        .is_err()
+}
+
 /// The replica makes do when a job fails. The operator should still hear of it.
 fn noted<T>(outcome: Result<T, DiskError>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!(%error, "disk work failed")).ok()

@@ -1,10 +1,11 @@
 //! Real files: restarted, damaged, mistaken and full.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use deputy_replica::checkpoint::verify;
 use deputy_replica::{Role, Waiting};
 use deputy_replica_host::{DiskError, Identity};
 
@@ -210,5 +211,68 @@ fn the_log_takes_bounded_space_and_survives_damage_to_an_early_file() {
     edit(&stop_with_a_finished_file(&mut hosts, 1), |bytes| bytes.truncate(1000));
     hosts.start(1);
     assert!(hosts.dir(1).join("log.damaged").exists());
+    hosts.settle();
+}
+
+#[test]
+fn a_dead_log_does_not_fill_disks_that_have_little_more_than_their_reserve() {
+    let mut hosts = Hosts::new();
+    let _disks = [0, 1, 2].map(|number| Tmpfs::mount(hosts.dir(number), "38m"));
+    (hosts.padding, hosts.limits.checkpoint_after_bytes) = (20_000, 1 << 20);
+    hosts.form();
+    for _ in 0..60 {
+        hosts.save(0, 50);
+        hosts.until("the logs are short", |hosts| (0..3).all(|it| hosts.status(it, 0).log_bytes < 2 << 20));
+    }
+    hosts.settle();
+}
+
+#[test]
+fn an_idle_shard_pins_no_dead_files_on_a_disk_that_is_near_its_limit() {
+    let mut hosts = Hosts::new();
+    (hosts.padding, hosts.limits.checkpoint_after_bytes) = (100_000, 64 << 20);
+    hosts.form();
+    hosts.save(1, 40);
+    let first = hosts.dir(0).join("log/0000000000000001.raftlog");
+    while log_files(&hosts.dir(0)).len() < 10 {
+        hosts.settle();
+        hosts.save(0, 100);
+        assert!(first.exists(), "nothing is pinned");
+    }
+    hosts.handles(0).for_each(|handle| handle.with(|replica| replica.set_disk_short(true)));
+    hosts.until("the first file is gone", |_| !first.exists());
+}
+
+#[test]
+fn servers_that_were_started_blank_can_be_formed_in_turn() {
+    let mut hosts = Hosts::new();
+    (0..3).for_each(|number| hosts.start(number));
+    for number in 0..3 {
+        hosts.stop(number);
+        hosts.format(number);
+        hosts.start(number);
+        hosts.until("all know the founders", |hosts| {
+            (0..3).all(|it| hosts.status(it, 0).membership.is_known())
+        });
+    }
+    save_everywhere(&mut hosts, 5);
+}
+
+#[test]
+fn checkpoints_that_are_all_damaged_at_rest_are_replaced_while_the_servers_run() {
+    let mut hosts = Hosts::new();
+    hosts.form();
+    hosts.save(0, 1000);
+    hosts.until("each has a checkpoint", |hosts| (0..3).all(|it| hosts.status(it, 0).checkpoint_index > 0));
+    hosts.settle();
+    let paths = [0, 1, 2].map(|number| hosts.dir(number).join("checkpoints/0"));
+    for path in &paths {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 30).unwrap();
+    }
+    hosts.until("each is whole again", |_| {
+        paths.iter().all(|path| verify(&fs::read(path).unwrap()[..]).is_ok())
+    });
+    (0..3).for_each(|number| hosts.stop(number));
+    (0..3).for_each(|number| hosts.start(number));
     hosts.settle();
 }

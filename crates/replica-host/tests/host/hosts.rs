@@ -122,7 +122,7 @@ impl Hosts {
         self.hosts[number] = None;
     }
 
-    fn handles(&self, shard: usize) -> impl Iterator<Item = &Handle<Ledger>> {
+    pub(crate) fn handles(&self, shard: usize) -> impl Iterator<Item = &Handle<Ledger>> {
         self.hosts.iter().flatten().map(move |host| &host.handles()[shard])
     }
 

@@ -706,3 +706,53 @@ fn a_leaders_own_stall_makes_no_voter_absent() {
     cluster.run_ms(14_000);
     assert_eq!(cluster.status(0).membership.voters.len(), 3);
 }
+
+/// With the longer load, the entry that undoes the demotion is many appends behind that.
+#[test]
+fn a_voter_that_returns_while_its_demotion_waits_for_a_stalled_disk_keeps_its_vote() {
+    for (is_restarted, numbers) in [(false, 0), (true, 0), (true, 300)] {
+        let mut cluster = Cluster::of(3);
+        cluster.isolate(2);
+        cluster.run_ms(13_500);
+        cluster.servers[1].is_log_stalled = true;
+        cluster.run_ms(4000);
+        assert_eq!(cluster.status(0).last_index, cluster.status(0).commit_index + 1, "no demotion waits");
+        for _ in 0..numbers {
+            cluster.submit(0);
+            cluster.run_ms(1);
+        }
+        cluster.cut.clear();
+        is_restarted.then(|| cluster.start(2));
+        cluster.save(400);
+        assert_eq!(cluster.status(0).membership.voters.len(), 3);
+        cluster.servers[1].is_log_stalled = false;
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_server_with_a_slow_disk_gets_its_vote_back_under_load() {
+    let mut cluster = Cluster::of(3);
+    half_a_minute_without(&mut cluster, 2);
+    cluster.servers[2].sync_time = std::time::Duration::from_millis(400);
+    cluster.start(2);
+    for _ in 0..400 {
+        cluster.submit(0);
+        cluster.run_ms(50);
+    }
+    assert_eq!(cluster.status(0).membership.voters.len(), 3);
+}
+
+#[test]
+fn entries_that_only_a_stalled_disk_was_given_do_not_keep_the_others_from_electing() {
+    let mut cluster = Cluster::of(3);
+    (0..3).for_each(|number| cluster.servers[number].is_log_stalled = true);
+    cluster.submit(0);
+    cluster.run_ms(100);
+    for number in 0..2 {
+        cluster.start(number);
+        cluster.servers[number].is_log_stalled = false;
+    }
+    assert!(cluster.status(2).last_index > cluster.status(0).last_index);
+    cluster.save(10);
+}

@@ -15,6 +15,8 @@ const TREE_PERCENT: u64 = 60;
 const RESIDENT_PERCENT: u64 = 90;
 /// The part of either limit that is kept for calls that have been answered already.
 const RESERVE_PERCENT: u64 = 10;
+/// The part of memory that all shards together may fill with entries that they have yet to write or apply.
+const BACKLOG_PERCENT: u64 = 10;
 
 /// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large again as one.
 const DISK_PERCENT_OF_TREE: u64 = 350;
@@ -103,6 +105,11 @@ pub(super) fn checkpoint_threshold(wanted: u64, disk_limit: u64, shards: usize) 
     wanted.min(MIN_LOG_BYTES.max(disk_limit / LOG_PARTS / shards.max(1) as u64))
 }
 
+/// `wanted`, or less if the backlogs of that many `shards` would take much of `memory_limit`.
+pub(super) fn backlog(wanted: u64, memory_limit: u64, shards: usize) -> u64 {
+    wanted.min(percent(memory_limit, BACKLOG_PERCENT) / shards.max(1) as u64)
+}
+
 fn tree_that_fits(disk_bytes: u64) -> u64 {
     disk_bytes / DISK_PERCENT_OF_TREE * 100
 }
@@ -123,6 +130,12 @@ mod tests {
             resident_bytes,
             checkpoint_after_bytes: 64 << 20,
         }
+    }
+
+    #[test]
+    fn the_backlogs_of_all_shards_fit_beside_full_trees() {
+        assert!(8 * backlog(128 << 20, 1 << 30, 8) < percent(1 << 30, RESIDENT_PERCENT - TREE_PERCENT) / 2);
+        assert_eq!(backlog(128 << 20, 64 << 30, 8), 128 << 20);
     }
 
     #[test]

@@ -71,6 +71,7 @@ fn a_log_keeps_all_that_it_confirmed_through_a_kill_or_a_power_cut_at_any_step()
         let mut interrupted = workload.clone();
         interrupted.attempt(turn);
         take_turn(&disk, &mut log, &mut workload, turn).unwrap();
+        log.iter().filter(|_| turn % 30 == 29).for_each(Log::compact);
         for image in take_crashes() {
             image.restore(&crashed);
             assert_usable(&crashed, interrupted.clone());
