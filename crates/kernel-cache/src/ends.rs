@@ -90,9 +90,20 @@ impl Ends {
         }
     }
 
-    pub(crate) fn contains(&self, thread: Tid, offset: u64) -> bool {
+    /// Those that were added before this no longer count for `thread`.
+    fn since(&self, thread: Tid) -> u64 {
         let asked = self.askers.iter().find(|&&(other, _)| other == thread).map_or(0, |&(_, added)| added);
-        let since = asked.max(self.fenced);
+        asked.max(self.fenced)
+    }
+
+    pub(crate) fn has_any_below(&self, thread: Tid, end: u64) -> bool {
+        let since = self.since(thread);
+        self.former.range(..end).any(|(_, &added)| added >= since)
+            || self.from.is_some_and(|from| from < end && self.added > since)
+    }
+
+    pub(crate) fn contains(&self, thread: Tid, offset: u64) -> bool {
+        let since = self.since(thread);
         self.former.get(&offset).is_some_and(|&added| added >= since)
             || self.from.is_some_and(|from| from <= offset && self.added > since)
     }

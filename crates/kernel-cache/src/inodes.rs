@@ -276,6 +276,11 @@ impl Inodes {
         (inode.essentials.size == offset || inode.ends.contains(thread, offset)).then_some(inode.ends.version)
     }
 
+    /// Whether the kernel may have had a size below `end` during a write by `thread`.
+    pub(crate) fn may_have_ended_below(&self, node: NodeId, thread: Tid, end: u64) -> bool {
+        self.0.get(&node).is_some_and(|it| it.essentials.size < end || it.ends.has_any_below(thread, end))
+    }
+
     pub(crate) fn has_writers(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.writers > 0)
     }
