@@ -122,6 +122,8 @@ pub enum AppendFlag {
     Absent,
     /// They can't be read, as with io_uring.
     Hidden,
+    /// The look at them has failed.
+    Unreadable,
 }
 
 /// The bytes of a write that its caller has given in many pieces.
@@ -174,7 +176,11 @@ pub trait Callers {
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
 
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
-    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd>;
+    /// It waits until the thread is killed, and fails if the look does.
+    async fn lock_from_end(&self, thread: Tid) -> Result<Option<FromEnd>>;
+
+    /// Whether it is seen to wait in a call that writes to a file.
+    async fn is_writing(&self, thread: Tid) -> bool;
 
     /// Whether it is seen to wait in `ftruncate`.
     async fn is_truncating(&self, thread: Tid) -> bool;

@@ -77,7 +77,7 @@ pub enum Position {
         offset: u64,
         is_whole: bool,
     },
-    /// Here, if the file reaches this far, and has only holes from here on or ends first. Otherwise the call fails with `NotAtEnd`.
+    /// Here, if this is the end of the file as every client sees it. Otherwise the call fails with `NotAtEnd`.
     IfVacant(u64),
     /// The end of the file, if this client's last write to it ended there. Otherwise the call fails with `NotAtEnd`.
     Next,

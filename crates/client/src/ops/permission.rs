@@ -143,6 +143,10 @@ impl<'a> Access<'a> {
                     require(is_being_written)?;
                     None
                 }
+                // Linux counts that as a change of the mode.
+                Some(_) if (set.uid.is_some() || set.gid.is_some()) && !self.acts_as_owner()? => {
+                    return Err(FsError::NotPermitted);
+                }
                 perm => perm,
             },
         };

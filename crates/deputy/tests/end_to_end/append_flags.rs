@@ -196,10 +196,21 @@ print(write(here, b'A;', 0, os.RWF_APPEND))";
 #[test]
 fn asynchronous_writes_fill_their_part_of_a_file_below_another_mounts_and_overwrite_it() {
     let script = "
-here = unannounced()
 os.pwrite(there, b'B;B;', 6)
 print(*(write(here, b'A;', offset, 0) for offset in (2, 4, 0, 8, 2)))";
     assert_eq!(with_hidden_flags(script), ["2 2 2 2 2 A;A;A;B;A;"]);
+}
+
+#[test]
+fn an_asynchronous_append_by_flag_from_an_old_size_does_not_land_in_another_mounts_hole() {
+    let script = "
+here = unannounced()
+os.ftruncate(there, 4)
+print(write(here, b'A;', 0, os.RWF_APPEND))
+os.fstat(here)
+print(write(here, b'A;', 0, os.RWF_APPEND))
+os.pwrite(there, b'B;', 2)";
+    assert_eq!(with_hidden_flags(script), ["ESTALE 2 0;B;A;"]);
 }
 
 /// As in a container without `CAP_SYS_PTRACE`. There every write has hidden flags, and no `ftruncate` is seen.

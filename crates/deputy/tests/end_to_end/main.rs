@@ -61,5 +61,6 @@ mod tools;
 mod tree;
 mod unasked;
 mod unpacking;
+mod unseen_callers;
 mod vectors;
 mod xattrs;

@@ -88,6 +88,7 @@ fn groups_and_capabilities_count_as_on_a_local_disk() {
             "cat d/f" "echo >>d/f" ": >d/f" "d/x" "chmod 2755 f" "chown 6 f" "chgrp 8 f" "touch f" "touch -d @1 f"
             "touch d/new" "rm -f d/f" "mv d/f t/g" "rm -f t/f" "mv -f t/mine t/f" "mv t/d e" "ln f e/l" "cat acl"
             "echo >>acl" "cat shut" "echo >>own" "echo >>suid" "fallocate -l 9999 suid" "setfacl -m u:9:r f"
+            "chown 5 suid" "chgrp 8 suid"
         )
         n=0
         for caller in "${callers[@]}"; do

@@ -221,3 +221,10 @@ fn a_mount_without_the_option_enforces_acls() {
     );
     assert_eq!(bash(&cluster.mount(2), &script), "");
 }
+
+#[test]
+fn roots_fallocate_takes_a_programs_capabilities_and_leaves_its_setuid_bit() {
+    let cluster = cluster();
+    let script = "touch f; chmod 4755 f; setcap cap_net_raw+ep f; fallocate -l 99 f; stat -c %a f; getcap f";
+    assert_eq!(bash(&cluster.mount(0), script), "4755\n");
+}

@@ -14,7 +14,7 @@ use deputy_serve::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Re
 use super::host::Linux;
 use super::read_call::ReadCall;
 use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
+    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, is_write, paths_to_change,
 };
 use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
@@ -130,18 +130,23 @@ impl Callers for Linux {
     }
 
     async fn append_flag(&self, thread: Tid) -> AppendFlag {
-        append_flag(&self.system_call(thread).await)
+        match self.try_system_call(thread).await {
+            Ok(call) => append_flag(&call),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => AppendFlag::Hidden,
+            Err(_) => AppendFlag::Unreadable,
+        }
     }
 
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
         let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let read = move |task: Task| batch.flag(&task.memory().ok()?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
+        let read = move |task: Task| batch.flag(&task.memory().ok()?).ok();
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Unreadable)
     }
 
-    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
-        let lock = Flock::of(&self.system_call(thread).await)?;
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory().ok()?)).await
+    async fn lock_from_end(&self, thread: Tid) -> Result<Option<FromEnd>> {
+        let call = self.try_system_call(thread).await.map_err(|error| unreadable(thread, &error))?;
+        let Some(lock) = Flock::of(&call) else { return Ok(None) };
+        self.await_memory(thread, move |task| lock.range(&task.memory()?)).await
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
@@ -150,6 +155,10 @@ impl Callers for Linux {
         };
         let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
         self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
+    }
+
+    async fn is_writing(&self, thread: Tid) -> bool {
+        is_write(&self.system_call(thread).await)
     }
 
     async fn is_truncating(&self, thread: Tid) -> bool {
@@ -165,10 +174,7 @@ impl Callers for Linux {
     }
 
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>> {
-        let call = match self.try_system_call(thread).await {
-            Err(error) if self.sees_calls => return Err(unreadable(thread, &error)),
-            call => call.unwrap_or_default(),
-        };
+        let call = self.try_system_call(thread).await.map_err(|error| unreadable(thread, &error))?;
         let Some(call) = ReadCall::of(&call) else { return Ok(Vec::new()) };
         let mount = self.own_calls().device_number();
         self.await_memory(thread, move |task| call.mapped_buffers(task, read, mount)).await

@@ -22,7 +22,6 @@ use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
-use rustix::thread::{CapabilitySet, capabilities};
 
 use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
@@ -30,7 +29,7 @@ use super::overdue::Overdue;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, OwnCalls};
+use crate::kernel::{Device, DeviceNumber, OwnCalls};
 use crate::placement::Placement;
 use crate::task::Task;
 
@@ -79,14 +78,22 @@ impl Linux {
     ) -> io::Result<Linux> {
         // The first timer starts a thread, which must not inherit the serving thread's placement.
         drop(Delay::new(Duration::ZERO));
+        // Without that it could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
+        let sees_calls = Task::can_be_traced()?;
+        if !sees_calls {
+            tracing::warn!(
+                "this mount can't read its callers' system calls and stacks, so it refuses writable shared mappings; \
+                 that takes CAP_SYS_PTRACE, and kernel.yama.ptrace_scope below 3"
+            );
+        }
         Ok(Linux {
             driver,
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
             read_ahead: ReadAhead::default(),
-            allows_stores,
+            allows_stores: allows_stores && sees_calls,
             caches_reads: AtomicBool::new(false),
-            sees_calls: capabilities(None)?.effective.contains(CapabilitySet::SYS_PTRACE),
+            sees_calls,
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,
@@ -139,9 +146,10 @@ impl Linux {
     ) -> Result<()> {
         let written = pin!(async {
             let openers = self.mappable_files.sole_openers(&nodes);
+            let mount = self.own_calls().device_number();
             let leased: FxHashSet<u64> = match openers.is_empty() {
                 true => FxHashSet::default(),
-                false => self.pool.unblock(|| leases_of(openers)).await,
+                false => self.pool.unblock(move || leases_of(openers, mount)).await,
             };
             for node in nodes {
                 let opened = self.unblock(move |channel| channel.own_calls.with_pages(node, call));
@@ -168,13 +176,14 @@ impl Linux {
 }
 
 /// Threads share their descriptors. A program may have any number, and must not hold up everybody's syncs.
-fn leases_of(threads: FxHashSet<Task>) -> FxHashSet<u64> {
+fn leases_of(threads: FxHashSet<Task>, mount: DeviceNumber) -> FxHashSet<u64> {
     const MAX_THREADS: usize = 1024;
     const MAX_DESCRIPTORS: usize = 2048;
     let mut processes = FxHashSet::default();
     let is_new = |thread: &Task| thread.belonging().is_some_and(|it| processes.insert(it.process));
     let each_once = threads.into_iter().take(MAX_THREADS).filter(is_new);
-    each_once.flat_map(Task::leased_inodes).take(MAX_DESCRIPTORS).flatten().collect()
+    let leases = each_once.flat_map(Task::leases).take(MAX_DESCRIPTORS).flatten();
+    leases.filter(|it| DeviceNumber::new(it.device[0], it.device[1]) == mount).map(|it| it.ino).collect()
 }
 
 /// Unlike `fsync` it takes no lock of the inode's.

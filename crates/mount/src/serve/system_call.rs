@@ -3,6 +3,7 @@
 //! A `call` is its number, its arguments and its place in the program, as `/proc` shows them.
 
 use std::fs::File;
+use std::io;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
@@ -37,6 +38,12 @@ const FTRUNCATE: &[libc::c_long] = &[
     93,
     #[cfg(target_arch = "x86_64")]
     194,
+];
+
+const FALLOCATE: &[libc::c_long] = &[
+    libc::SYS_fallocate,
+    #[cfg(target_arch = "x86_64")]
+    324,
 ];
 
 /// The calls that lock a directory to change a name, and which of their arguments are such paths. They walk no others, as `link` does.
@@ -99,6 +106,10 @@ pub(super) fn is_ftruncate(call: &str) -> bool {
     number(call).is_some_and(|number| FTRUNCATE.contains(&number))
 }
 
+pub(super) fn is_write(call: &str) -> bool {
+    read_flag(call).is_some() || number(call).is_some_and(|number| FALLOCATE.contains(&number))
+}
+
 /// The `struct flock` of a call that has made a request about a lock.
 pub(super) struct Flock {
     address: u64,
@@ -125,16 +136,18 @@ impl Flock {
     }
 
     /// Nothing unless it counts from the end.
-    pub(super) fn range(&self, memory: &File) -> Option<FromEnd> {
+    pub(super) fn range(&self, memory: &File) -> io::Result<Option<FromEnd>> {
         let whence = read(memory, self.address, offset_of!(libc::flock, l_whence) as u64)?;
-        (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END).then_some(())?;
+        if i32::from(i16::from_ne_bytes(whence)) != libc::SEEK_END {
+            return Ok(None);
+        }
         let offset = |index: u64| match self.has_short_offsets {
             true => {
                 read(memory, self.address, self.start_at + 4 * index).map(|it| i32::from_ne_bytes(it).into())
             }
             false => read(memory, self.address, self.start_at + 8 * index).map(i64::from_ne_bytes),
         };
-        Some(FromEnd { start: offset(0)?, len: offset(1)? })
+        Ok(Some(FromEnd { start: offset(0)?, len: offset(1)? }))
     }
 }
 
@@ -180,7 +193,7 @@ impl Batch {
     }
 
     /// Nothing says which of its writes is under way, so they must agree.
-    pub(super) fn flag(&self, memory: &File) -> Option<AppendFlag> {
+    pub(super) fn flag(&self, memory: &File) -> io::Result<AppendFlag> {
         let mut flags = Vec::new();
         for n in 0..self.len {
             let entry = u64::from_ne_bytes(read(memory, self.list, 8 * n)?);
@@ -189,7 +202,7 @@ impl Batch {
             }
         }
         flags.dedup();
-        flags.pop().filter(|_| flags.is_empty())
+        Ok(flags.pop().filter(|_| flags.is_empty()).unwrap_or(AppendFlag::Hidden))
     }
 }
 
@@ -232,9 +245,9 @@ impl Vector {
     }
 }
 
-fn read<const LEN: usize>(memory: &File, address: u64, offset: u64) -> Option<[u8; LEN]> {
+fn read<const LEN: usize>(memory: &File, address: u64, offset: u64) -> io::Result<[u8; LEN]> {
     let mut bytes = [0; LEN];
-    memory.read_exact_at(&mut bytes, address.checked_add(offset)?).ok().map(|()| bytes)
+    memory.read_exact_at(&mut bytes, address.saturating_add(offset)).map(|()| bytes)
 }
 
 #[cfg(test)]
@@ -269,9 +282,13 @@ mod tests {
             let memory = tempfile::tempfile().unwrap();
             memory.write_all_at(range, 0x14 + padding).unwrap();
             let lock = Flock::of(&format!("{number} 0x3 {command:#x} 0x10 0x0 0x0 0x0 0x7f 0x7f\n")).unwrap();
-            assert_eq!(lock.range(&memory), None);
+            assert_eq!(lock.range(&memory).unwrap(), None);
             memory.write_all_at(&[libc::SEEK_END as u8], 0x12).unwrap();
-            assert_eq!(lock.range(&memory), Some(FromEnd { start: -3, len: 8 }), "{number} {command}");
+            assert_eq!(
+                lock.range(&memory).unwrap(),
+                Some(FromEnd { start: -3, len: 8 }),
+                "{number} {command}"
+            );
         }
     }
 }

@@ -34,7 +34,7 @@ impl<H: Host> Server<H> {
                 if appends {
                     *bypassed = 0..u64::MAX;
                 }
-                if flag == AppendFlag::Hidden && !appends {
+                if flag == AppendFlag::Unreadable || flag == AppendFlag::Hidden && !appends {
                     Box::pin(self.land_unless_old_end(origin, write)).await?;
                 } else if appends && Box::pin(self.continues_append(origin, write.ino, offset)).await {
                     put(Position::Next).await.map_err(|errno| refuse_later_part(write.ino, errno))?;
@@ -50,17 +50,18 @@ impl<H: Host> Server<H> {
     async fn append_flag(&self, origin: Origin, write: &WriteRequest) -> AppendFlag {
         let thread = origin.request.thread;
         let flag = self.host.append_flag(thread).await;
-        if flag != AppendFlag::Hidden {
+        if !matches!(flag, AppendFlag::Hidden | AppendFlag::Unreadable) {
             return flag;
         }
         match self.inspect_cache(|cache| cache.may_have_ended_at(write.ino, thread, write.offset)) {
-            Some(_) => Box::pin(self.host.submitted_flag(thread)).await,
+            Some(_) if flag == AppendFlag::Hidden => Box::pin(self.host.submitted_flag(thread)).await,
+            Some(_) => flag,
             None => AppendFlag::Waived,
         }
     }
 
-    /// For a write that may be an append or not. It must not cover bytes that the kernel may not have known of, nor leave
-    /// a gap behind a cut. In a hole it is right either way: as an append, it came before the change that made the hole.
+    /// For a write that may be an append or not. If another mount has moved the end from where it begins, the two would land apart.
+    /// Not even a hole is safe, since whoever has made that may go on to fill it.
     async fn land_unless_old_end(&self, origin: Origin, write: &WriteRequest) -> Result<()> {
         let &WriteRequest { ino, handle, offset, ref data, .. } = write;
         let put = |position| self.call(origin, op::Write { handle, position, data: data.clone() });
@@ -72,7 +73,7 @@ impl<H: Host> Server<H> {
                 outcome => return outcome,
             }
             let stat = self.call(origin, op::GetAttr { ino }).await?;
-            if stat.version != version {
+            if stat.version != version || write.flags.has(libc::O_APPEND) {
                 return Err(self.refuse_old_end(origin, &stat).await);
             }
         }

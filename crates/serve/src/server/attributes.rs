@@ -90,6 +90,9 @@ impl<H: Host> Server<H> {
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, true)).await;
         }
+        // The kernel's notice of a write need not drop them: the write does if it must.
+        let is_notice = set == SetAttr::default() && self.host.is_writing(origin.request.thread).await;
+        let drops_privileges = drops_privileges && !is_notice;
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));
         if set.mtime.is_some() && set.size.is_none() {
             Box::pin(self.follow_stores(origin, ino)).await?;

@@ -246,8 +246,13 @@ impl Callers for Daemon {
         AppendFlag::Hidden
     }
 
-    async fn lock_from_end(&self, _: Tid) -> Option<FromEnd> {
-        None
+    async fn lock_from_end(&self, _: Tid) -> Result<Option<FromEnd>> {
+        Ok(None)
+    }
+
+    /// The model's writes send no setattr.
+    async fn is_writing(&self, _: Tid) -> bool {
+        false
     }
 
     /// The model undoes no write that fails.

@@ -1,0 +1,59 @@
+//! What a mount does when it can't read its callers in `/proc`.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, Write};
+
+use deputy_local::Node;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::mm::ProtFlags;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+use crate::harness::{NO_TIMEOUTS, TestCluster, eventually};
+use crate::locks::at_end;
+use crate::open_files::{Mapping, open_both_ways};
+
+/// Makes `call` on a descriptor that only appends, after another mount has appended `B;` to `0;`. Its mount can open no file meanwhile.
+/// Returns the outcome, and what the file has then.
+fn with_a_failed_look<T>(call: impl FnOnce(&File) -> T) -> (T, String) {
+    let cluster = TestCluster::up(&format!("--mounts 2 --servers 1 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1].map(|k| cluster.mount(k).join("log"));
+    fs::write(&paths[0], "0;").unwrap();
+    let [here, mut there] = paths.each_ref().map(|path| File::options().append(true).open(path).unwrap());
+    there.write_all(b"B;").and_then(|()| there.sync_all()).unwrap();
+    let daemon = Pid::from_raw(cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap());
+    let none = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(daemon, Resource::Nofile, none).unwrap();
+    let outcome = call(&here);
+    prlimit(daemon, Resource::Nofile, usual).unwrap();
+    (outcome, fs::read_to_string(&paths[1]).unwrap())
+}
+
+#[test]
+fn a_lock_whose_call_cannot_be_read_is_refused_and_not_counted_from_an_old_end() {
+    let lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&at_end(libc::F_WRLCK, 0)));
+    assert_eq!(with_a_failed_look(lock).0, Err(nix::Error::ENOLCK));
+}
+
+#[test]
+fn a_write_at_an_old_end_whose_flags_cannot_be_read_is_refused_and_not_appended() {
+    let no_append = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND.cast_unsigned());
+    let (outcome, log) = with_a_failed_look(|file| pwritev2(file, &[IoSlice::new(b"A")], 2, no_append));
+    // The flag came with Linux 6.9.
+    assert!(matches!(outcome, Err(Errno::STALE | Errno::OPNOTSUPP)), "{outcome:?}");
+    assert_eq!(log, "0;B;");
+}
+
+#[test]
+fn a_mount_that_cannot_see_its_callers_refuses_only_the_shared_mappings_that_could_take_stores() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let path = cluster.mount(0).join("f");
+    fs::write(&path, "x").unwrap();
+    let first_byte = |file: File| Mapping::new(&file, ProtFlags::READ).map(|it| it.load(0));
+    assert_eq!(
+        [File::open(&path).unwrap(), open_both_ways(&path)].map(first_byte),
+        [Ok(b'x'), Err(Errno::NODEV)]
+    );
+    eventually("it has said why", || cluster.log(Node::Mount(0)).contains("CAP_SYS_PTRACE"));
+}
