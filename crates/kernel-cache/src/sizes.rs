@@ -45,6 +45,11 @@ impl KernelCache {
         self.inodes.unask(node, thread);
     }
 
+    /// Whether the reply to a write by `thread` has been made, and has yet to wake it.
+    pub fn is_answering(&self, thread: Tid) -> bool {
+        self.recipients.has_unsent(thread)
+    }
+
     /// Whether the file was last known to end at another place than `offset`.
     pub fn ends_elsewhere(&self, ino: Ino, offset: u64) -> bool {
         self.inodes.size(NodeId::of(ino)).is_some_and(|size| size != offset)

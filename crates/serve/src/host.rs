@@ -126,6 +126,15 @@ pub enum AppendFlag {
     Unreadable,
 }
 
+/// Whether the kernel may send a write of up to 128 KiB in several requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Splitting {
+    Never,
+    /// It is seen to have very many pieces.
+    Possible,
+    Unknown,
+}
+
 /// The bytes of a write that its caller has given in many pieces.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Pieces {
@@ -171,6 +180,9 @@ pub trait Callers {
 
     /// The same, if it waits in `io_submit`. This takes much longer.
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag;
+
+    /// For the write that it waits in.
+    fn splitting(&self, thread: Tid) -> Splitting;
 
     /// Those of the write that it waits in, which begins at `offset`.
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;

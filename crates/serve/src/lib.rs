@@ -16,6 +16,7 @@ mod server;
 pub use errno::{Errno, Result};
 pub use host::{
     AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Pieces, Runtime,
+    Splitting,
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use server::{

@@ -125,7 +125,7 @@ impl Scene {
     }
 }
 
-fn has_thread_in(process: impl ToString, functions: &[&str]) -> bool {
+pub(crate) fn has_thread_in(process: impl ToString, functions: &[&str]) -> bool {
     let threads = fs::read_dir(Path::new("/proc").join(process.to_string()).join("task")).unwrap();
     let mut stacks = threads.flatten().flat_map(|it| fs::read_to_string(it.path().join("stack")));
     stacks.any(|stack| functions.iter().all(|it| stack.contains(it)))

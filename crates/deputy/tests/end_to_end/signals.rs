@@ -16,7 +16,7 @@ use rustix::process::{Pid, kill_process};
 
 use crate::harness::{NO_TIMEOUTS, TestCluster, eventually, syncfs};
 
-fn await_waiting_calls(cluster: &TestCluster, calls: f64) {
+pub(crate) fn await_waiting_calls(cluster: &TestCluster, calls: f64) {
     eventually("the calls wait", || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") >= calls);
 }
 

@@ -2,16 +2,22 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
 use deputy_local::Node;
+use nix::libc;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::mm::ProtFlags;
 
 use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, under_load};
-use crate::open_files::Mapping;
+use crate::open_files::{Mapping, open_both_ways};
+use crate::read_buffers::has_thread_in;
+use crate::signals::await_waiting_calls;
 
 /// Each mount appends records of 1,024 pieces, all of one letter. Returns how many are mixed in the file.
 fn torn_records(cluster: &TestCluster) -> usize {
@@ -95,10 +101,141 @@ fn an_append_that_is_hidden_or_by_flag_returns_a_short_count_if_another_mounts_c
 }
 
 #[test]
-#[should_panic(expected = "limit: a stat hides the end of a call")]
 fn a_hidden_append_is_not_split_though_its_mount_asks_for_the_size_between_its_parts() {
     let outcome = append_around_another_mounts(true, |log| _ = log.metadata().unwrap());
-    assert_ne!(outcome, (258, b"B;zz".to_vec()), "limit: a stat hides the end of a call");
+    assert_eq!(outcome, (256, b"B;".to_vec()));
+}
+
+fn reopen(log: &File) -> File {
+    File::open(format!("/proc/self/fd/{}", log.as_raw_fd())).unwrap()
+}
+
+#[test]
+fn a_hidden_append_is_not_split_though_its_file_is_opened_and_closed_between_its_parts() {
+    assert_eq!(append_around_another_mounts(true, |log| drop(reopen(log))), (256, b"B;".to_vec()));
+}
+
+/// A thread that sleeps after its answer may then be ending its call, and waiting to drop a page.
+#[test]
+#[should_panic(expected = "known issue: pages hide the end of a call")]
+fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
+    let map = |path: &Path| Mapping::new(&File::open(path).unwrap(), ProtFlags::READ).unwrap();
+    let (source, follower) = (map(&cluster.mount(2).join("source")), map(&here));
+    let [mut log, mut rival] = [&here, &there].map(|it| File::options().append(true).open(it).unwrap());
+    log.write_all(b"0;").unwrap();
+    let same_log = log.try_clone().unwrap();
+    assert_eq!(same_log.metadata().unwrap().len(), 2);
+    let mut pieces = vec![IoSlice::new(b"a"); 256];
+    pieces.push(IoSlice::new(&source.bytes()[..2]));
+    cluster.pause_every_thread(Node::Mount(2));
+    let count = thread::scope(|scope| {
+        let append = scope.spawn(|| log.write_vectored(&pieces).unwrap());
+        let waits = || has_thread_in("self", &["fuse_direct_io", "filemap_fault", "folio_wait"]);
+        eventually("the second part waits for its bytes", waits);
+        follower.load(0);
+        same_log.metadata().unwrap();
+        rival.write_all(b"B;").unwrap();
+        cluster.resume(&[Node::Mount(2)]);
+        append.join().unwrap()
+    });
+    let outcome = (count, fs::read(there).unwrap().split_off(258));
+    assert_ne!(outcome, (258, b"B;zz".to_vec()), "known issue: pages hide the end of a call");
+    assert_eq!(outcome, (256, b"B;".to_vec()));
+}
+
+/// Two mounts append records of 1,024 pieces, beside `stat`s. What each call has counted must be in the file, in one run.
+fn assert_racing_appends_are_whole_or_short(cluster: &TestCluster, has_o_append: bool) {
+    let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    fs::write(&paths[0], "").unwrap();
+    let append = |mount: u8| {
+        let log = File::options().write(true).append(has_o_append).open(&paths[usize::from(mount)]).unwrap();
+        Vec::from_iter((0..150).map(|record| {
+            let piece = [mount, record];
+            let count = pwritev2(&log, &[IoSlice::new(&piece); 1024], 0, ReadWriteFlags::APPEND).unwrap();
+            log.sync_all().unwrap();
+            (piece, count)
+        }))
+    };
+    let mut counted = Vec::new();
+    under_load(
+        2,
+        |mount| _ = fs::metadata(&paths[mount]).unwrap(),
+        || {
+            counted = thread::scope(|scope| {
+                [0, 1].map(|it| scope.spawn(move || append(it))).map(|it| it.join().unwrap())
+            })
+            .concat();
+        },
+    );
+    let log = fs::read(&paths[1]).unwrap();
+    let mut runs =
+        Vec::from_iter(log.as_chunks().0.chunk_by(|a, b| a == b).map(|run| (run[0], 2 * run.len())));
+    runs.sort_unstable();
+    assert_eq!(runs.len(), counted.len(), "records are torn or missing");
+    assert_eq!(runs, counted);
+}
+
+#[test]
+fn hidden_appends_of_a_thousand_pieces_that_race_are_whole_or_return_a_short_count() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    assert_racing_appends_are_whole_or_short(&cluster, true);
+}
+
+#[test]
+fn appends_by_flag_of_a_thousand_pieces_that_race_are_whole_or_return_a_short_count() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    assert_racing_appends_are_whole_or_short(&cluster, false);
+}
+
+#[test]
+fn plain_appends_from_two_mounts_succeed_while_one_follows_the_log_with_sendfile() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    fs::write(&paths[0], "0").unwrap();
+    let (followed, sink) =
+        (File::open(&paths[0]).unwrap(), File::create(cluster.scratch().join("sink")).unwrap());
+    let follow = |_| {
+        let mut last = followed.metadata().unwrap().len() - 1;
+        let _ = rustix::fs::sendfile(&sink, &followed, Some(&mut last), 1);
+    };
+    let append = |path| {
+        let mut log = File::options().append(true).open(path).unwrap();
+        for len in 300..600 {
+            assert_eq!(log.write(&vec![b'a'; len]).unwrap(), len);
+            // So that the other mount comes between.
+            thread::sleep(Duration::from_micros(len as u64 * 37 % 1000));
+        }
+    };
+    under_load(1, follow, || {
+        thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || append(path))))
+    });
+    assert_eq!(fs::metadata(&paths[1]).unwrap().len(), 1 + 2 * (300..600).sum::<u64>());
+}
+
+/// The mount has taken all the pieces with the first part, when the last one's page goes.
+#[test]
+fn an_append_is_written_after_one_that_lost_its_buffer_between_its_parts() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    fs::write(cluster.scratch().join("source"), "zzzz").unwrap();
+    let source = open_both_ways(&cluster.scratch().join("source"));
+    let mapping = Mapping::new(&source, ProtFlags::READ).unwrap();
+    let mut pieces = vec![IoSlice::new(b"a"); 256];
+    pieces.push(IoSlice::new(&mapping.bytes()[..4]));
+    let mut log = File::options().append(true).create(true).custom_flags(libc::O_DSYNC).open(&here).unwrap();
+    log.write_all(b"0;").unwrap();
+    cluster.servers().into_iter().for_each(|server| cluster.pause_every_thread(server));
+    thread::scope(|scope| {
+        let appends = scope.spawn(|| [log.write_vectored(&pieces).unwrap(), log.write(b"B;").unwrap()]);
+        await_waiting_calls(&cluster, 1.0);
+        source.set_len(0).unwrap();
+        cluster.resume(&cluster.servers());
+        assert_eq!(appends.join().unwrap(), [256, 2]);
+    });
+    assert_eq!(fs::read(there).unwrap()[258..], *b"zzzzB;");
 }
 
 #[test]

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use deputy_client::Credentials;
 use deputy_kernel_cache::Tid;
-use deputy_serve::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime};
+use deputy_serve::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime, Splitting};
 
 use super::host::Linux;
 use super::read_call::ReadCall;
 use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, is_write, paths_to_change,
+    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, is_write, paths_to_change, splitting,
 };
 use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
@@ -147,6 +147,10 @@ impl Callers for Linux {
         let call = self.try_system_call(thread).await.map_err(|error| unreadable(thread, &error))?;
         let Some(lock) = Flock::of(&call) else { return Ok(None) };
         self.await_memory(thread, move |task| lock.range(&task.memory()?)).await
+    }
+
+    fn splitting(&self, thread: Tid) -> Splitting {
+        Task::from(thread).call().ok().flatten().map_or(Splitting::Unknown, |call| splitting(&call))
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

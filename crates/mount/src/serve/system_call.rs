@@ -7,7 +7,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
-use deputy_serve::{AppendFlag, FromEnd, Pieces};
+use deputy_serve::{AppendFlag, FromEnd, Pieces, Splitting};
 
 use crate::task::{NAME_MAKERS, Task};
 
@@ -31,6 +31,10 @@ const PLAIN_WRITES: &[libc::c_long] = &[
 /// The same, for 32-bit programs.
 const PLAIN_WRITES_32: &[libc::c_long] =
     if cfg!(target_arch = "x86_64") { &[4, 146, 181, 334, 187, 239, 313, 377] } else { &[] };
+
+/// The calls that write a list of pieces, and the same for 32-bit programs.
+const LIST_WRITES: [libc::c_long; 3] = [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
+const LIST_WRITES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[146, 334, 379] } else { &[] };
 
 const FTRUNCATE: &[libc::c_long] = &[
     libc::SYS_ftruncate,
@@ -206,6 +210,15 @@ impl Batch {
     }
 }
 
+pub(super) fn splitting(call: &str) -> Splitting {
+    let takes_list = number(call).is_some_and(|it| LIST_WRITES.contains(&it) || LIST_WRITES_32.contains(&it));
+    match argument(call, 2) {
+        _ if read_flag(call).is_none() => Splitting::Unknown,
+        Some(len) if takes_list && u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN => Splitting::Possible,
+        _ => Splitting::Never,
+    }
+}
+
 /// The pieces that a thread has given to `write`, `writev` or their like.
 pub(super) struct Vector {
     address: u64,
@@ -222,7 +235,7 @@ impl Vector {
     pub(super) fn of(call: &str) -> Option<Vector> {
         let (number, address, len) =
             (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
-        [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2].contains(&number).then_some(())?;
+        LIST_WRITES.contains(&number).then_some(())?;
         (len > Vector::MAX_UNSPLIT_LEN && len <= libc::UIO_MAXIOV as u64).then_some(Vector { address, len })
     }
 

@@ -36,7 +36,7 @@ impl<H: Host> Server<H> {
                 }
                 if flag == AppendFlag::Unreadable || flag == AppendFlag::Hidden && !appends {
                     Box::pin(self.land_unless_old_end(origin, write)).await?;
-                } else if appends && Box::pin(self.continues_append(origin, write.ino, offset)).await {
+                } else if appends && Box::pin(self.continues_append(origin, write.ino)).await {
                     put(Position::Next).await.map_err(|errno| refuse_later_part(write.ino, errno))?;
                 } else {
                     put(if appends { Position::End } else { Position::At(offset) }).await?;

@@ -71,10 +71,14 @@ impl<H: Host> Server<H> {
         }
         let Cacheable { reply, receipt } =
             self.reply_when_open(origin, node, |cache| cache.getattr(node, &stat)).await?;
-        let Some(ticket) = reply else { return Ok(Cacheable { reply: attr_reply(&stat), receipt }) };
+        let Some(ticket) = reply else {
+            self.await_end_of_call(origin, &stat).await;
+            return Ok(Cacheable { reply: attr_reply(&stat), receipt });
+        };
         let held = Box::pin(self.hold(origin.request.thread, ticket)).await;
         held.inspect_err(|_| self.cache.lock().hold_failed(node, origin.request.thread))?;
         let reply = self.reply_when_open(origin, node, |cache| cache.after_hold(ticket, &stat)).await?;
+        self.await_end_of_call(origin, &stat).await;
         Ok(reply.map(|()| attr_reply(&stat)))
     }
 

@@ -145,13 +145,19 @@ impl<H: Host> Server<H> {
             Some(stat) => stat,
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
-        self.before_new_size(stat.ino).await;
+        match is_setattr {
+            true => self.vectors.tails.unlocked(stat.ino),
+            false => self.before_new_size(stat.ino).await,
+        }
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.own(node, stat, is_setattr);
             is_setattr.then(|| cache.may_zero(known));
             stat
         };
         let reply = self.reply(origin, say).await;
+        if self.would_feign_end(&reply.reply).await {
+            self.host.invalidate_attributes(node).await;
+        }
         Ok(reply.map(|stat| attr_reply(&stat)))
     }
 }

@@ -143,6 +143,7 @@ impl<H: Host> Server<H> {
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        self.before_raising_size(self.ino(node), size.get()).await;
         self.cache.lock().doubt_size(node, size.get());
         self.host.raise_size(node, size).await;
         // It may have come after a truncation.

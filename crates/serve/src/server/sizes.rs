@@ -107,15 +107,23 @@ impl<H: Host> Server<H> {
     /// the true size first. Returns whether it has.
     pub(super) async fn settle_append(&self, origin: Origin, ino: Ino, write: Write) -> bool {
         let is_misplaced = || self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
-        if !write.appends || !is_misplaced() || !self.sizes.is_watched(ino) || !Defence::SettleAppends.is_on()
-        {
+        // The kernel may have been given the very size at which it takes this part to end: see `tails.rs`.
+        let (thread, end) = (origin.request.thread, write.offset + write.len);
+        let seems_over = || {
+            self.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, end).is_some())
+                && self.may_go_on(ino)
+        };
+        let is_needed = write.appends && is_misplaced() && (self.sizes.is_watched(ino) || seems_over());
+        if !is_needed || !Defence::SettleAppends.is_on() {
             return false;
         }
         let origin = Origin { has_taken_effect: true, ..origin };
         let Ok(stat) = Box::pin(self.call(origin, op::GetAttr { ino })).await else { return false };
         if let Some(ticket) =
             self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await
+            && !self.would_feign_end(&stat).await
         {
+            self.vectors.tails.settling(origin, ino);
             // A thread that is being killed will not look.
             let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
         }

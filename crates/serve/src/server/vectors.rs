@@ -3,36 +3,28 @@
 //! The first part takes the rest with it, from the caller's memory. The later ones then have nothing left to do. No reply
 //! is ever ahead of the file, as it would be if parts were kept back for a last one that may never come.
 //!
-//! If that memory can't be read, a later part is refused once another mount has come between, and so the call returns a short count.
-//! Its request is the same as a new append's. But that begins at the kernel's size, which the kernel raises only when a call ends.
+//! If that memory can't be read, each part is written by itself: see `tails.rs`.
+
+mod tails;
 
 use bytes::Bytes;
 use deputy_client::Handle;
-use deputy_kernel_cache::{NodeId, Tid, Write};
-use deputy_proto::{Ino, probe};
+use deputy_kernel_cache::Tid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+pub(super) use self::tails::refuse_later_part;
+use self::tails::{Sequel, Tails};
+use super::files::WriteRequest;
 use super::{Origin, Server};
-use crate::errno::{Errno, NOT_AT_END};
+use crate::errno::{Errno, Result};
 use crate::host::{Host, Pieces};
-
-/// The longest append that is promised to be whole.
-const MAX_WHOLE_APPEND: u64 = 128 << 10;
 
 /// An append has its file's lock from its first part to its last.
 #[derive(Default)]
 pub(super) struct Vectors {
     rests: Mutex<FxHashMap<Handle, Rest>>,
-    tails: Mutex<FxHashMap<Ino, Tail>>,
-}
-
-/// A file's last write, whose call is not known to have ended. If the kernel has been given a size since, it did not have `end` before.
-#[derive(Clone, Copy, PartialEq)]
-struct Tail {
-    thread: Tid,
-    /// As the kernel counts.
-    end: u64,
+    pub(super) tails: Tails,
 }
 
 enum Rest {
@@ -58,77 +50,45 @@ impl Vectors {
         }
     }
 
-    pub(super) fn released(&self, ino: Ino, handle: Handle) {
-        self.tails.lock().remove(&ino);
+    pub(super) fn released(&self, handle: Handle) {
         self.rests.lock().remove(&handle);
     }
 }
 
 impl<H: Host> Server<H> {
     /// For a write on a descriptor with `O_APPEND`.
-    pub(super) async fn part_of_append(&self, caller: Tid, handle: Handle, at: u64, data: &Bytes) -> Part {
-        let rest = self.vectors.rests.lock().remove(&handle);
-        match rest {
-            Some(Rest::Written { thread, offset, bytes }) if (thread, offset) == (caller, at) => {
-                // The program may have changed its bytes meanwhile. Then either will do, but not both.
-                if data.len() <= bytes.len() {
-                    self.vectors.note(handle, thread, offset, &bytes, data.len());
-                    return Part::Written;
-                }
+    pub(super) async fn part_of_append(&self, origin: Origin, write: &WriteRequest) -> Result<Part> {
+        let (&WriteRequest { ino, handle, offset: at, ref data, .. }, caller) =
+            (write, origin.request.thread);
+        let mut rest = self.vectors.rests.lock().remove(&handle);
+        rest.take_if(
+            |it| matches!(*it, Rest::Written { thread, offset, .. } if (thread, offset) != (caller, at)),
+        );
+        // The program has changed its bytes meanwhile, and either will do. Or the kernel could not get them, and has ended that call.
+        if matches!(&rest, Some(Rest::Written { bytes, .. }) if !bytes.starts_with(data)) {
+            match self.sequel(origin, ino).await {
+                Sequel::NewCall => rest = None,
+                Sequel::LaterPart => {}
+                Sequel::Unknown => return Err(Errno::BUSY),
             }
-            Some(Rest::Unknown) => {}
-            _ if data.len() < self.host.pages_of_a_request() => return Part::Brings(data.clone()),
-            _ => match self.host.pieces(caller, at).await {
-                Pieces::NotSought => return Part::Brings(data.clone()),
-                Pieces::Joined(whole) if whole.starts_with(data) => return Part::Brings(whole),
+        }
+        match rest {
+            Some(Rest::Written { bytes, .. }) if data.len() <= bytes.len() => {
+                self.vectors.note(handle, caller, at, &bytes, data.len());
+                return Ok(Part::Written);
+            }
+            Some(_) => {}
+            None if data.len() < self.host.pages_of_a_request() => return Ok(Part::Brings(data.clone())),
+            None => match self.host.pieces(caller, at).await {
+                Pieces::NotSought => return Ok(Part::Brings(data.clone())),
+                Pieces::Joined(whole) if whole.starts_with(data) => {
+                    self.vectors.tails.begins_call(ino);
+                    return Ok(Part::Brings(whole));
+                }
                 Pieces::Joined(_) | Pieces::Unreadable => {}
             },
         }
         self.vectors.rests.lock().insert(handle, Rest::Unknown);
-        Part::Brings(data.clone())
+        Ok(Part::Brings(data.clone()))
     }
-
-    /// Before a request to write is answered.
-    pub(super) fn note_tail(&self, thread: Tid, ino: Ino, write: Option<Write>) {
-        let lengths = self.host.pages_of_a_request() as u64..MAX_WHOLE_APPEND;
-        match write.filter(|it| lengths.contains(&it.len)) {
-            Some(Write { offset, len, .. }) => {
-                self.vectors.tails.lock().insert(ino, Tail { thread, end: offset + len })
-            }
-            None => self.vectors.tails.lock().remove(&ino),
-        };
-    }
-
-    /// Returns the file's tail, if its call may still be under way.
-    async fn check_tail(&self, ino: Ino) -> Option<Tail> {
-        let tail = self.vectors.tails.lock().get(&ino).copied()?;
-        let has_ended = self.host.cached_size(NodeId::of(ino)).await.map_or(true, |size| size == tail.end);
-        let mut tails = self.vectors.tails.lock();
-        if has_ended && tails.get(&ino) == Some(&tail) {
-            tails.remove(&ino);
-        }
-        tails.get(&ino).copied()
-    }
-
-    /// Another mount's size reaches the kernel of a writer only through the mount's own `stat`, which calls this.
-    pub(super) async fn before_new_size(&self, ino: Ino) {
-        self.check_tail(ino).await;
-    }
-
-    /// Whether the append is surely a later part of the last one.
-    pub(super) async fn continues_append(&self, origin: Origin, ino: Ino, offset: u64) -> bool {
-        let tail = Some(Tail { thread: origin.request.thread, end: offset });
-        let is_next = self.vectors.tails.lock().get(&ino).copied() == tail;
-        is_next && self.check_tail(ino).await == tail
-    }
-}
-
-/// The caller is told how much the earlier parts had, and not of this error.
-pub(super) fn refuse_later_part(ino: Ino, errno: Errno) -> Errno {
-    if errno != NOT_AT_END {
-        return errno;
-    }
-    probe::reached("mount: cut an append short");
-    tracing::warn!(%ino, "cutting an append of many pieces short, since another mount has come between them");
-    Errno::BUSY
 }

@@ -11,7 +11,7 @@ use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_serve::{
     AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
-    Runtime,
+    Runtime, Splitting,
 };
 use futures_channel::oneshot;
 
@@ -236,6 +236,10 @@ impl Callers for Daemon {
         }
         let is_hidden = self.machine().threads.borrow().get(&thread).is_some_and(|it| it.hides_flags);
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
+    }
+
+    fn splitting(&self, _: Tid) -> Splitting {
+        Splitting::Unknown
     }
 
     async fn pieces(&self, _: Tid, _: u64) -> Pieces {

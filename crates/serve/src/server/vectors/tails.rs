@@ -1,0 +1,242 @@
+//! Telling a later part of an append from a new append. Their requests are the same.
+//!
+//! A later part is refused once another mount has come between, and so the call returns a short count. A new append must not be.
+//! It begins at the kernel's size, which the kernel raises to a write's end only when the call ends. So a write that begins where
+//! its thread's last one ended, though the kernel has not had that size, is a later part.
+//!
+//! That sign is kept readable in two ways. The mount looks at the kernel's size before it gives it another. And it does not give
+//! it the very size at which a write ends, until it knows whether that call goes on.
+
+use std::time::Duration;
+
+use deputy_client::{CallId, Handle, Stat};
+use deputy_kernel_cache::{NodeId, Tid};
+use deputy_proto::{Ino, Instant, Kind, probe};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::errno::{Errno, NOT_AT_END};
+use crate::host::{Host, Splitting};
+use crate::server::files::WriteRequest;
+use crate::server::{Origin, Server};
+
+/// The longest append that is promised to be whole.
+const MAX_WHOLE_APPEND: usize = 128 << 10;
+const LOOK_INTERVAL: Duration = Duration::from_micros(200);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
+/// A thread that sleeps this long after its answer, and has not ended its call, waits for the bytes of its next part.
+const STALL_TIME: Duration = Duration::from_millis(200);
+
+/// By file: its last write that was answered, and then the one that is being served. A call has the file's lock throughout.
+#[derive(Default)]
+pub(crate) struct Tails(Mutex<FxHashMap<Ino, Vec<Tail>>>);
+
+/// A write that may be an append, and whose call may go on after it.
+#[derive(Clone, Copy)]
+struct Tail {
+    request: CallId,
+    handle: Handle,
+    thread: Tid,
+    /// As the kernel counts.
+    end: u64,
+    stage: Stage,
+    /// Once the kernel's size no longer shows it.
+    sequel: Option<Sequel>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Served,
+    /// It waits until the kernel has another size.
+    Settling,
+    Answered(Instant),
+    /// Its thread has sent a write that begins at its end.
+    Followed,
+}
+
+/// What a write is to the one before it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sequel {
+    NewCall,
+    LaterPart,
+    Unknown,
+}
+
+impl Tails {
+    fn with<T>(&self, ino: Ino, change: impl FnOnce(&mut Vec<Tail>) -> T) -> T {
+        let mut files = self.0.lock();
+        let mut tails = files.remove(&ino).unwrap_or_default();
+        let result = change(&mut tails);
+        files.extend((!tails.is_empty()).then_some((ino, tails)));
+        result
+    }
+
+    fn find(&self, ino: Ino, is_it: impl Fn(&Tail) -> bool) -> Option<Tail> {
+        self.0.lock().get(&ino)?.iter().copied().find(is_it)
+    }
+
+    fn update(&self, ino: Ino, request: CallId, change: impl FnMut(&mut Tail)) {
+        self.with(ino, |tails| tails.iter_mut().filter(|it| it.request == request).for_each(change));
+    }
+
+    fn conclude(&self, ino: Ino, tail: Tail, sequel: Sequel) {
+        self.update(ino, tail.request, |it| _ = it.sequel.get_or_insert(sequel));
+    }
+
+    /// The write is about to wait for a round, which must not wait for it.
+    pub(crate) fn settling(&self, origin: Origin, ino: Ino) {
+        self.update(ino, origin.id, |it| it.stage = Stage::Settling);
+    }
+
+    /// Somebody else has the file's lock.
+    pub(crate) fn unlocked(&self, ino: Ino) {
+        self.0.lock().remove(&ino);
+    }
+
+    pub(crate) fn released(&self, ino: Ino, handle: Handle) {
+        self.with(ino, |tails| tails.retain(|it| it.handle != handle));
+    }
+
+    /// The write that is being served is seen to begin its call.
+    pub(crate) fn begins_call(&self, ino: Ino) {
+        self.with(ino, |tails| tails.retain(|it| it.stage != Stage::Followed));
+    }
+}
+
+impl<H: Host> Server<H> {
+    pub(crate) fn begin_tail(&self, origin: Origin, write: &WriteRequest) {
+        let (&WriteRequest { ino, handle, offset, .. }, thread) = (write, origin.request.thread);
+        let may_go_on = (self.host.pages_of_a_request()..MAX_WHOLE_APPEND).contains(&write.data.len())
+            && self.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_some());
+        let end = offset + write.data.len() as u64;
+        let tail = Tail { request: origin.id, handle, thread, end, stage: Stage::Served, sequel: None };
+        self.vectors.tails.with(ino, |tails| {
+            tails.retain(|it| (it.thread, it.end) == (thread, offset));
+            tails.iter_mut().for_each(|it| it.stage = Stage::Followed);
+            tails.extend(may_go_on.then_some(tail));
+        });
+    }
+
+    /// Before a request to write is answered. A failure ends its call.
+    pub(crate) fn answer_tail(&self, origin: Origin, ino: Ino, is_written: bool) {
+        self.vectors.tails.with(ino, |tails| {
+            tails.retain(|it| is_written && it.request == origin.id);
+            tails.iter_mut().for_each(|it| it.stage = Stage::Answered(self.host.now()));
+        });
+    }
+
+    /// For the write that is being served.
+    pub(crate) async fn sequel(&self, origin: Origin, ino: Ino) -> Sequel {
+        let last = || self.vectors.tails.find(ino, |it| it.stage == Stage::Followed);
+        if last().is_none() || self.host.splitting(origin.request.thread) == Splitting::Never {
+            return Sequel::NewCall;
+        }
+        self.before_new_size(ino).await;
+        last().and_then(|it| it.sequel).unwrap_or(Sequel::NewCall)
+    }
+
+    /// Whether the append that is being served must come right behind the last one, or fail. In a doubt, only a call that is seen
+    /// to have many pieces is put at that risk.
+    pub(crate) async fn continues_append(&self, origin: Origin, ino: Ino) -> bool {
+        match self.sequel(origin, ino).await {
+            Sequel::NewCall => false,
+            Sequel::LaterPart => true,
+            Sequel::Unknown => self.host.splitting(origin.request.thread) == Splitting::Possible,
+        }
+    }
+
+    /// Whether a later part may follow the write that is being served. Its thread is looked at only while it can't be answered:
+    /// it might go on to `exec`, and the look would wait for that.
+    pub(crate) fn may_go_on(&self, ino: Ino) -> bool {
+        self.vectors.tails.with(ino, |tails| {
+            tails
+                .retain(|it| it.stage != Stage::Served || self.host.splitting(it.thread) != Splitting::Never);
+            tails.iter().any(|it| it.stage == Stage::Served)
+        })
+    }
+
+    /// Notes what the kernel's size shows of the last write's call.
+    pub(crate) async fn before_new_size(&self, ino: Ino) {
+        let is_open =
+            |it: &Tail| it.sequel.is_none() && matches!(it.stage, Stage::Answered(_) | Stage::Followed);
+        let Some(tail) = self.vectors.tails.find(ino, is_open) else { return };
+        let goes_on = match tail.stage {
+            Stage::Answered(at) => {
+                self.host.now().since(at) >= STALL_TIME
+                    && !self.inspect_cache(|cache| cache.is_answering(tail.thread))
+                    && !self.host.is_awake(tail.thread)
+            }
+            _ => true,
+        };
+        match self.host.cached_size(NodeId::of(ino)).await {
+            Ok(size) if size == tail.end => self.vectors.tails.conclude(ino, tail, Sequel::NewCall),
+            // A larger size stays as it is when the call ends.
+            Ok(size) if size > tail.end && tail.stage != Stage::Followed => {}
+            // Its thread may instead be waiting to drop one of the file's pages, at the end of its call.
+            Ok(_)
+                if goes_on
+                    && tail.stage != Stage::Followed
+                    && self.inspect_cache(|it| it.may_have_pages(ino)) =>
+            {
+                self.vectors.tails.conclude(ino, tail, Sequel::Unknown);
+            }
+            Ok(_) if goes_on => self.vectors.tails.conclude(ino, tail, Sequel::LaterPart),
+            Ok(_) => {}
+            Err(_) => self.vectors.tails.conclude(ino, tail, Sequel::Unknown),
+        }
+    }
+
+    /// Whether a call that may go on would seem to have ended, if the kernel took the size in `stat` now.
+    pub(crate) async fn would_feign_end(&self, stat: &Stat) -> bool {
+        let (ino, size) = (stat.ino, stat.attr.size);
+        let open = || {
+            self.vectors
+                .tails
+                .find(ino, |it| it.end == size && it.sequel.is_none() && it.stage != Stage::Settling)
+        };
+        match (stat.attr.kind == Kind::File).then(open).flatten() {
+            Some(tail) if tail.stage != Stage::Served => Box::pin(self.before_new_size(ino)).await,
+            Some(_) => _ = self.may_go_on(ino),
+            None => return false,
+        }
+        open().is_some() && Box::pin(self.host.cached_size(NodeId::of(ino))).await.is_ok_and(|it| it < size)
+    }
+
+    /// Before a getattr is answered. Its reply must not just be discarded, since a mapping may follow. That of a dying thread is.
+    pub(crate) async fn await_end_of_call(&self, origin: Origin, stat: &Stat) {
+        if stat.attr.kind != Kind::File {
+            return;
+        }
+        self.vectors.tails.with(stat.ino, |tails| tails.retain(|it| it.thread != origin.request.thread));
+        let mut pause = LOOK_INTERVAL;
+        while self.would_feign_end(stat).await {
+            if self.host.is_dying(origin.request.thread) {
+                return self.host.invalidate_attributes(NodeId::of(stat.ino)).await;
+            }
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+    }
+
+    /// A page that is being filled can't wait for a write, which may be waiting for that page. Nor is the kernel sure to take `size`
+    /// before the next call begins.
+    pub(crate) async fn before_raising_size(&self, ino: Ino, size: u64) {
+        self.before_new_size(ino).await;
+        self.vectors.tails.with(ino, |tails| {
+            for tail in tails.iter_mut().filter(|it| it.end == size || matches!(it.stage, Stage::Answered(_)))
+            {
+                tail.sequel.get_or_insert(Sequel::Unknown);
+            }
+        });
+    }
+}
+
+/// The caller is told how much the earlier parts had, and not of this error.
+pub(crate) fn refuse_later_part(ino: Ino, errno: Errno) -> Errno {
+    if errno != NOT_AT_END {
+        return errno;
+    }
+    probe::reached("mount: cut an append short");
+    tracing::warn!(%ino, "cutting an append of many pieces short, since another mount has come between them");
+    Errno::BUSY
+}

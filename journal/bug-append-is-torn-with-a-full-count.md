@@ -1,0 +1,25 @@
+# An append of many pieces was torn, and returned its full count
+
+Found when [sizes came to be announced](announcing-sizes.md#appends-of-many-pieces), and listed as a limit. A tester of the limits put it back among the bugs.
+
+**How it showed.** Two mounts appended records of 1,024 pieces, by flag or with hidden calls. One in 400 had the other's bytes in its middle, and far more beside a `stat`.
+
+**Cause.** Only the kernel's size tells a later part from a new append: it reaches a write's end when the call ends. But a `stat`, a lookup or the mount's own round could give the kernel that very size earlier.
+And the `close` of any descriptor of the file, or a failed look at the size, made the mount forget the last write.
+
+**Fix** (`serve/src/server/vectors/tails.rs`). The kernel is not given the size at which a write ends, until it is known whether that call goes on. A getattr waits, and the replies to lookups and rounds are discarded.
+It is known when the kernel's size has risen, when the next part comes, or when the thread sleeps 0.2 s after its answer with the size unraised. A call that is seen to have few pieces holds nobody up while it is served.
+
+| Not built | Why |
+|---|---|
+| Refuse in every doubt | Plain hidden appends would get `EBUSY` beside any `stat` |
+| Queue a thread for the inode's lock, and see whether it was woken | Only the first waiter is woken, so a second local writer hides the call's end |
+| Watch for `IN_MODIFY`, which ends each call | It names no thread, `io_submit` sends none, and each mount would need one of root's 128 instances |
+| Count the thread's calls in `/proc/TID/io` | That leaves out just the hidden ones |
+
+**Still open.** A fill of the last page must raise the size at once, since the write may be waiting for that page. And a thread that sleeps after its answer may only be waiting to drop one. After either, a call that is seen to have many pieces is cut short, or gets `EBUSY`.
+A hidden one is let through, since it is nearly always a plain append. So it can still be torn while its own mount maps the file's end, or reads that through the page cache.
+
+**Tests.** In `vectors`: the two `…_of_a_thousand_pieces_that_race…`, and the `a_hidden_append_is_not_split_though…`, of which the one with a mapping is expected to fail.
+
+**Cost.** A `stat` of a file waits for a hidden write of 256 bytes to 128 KiB at its end on the same mount, also while that waits to be saved. After any such write, hidden or not, it waits until the writer has run.
