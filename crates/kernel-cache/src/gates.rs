@@ -5,7 +5,7 @@
 //! does not show: below an overlay, a thread has those of whoever mounted it.
 
 use deputy_client::{Call, Gate, Stat};
-use deputy_proto::{Ino, Instant};
+use deputy_proto::{AclDigest, Ino, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::request::{Request, SILENCE, Tid};
@@ -13,19 +13,27 @@ use crate::request::{Request, SILENCE, Tid};
 /// A rename is checked at both parents, and then at a directory that it moves.
 const MAX_GATES: usize = 3;
 
-/// For each thread, the latest first.
 #[derive(Default)]
-pub(crate) struct Gates(FxHashMap<Tid, (Vec<(Ino, Gate)>, Instant)>);
+pub(crate) struct Gates(FxHashMap<Tid, Checks>);
+
+#[derive(Default)]
+struct Checks {
+    /// The latest first.
+    gates: Vec<(Ino, Gate)>,
+    /// Whether the latest has one.
+    has_acl: bool,
+    asked: Instant,
+}
 
 impl Gates {
     /// Callers without an id can't be told apart, so one could vouch for another.
     pub(crate) fn told(&mut self, request: Request, stat: &Stat) {
         if request.thread.is_visible() {
-            let (gates, asked) = self.0.entry(request.thread).or_default();
+            let Checks { gates, has_acl, asked } = self.0.entry(request.thread).or_default();
             gates.retain(|&(ino, _)| ino != stat.ino);
             gates.truncate(MAX_GATES - 1);
             gates.insert(0, (stat.ino, Gate::new(&stat.attr, stat.acl)));
-            *asked = request.began;
+            (*has_acl, *asked) = (stat.acl != AclDigest::default(), request.began);
         }
     }
 
@@ -36,6 +44,10 @@ impl Gates {
     /// The inode at which the thread has been checked last.
     pub(crate) fn latest(&self, thread: Tid) -> Option<Ino> {
         self.of(thread).first().map(|&(ino, _)| ino)
+    }
+
+    pub(crate) fn had_acl(&self, thread: Tid, ino: Ino) -> bool {
+        self.latest(thread) == Some(ino) && self.0[&thread].has_acl
     }
 
     /// A call does not name the directory that it moves, but that is the last to be checked.
@@ -61,10 +73,10 @@ impl Gates {
     }
 
     fn of(&self, thread: Tid) -> &[(Ino, Gate)] {
-        self.0.get(&thread).map_or(&[], |(gates, _)| gates)
+        self.0.get(&thread).map_or(&[], |it| &it.gates)
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
-        self.0.retain(|_, (.., asked)| now.since(*asked) < SILENCE);
+        self.0.retain(|_, it| now.since(it.asked) < SILENCE);
     }
 }

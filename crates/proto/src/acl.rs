@@ -37,6 +37,12 @@ impl Acl {
         Some(Acl { entries, classes })
     }
 
+    /// One that says no more than the mode.
+    pub fn of_perm(perm: u16) -> Acl {
+        let entries = [OWNER, OWNING_GROUP, OTHERS].map(|tag| Entry { tag, perm: 0, id: u32::MAX });
+        Acl { entries: entries.into(), classes: [0, 1, 2] }.with_perm(perm)
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         let mut bytes = VERSION.to_vec();
         for entry in &self.entries {

@@ -2,12 +2,17 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use deputy_local::Node;
-use rustix::fs::{XattrFlags, fgetxattr, getxattr, removexattr, setxattr};
+use deputy_proto::Acl;
+use rustix::fs::{Access, AtFlags, XattrFlags, accessat, fgetxattr, getxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, bash, eventually, succeed, with_slowed_timeouts};
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, succeed, under_load, with_slowed_timeouts};
+use crate::permissions::as_user;
 
 /// Mounts 0 and 1 have `--xattrs`, and anybody can reach them.
 fn cluster() -> TestCluster {
@@ -227,4 +232,35 @@ fn roots_fallocate_takes_a_programs_capabilities_and_leaves_its_setuid_bit() {
     let cluster = cluster();
     let script = "touch f; chmod 4755 f; setcap cap_net_raw+ep f; fallocate -l 99 f; stat -c %a f; getcap f";
     assert_eq!(bash(&cluster.mount(0), script), "4755\n");
+}
+
+/// The mode shows the ACL's mask, as if the group had those rights.
+#[test]
+fn the_owning_group_gets_no_access_while_an_acl_that_gave_it_none_is_taken_away() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir -m 755 d; mkdir -m 700 d/x; chgrp 1234 d/x; setfacl -m u:77:rwx d/x");
+    let (path, parent) = (cluster.mount(0).join("d/x"), fs::File::open(cluster.mount(1).join("d")).unwrap());
+    let name = "system.posix_acl_access";
+    let states = [Acl::of_perm(0o700).to_bytes().to_vec(), get(&path, name).unwrap()];
+    let (tries, successes) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let try_once = |_| {
+        let outcome = accessat(&parent, "x", Access::READ_OK, AtFlags::empty());
+        successes.fetch_add((outcome != Err(Errno::ACCESS)).into(), SeqCst);
+        tries.fetch_add(1, SeqCst);
+    };
+    under_load(
+        1,
+        |_| as_user(|| (0..100).for_each(try_once)),
+        || {
+            for state in states.iter().cycle().take(200) {
+                // No try spans two changes.
+                let before = tries.load(SeqCst);
+                while tries.load(SeqCst) < before + 2 {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                setxattr(&path, name, state, XattrFlags::empty()).unwrap();
+            }
+        },
+    );
+    assert_eq!(successes.into_inner(), 0);
 }

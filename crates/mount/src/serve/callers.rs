@@ -120,6 +120,11 @@ impl Callers for Linux {
         Task::from(thread).is_revalidating()
     }
 
+    async fn may_be_checking_access(&self, thread: Tid) -> bool {
+        self.system_call(thread).await;
+        Task::from(thread).may_be_checking_access()
+    }
+
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {
         let addresses = paths_to_change(&self.system_call(thread).await);
         if addresses.is_empty() {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use deputy_client::{XattrChange, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::Xattrs;
+use deputy_proto::{Acl, AclDigest, Xattrs};
 
 use super::{Origin, Server};
 use crate::errno::Result;
@@ -27,7 +27,13 @@ impl<H: Host> Server<H> {
             // request and our reply, it uses the reply once and keeps nothing.
             self.host.invalidate_attributes(node).await;
         }
-        let value = xattrs.get(&name).cloned();
+        let mut value = xattrs.get(&name).cloned();
+        if name == Xattrs::ACCESS_ACL
+            && value.is_none()
+            && self.inspect_cache(|cache| cache.had_acl(origin.request.thread, cache.ino(node)))
+        {
+            value = Box::pin(self.stand_in_for_acl(origin, node)).await?;
+        }
         // Whoever does not own a directory asks for this between its getattr and its lookup.
         if name == Xattrs::ACCESS_ACL
             && self.host.drops_names_at_once()
@@ -38,6 +44,22 @@ impl<H: Host> Server<H> {
             return Ok(admitted.map(|()| value));
         }
         Ok(Cacheable { reply: value, receipt: Receipt::default() })
+    }
+
+    /// For one that has gone since the caller's getattr. Told of none, the kernel would grant the owning group its mask.
+    async fn stand_in_for_acl(&self, origin: Origin, node: NodeId) -> Result<Option<Bytes>> {
+        if !self.host.may_be_checking_access(origin.request.thread).await {
+            return Ok(None);
+        }
+        loop {
+            let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
+            if stat.acl == AclDigest::default() {
+                return Ok(Some(Acl::of_perm(stat.attr.perm).to_bytes()));
+            }
+            if let Some(acl) = self.xattrs(origin, node).await?.get(Xattrs::ACCESS_ACL) {
+                return Ok(Some(acl.clone()));
+            }
+        }
     }
 
     /// The names, each with a zero byte after it.

@@ -222,6 +222,10 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_revalidating)
     }
 
+    async fn may_be_checking_access(&self, _: Tid) -> bool {
+        false
+    }
+
     /// The model's programs have no paths in memory.
     async fn paths_to_change(&self, _: Tid) -> Vec<Vec<u8>> {
         Vec::new()
