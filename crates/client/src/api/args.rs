@@ -78,7 +78,7 @@ pub enum Position {
         is_whole: bool,
     },
     /// Here, if this is the end of the file as every client sees it. Otherwise the call fails with `NotAtEnd`.
-    IfVacant(u64),
+    OnlyEnd(u64),
     /// The end of the file, if this client's last write to it ended there. Otherwise the call fails with `NotAtEnd`.
     Next,
     /// Whole pages of a shared mapping, of which the program may have stored into only a part.

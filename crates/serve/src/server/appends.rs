@@ -68,7 +68,7 @@ impl<H: Host> Server<H> {
         if let Some(version) =
             self.inspect_cache(|cache| cache.may_have_ended_at(ino, origin.request.thread, offset))
         {
-            match put(Position::IfVacant(offset)).await {
+            match put(Position::OnlyEnd(offset)).await {
                 Err(NOT_AT_END) => {}
                 outcome => return outcome,
             }

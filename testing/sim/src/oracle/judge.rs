@@ -341,7 +341,7 @@ impl Oracle {
             (
                 FsError::NotAtEnd,
                 Call::Write {
-                    position: Position::IfEnd { .. } | Position::IfVacant(_) | Position::Next, ..
+                    position: Position::IfEnd { .. } | Position::OnlyEnd(_) | Position::Next, ..
                 },
             ) => true,
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
