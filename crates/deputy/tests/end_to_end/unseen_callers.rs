@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
+use std::process::Command;
 
 use deputy_local::Node;
 use nix::fcntl::{FcntlArg, fcntl};
@@ -10,7 +11,7 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::mm::ProtFlags;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, eventually};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, eventually, succeed};
 use crate::locks::at_end;
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -56,4 +57,29 @@ fn a_mount_that_cannot_see_its_callers_refuses_only_the_shared_mappings_that_cou
         [Ok(b'x'), Err(Errno::NODEV)]
     );
     eventually("it has said why", || cluster.log(Node::Mount(0)).contains("CAP_SYS_PTRACE"));
+}
+
+/// As under a security module. The program covers its call with a file that not even root may read, and then starts the mount.
+#[test]
+fn a_mount_that_has_the_capability_but_may_not_look_refuses_writable_mappings_and_serves_reads() {
+    let script = "
+import errno, mmap, os, subprocess, sys
+call = '/proc/{0}/task/{0}/syscall'.format(os.getpid())
+subprocess.run(['mount', '--bind', '-o', 'ro', '/proc/sys/net/ipv4/route/flush', call], check=True)
+try:
+    subprocess.run(sys.argv[2:], check=True, stdout=subprocess.DEVNULL)
+    file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+    os.write(file, b'x')
+    try:
+        mapping = mmap.mmap(file, 1)
+        mapping[0]
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+    print(os.pread(file, 1, 0).decode())
+finally:
+    subprocess.run(['umount', call], check=True)";
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS} --no-start"));
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).arg(cluster.mount(0).join("f"));
+    assert_eq!(succeed(python.arg(DEPUTY).args(cluster.up_command().get_args())), "ENODEV\nx\n");
 }

@@ -83,7 +83,7 @@ impl Linux {
         if !sees_calls {
             tracing::warn!(
                 "this mount can't read its callers' system calls and stacks, so it refuses writable shared mappings; \
-                 that takes CAP_SYS_PTRACE, and kernel.yama.ptrace_scope below 3"
+                 that takes CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it"
             );
         }
         Ok(Linux {
