@@ -78,6 +78,9 @@ pub enum LockPurpose {
     Try,
     /// The same, but the shard may hold the query back until then.
     Wait,
+    /// The same, for a client that has no query to spare. The shard answers at once, and keeps the call's place until it asks again.
+    /// It is never in the log.
+    Poll,
 }
 
 /// A call which will not wait, and has a session's lock in its way. The program may have let go of that, since an unlock

@@ -115,7 +115,9 @@ impl Paths {
             Query::Numbers { .. } => "inode numbers".to_owned(),
             Query::Lock(wants) => match wants.purpose {
                 LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),
-                LockPurpose::Try | LockPurpose::Wait => format!("lock {}", self.path(wants.ino)),
+                LockPurpose::Try | LockPurpose::Wait | LockPurpose::Poll => {
+                    format!("lock {}", self.path(wants.ino))
+                }
             },
             Query::Announce { ino, .. } => format!("announce the size of {}", self.path(*ino)),
             Query::Resident(_) => "resident bytes".to_owned(),

@@ -33,6 +33,8 @@ pub(crate) struct Ask {
     /// The handback that has the last of the earlier unlocks, once they have all been sent.
     pub(crate) follows: Option<Seq>,
     pub(crate) query: Option<QueryId>,
+    /// Its query may not wait at the shard.
+    pub(crate) polls: bool,
     is_withdrawn: bool,
 }
 
@@ -79,7 +81,14 @@ impl LockLine {
         self.last_place += 1;
         self.asks.insert(
             key,
-            Ask { place: self.last_place, takes, follows: None, query: None, is_withdrawn: false },
+            Ask {
+                place: self.last_place,
+                takes,
+                follows: None,
+                query: None,
+                polls: false,
+                is_withdrawn: false,
+            },
         );
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Ino, Instant, Lock, LockCheck, LockPurpose, LockQuery, MAX_QUERIES, QueryId, SessionId};
+use deputy_proto::{Ino, Instant, Lock, LockCheck, LockPurpose, LockQuery, QueryId, SessionId};
 
 use super::birth::Birth;
 use crate::state::State;
@@ -22,6 +22,10 @@ const FIRST_CHECKS: usize = 8;
 /// A turn lasts for two of the waiter's round trips, within these bounds.
 const MIN_TURN: Duration = Duration::from_millis(200);
 const MAX_TURN: Duration = Duration::from_secs(3);
+/// A call that polls keeps its place for this much longer, since it pauses between its queries.
+const POLLING_TIME: Duration = Duration::from_millis(300);
+/// For each session. A further waiter gets the lock only if it finds that free.
+const MAX_PLACES: usize = 1024;
 /// Nobody gets custody of a file for this long after two sessions have met there.
 const CONTENDED_FOR: Duration = Duration::from_secs(1);
 
@@ -119,12 +123,21 @@ impl LockQueues {
         let place = queue.partition_point(|it| it.since < since || it.since == since && had_turn.is_empty());
         let may_go = waiter.can_end(state)
             && !queue[..place].iter().any(|it| waiter.yields_to(it) && it.can_end(state));
-        if may_go || self.counts.get(&session).is_some_and(|&count| count >= MAX_QUERIES) {
+        if may_go || self.counts.get(&session).is_some_and(|&count| count >= MAX_PLACES) {
             return false;
         }
         self.queues.entry(ino).or_default().insert(place, waiter);
         *self.counts.entry(session).or_default() += 1;
         true
+    }
+
+    /// Has a query that has just been held answered. Its call keeps its place.
+    pub(super) fn send_back(&mut self, now: Instant, ino: Ino, (session, query): (SessionId, QueryId)) {
+        let mut waiters = self.queues.get_mut(&ino).into_iter().flatten();
+        if let Some(waiter) = waiters.find(|it| (it.session, it.query) == (session, Some(query))) {
+            self.called.extend(waiter.begin_turn(now));
+            waiter.until += POLLING_TIME;
+        }
     }
 
     /// Gives a turn to each waiter that has only younger ones in its way.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_proto::{Answer, Ino, Lock, LockCheck, LockQuery, QueryId, Reply, SessionId};
+use deputy_proto::{Answer, Ino, Lock, LockCheck, LockPurpose, LockQuery, QueryId, Reply, SessionId};
 
 use super::{Leader, answer};
 use crate::entry::Command;
@@ -19,12 +19,19 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         self.lock_asker = Some(session);
+        let polls = wants.purpose == LockPurpose::Poll;
+        if polls {
+            wants.purpose = LockPurpose::Wait;
+        }
         self.press_holders(session, wants.ino, wants.lock, state, out);
         if let Some(held) = self.lock_queues.take_refused(session, wants) {
             self.refuse_lock((session, query), held, state, out);
         } else if !self.lock_queues.hold(self.liveness.now(), state, session, query, wants) {
             wants.wants_custody &= !self.lock_queues.is_contended(wants.ino);
             self.intake.push(Command::Lock { session, query, wants });
+        } else if polls {
+            self.lock_queues.send_back(self.liveness.now(), wants.ino, (session, query));
+            self.advance_lock_queues(Vec::new(), state, out);
         } else {
             self.check_locks(wants.ino, state, out);
         }

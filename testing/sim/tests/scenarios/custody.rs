@@ -179,6 +179,36 @@ fn waiters_are_woken_in_order_and_a_new_leader_keeps_it() {
 }
 
 #[test]
+fn a_waiter_keeps_its_place_though_hundreds_on_its_mount_wait_for_another_lock() {
+    for moment in (0..10).map(|step| millis(131) * step) {
+        let (mut world, holder, crowded) = cluster();
+        let held = must(&mut world, holder, async |fs| {
+            let other = fs.open(fs.touch("d/other").await?).await?;
+            fs.call(flock(other, Mode::Write, true)).await?;
+            lock_old(&fs, Mode::Write).await
+        });
+        let other = must(&mut world, crowded, async |fs| fs.open(fs.stat("d/other").await?.ino).await);
+        for _ in 0..200 {
+            world.spawn(crowded, async move |fs| fs.call(flock(other, Mode::Write, true)).await);
+        }
+        let served = Rc::new(RefCell::new(Vec::new()));
+        for (number, client) in [world.add_client(), crowded, world.add_client()].into_iter().enumerate() {
+            let (file, served) = (open(&mut world, client), Rc::clone(&served));
+            world.spawn(client, async move |fs| {
+                fs.call(flock(file, Mode::Write, true)).await?;
+                served.borrow_mut().push(number);
+                fs.call(unlock(file)).await
+            });
+            world.run_for(millis(500));
+        }
+        world.run_for(moment);
+        must(&mut world, holder, async move |fs| fs.call(unlock(held)).await);
+        world.run_for(secs(2));
+        assert_eq!(served.take(), [0, 1, 2], "{moment:?}");
+    }
+}
+
+#[test]
 fn a_waiter_that_has_given_up_holds_nobody_up() {
     let (served, took) = Queue::new(millis(1100)).serve();
     assert_eq!(served, [1, 2, 3, 4]);

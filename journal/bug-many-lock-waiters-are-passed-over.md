@@ -1,0 +1,14 @@
+# Beyond 64 waiters for locks, one was passed over
+
+Found by a tester of names and locks.
+
+**How it showed.** Seventy programs on a mount waited for one lock. Another there waited for a lock that two other mounts took in turn, and never got it.
+
+**Cause.** Only 64 of a mount's queries may wait at the shards. Further calls polled as if with `LOCK_NB`, which has no place in a queue.
+
+**Fix.** Such a query now says that it polls. The leader queues the call by its age, answers at once, and keeps its place until the next poll.
+More slots would only have moved the limit, and crowded out the queries for rights.
+
+**Test.** `sim: custody::a_waiter_keeps_its_place_though_hundreds…`.
+
+**Cost.** A new value in the protocol, and none in the log. A lock can stay free for 0.1 s until its poller comes, or 0.5 s if that has been killed. A mount has 1,024 places on each shard.
