@@ -8,7 +8,7 @@ use deputy_client::{
     Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Purge, Resize,
 };
 use deputy_packs::Packs;
-use deputy_proto::{Ino, PackRange, Refusal, Request, ServerId, ShardId};
+use deputy_proto::{Ino, LockCheck, PackRange, Refusal, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
 use crate::mailbox::{Address, Stored};
@@ -26,6 +26,7 @@ pub enum Notice {
     Purge(Purge),
     PurgeOver { ino: Ino },
     Resize(Box<Resize>),
+    CheckLock(Box<LockCheck>),
     DescriptorFailed { ino: Ino },
     Evicted { shard: ShardId, loss: Option<Loss> },
     Losses(Losses),
@@ -155,6 +156,7 @@ impl Agent {
                 Event::Purge(purge) => Output::Notice(Notice::Purge(purge)),
                 Event::PurgeOver { ino } => Output::Notice(Notice::PurgeOver { ino }),
                 Event::Resize(resize) => Output::Notice(Notice::Resize(resize)),
+                Event::CheckLock(check) => Output::Notice(Notice::CheckLock(check)),
                 Event::DescriptorFailed { ino } => Output::Notice(Notice::DescriptorFailed { ino }),
                 Event::Evicted { shard, loss } => Output::Notice(Notice::Evicted { shard, loss }),
                 Event::Losses(losses) => Output::Notice(Notice::Losses(losses)),

@@ -13,7 +13,7 @@ use deputy_client::{
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
-use deputy_proto::{Ino, Instant};
+use deputy_proto::{Ino, Instant, LockCheck};
 use rustc_hash::FxHashMap;
 
 use crate::agent::{Agent, CallResult, Notice, Output};
@@ -154,6 +154,10 @@ impl Driver {
 
     pub fn resized(&self, resize: Resize) {
         self.with_state(|state, now| state.agent.tell(|core| core.on_resized(now, resize)));
+    }
+
+    pub fn check_lock(&self, check: LockCheck) {
+        self.with_state(|state, now| state.agent.tell(|core| core.check_lock(now, check)));
     }
 
     /// See [`Client::inherit_loss`](deputy_client::Client::inherit_loss).

@@ -143,6 +143,7 @@ fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: boo
     let config = Config {
         synchronous,
         has_kernel: true,
+        closes_late: true,
         max_resident_bytes: cluster.small_write_bytes,
         ..Config::new(cluster.shards, cluster.server_ids(), label.to_owned())
     };
@@ -173,6 +174,7 @@ fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Not
         Notice::Purge(purge) => mount.wait().begin_purge(purge),
         Notice::PurgeOver { ino } => mount.wait().end_purge(ino),
         Notice::Resize(resize) => mount.wait().begin_resize(resize),
+        Notice::CheckLock(check) => mount.wait().host().check_lock(*check),
         Notice::DescriptorFailed { ino } => {
             warn!(%ino, "another mount wrote a program while this one was silent; descriptors that run it fail");
         }

@@ -286,7 +286,11 @@ impl Cluster {
                 }
                 Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
-                Event::Losses(_) | Event::Purge(_) | Event::PurgeOver { .. } | Event::Resize(_) => {}
+                Event::Losses(_)
+                | Event::Purge(_)
+                | Event::PurgeOver { .. }
+                | Event::Resize(_)
+                | Event::CheckLock(_) => {}
             }
         }
         output

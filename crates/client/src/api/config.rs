@@ -26,6 +26,10 @@ pub struct Config {
     // purges in vain. Every mount turns it on. See journal/kernel-caches.md.
     /// Whether a kernel is in front of the core. If so, a removed inode is kept until it is forgotten, and open files are purged.
     pub has_kernel: bool,
+    // Gains that no lock refuses anybody after its last `close`, and no speed. Off since somebody must then answer
+    // `Event::CheckLock`. A real mount turns it on. See journal/bug-lock-refused-after-its-close.md.
+    /// Whether a program's `close` can return before the core has heard of it.
+    pub closes_late: bool,
     /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,
     /// the batches that follow it stay open until the next renewal of the lease.
     pub linger: Duration,
@@ -66,6 +70,7 @@ impl Config {
             label,
             synchronous: false,
             has_kernel: false,
+            closes_late: false,
             linger: Duration::from_millis(100),
             write_linger: Duration::from_secs(3),
             space_lifetime: Duration::from_secs(1),

@@ -1,7 +1,7 @@
 //! What the core asks of its surroundings.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, Instant, PackId, Refusal, Request, ServerId, SessionId, ShardId};
+use deputy_proto::{Ino, Instant, LockCheck, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
@@ -32,6 +32,8 @@ pub enum Event {
     /// Another client may have changed the size of a file that is [watched](crate::Caller::watches), and may be waiting.
     /// Give the kernel that size, then call `on_resized`.
     Resize(Box<Resize>),
+    /// A lock is in the way of a call that will not wait. Pass on every `close` that has returned, then call `check_lock`.
+    CheckLock(Box<LockCheck>),
     /// A descriptor has failed for good, since its mode was violated while this client was silent.
     DescriptorFailed { ino: Ino },
     /// A session was ended against this client's will, with or without a loss.

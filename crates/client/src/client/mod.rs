@@ -3,7 +3,7 @@
 mod replies;
 mod schedule;
 
-use deputy_proto::{Ino, Instant, PackId, Reply, ServerId, ShardId};
+use deputy_proto::{Ino, Instant, LockCheck, PackId, Reply, ServerId, ShardId};
 
 use crate::api::{
     Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Hashed, Now, Purge, Resize, Stakes,
@@ -31,6 +31,7 @@ pub struct Client {
     spreading: Spreading,
     reclaimer: Reclaimer,
     is_synchronous: bool,
+    closes_late: bool,
     /// From when a renewal has all waiting calls retried, if ever.
     retries_all_from: Option<Instant>,
 }
@@ -69,6 +70,7 @@ impl Client {
             spreading: Spreading::new(&config),
             reclaimer: Reclaimer::default(),
             is_synchronous: config.synchronous,
+            closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
         }
     }
@@ -189,6 +191,12 @@ impl Client {
     pub fn on_resized(&mut self, now: Now, resize: Resize) {
         self.base.rt.set_now(now);
         self.base.writeback().on_resized(resize);
+    }
+
+    /// For [`Event::CheckLock`].
+    pub fn check_lock(&mut self, now: Now, check: LockCheck) {
+        self.base.rt.set_now(now);
+        self.base.writeback().check_lock(check.ino.origin(), check);
     }
 
     /// A read has failed for good, since bytes of `pack` are damaged or lost.

@@ -57,6 +57,9 @@ impl Client {
             Inbound::Resize { ino, number, saved } => {
                 self.base.writeback().resize(ino, Some((number, &saved)))
             }
+            Inbound::CheckLock(check) if self.closes_late && check.ino.origin() == shard => {
+                self.base.rt.emit(Event::CheckLock(Box::new(check)));
+            }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
             Inbound::GivenUp => self.add_unknown_loss(LossCause::GivenUp { shard }),
             Inbound::Disowned => self.add_unknown_loss(LossCause::Restore),

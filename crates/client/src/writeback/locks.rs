@@ -92,7 +92,7 @@ impl Writeback<'_> {
             .flat_map(|owner| self.handles.held_locks().overlapping(ino, Lock { owner, ..wanted }))
             .find(|held| held.excludes(&wanted));
         if let Some(held) = in_the_way {
-            self.sessions[shard].tell(self.rt, Request::LockStands { check, held });
+            self.sessions.tell_if_attached(self.rt, shard, Request::LockStands { check, held });
         }
     }
 

@@ -14,9 +14,11 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rustix::fs::{Advice, FlockOperation, fadvise, fcntl_lock};
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 
 use crate::coherence::shared_directory;
 use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, succeed};
+use crate::open_files::Mapping;
 
 fn shared_file(cluster: &TestCluster) -> [PathBuf; 2] {
     let paths = shared_directory(cluster).map(|dir| dir.join("lock"));
@@ -156,6 +158,26 @@ fn read_ahead_that_a_close_has_failed_does_not_go_on() {
 fn a_flock_ends_at_its_last_close_though_another_thread_has_the_file_read_ahead() {
     let by_another = |file: &File| thread::scope(|scope| drop(scope.spawn(|| read_ahead(file))));
     assert!(is_free_after_close(by_another), "known issue: late release");
+}
+
+/// The files are last held by mappings, since `munmap` does not wait for a stopped mount as `close` does.
+#[test]
+fn a_flock_refuses_no_other_mount_while_its_release_is_queued_behind_many_others() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --servers 1 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = shared_file(&cluster);
+    let [holder, rival] = [&here, &there].map(|path| File::open(path).unwrap());
+    holder.lock().unwrap();
+    assert!(matches!(rival.try_lock(), Err(TryLockError::WouldBlock)));
+    let files = (0..2000).map(|_| File::open(&here).unwrap()).chain([holder]);
+    let mappings = Vec::from_iter(files.map(|file| Mapping::new(&file, ProtFlags::READ).unwrap()));
+    cluster.pause_every_thread(Node::Mount(0));
+    drop(mappings);
+    thread::scope(|scope| {
+        let attempt = scope.spawn(|| rival.try_lock());
+        eventually("the rival waits", || cluster.metric(Node::Mount(1), "deputy_mount_waiting_calls") >= 1.0);
+        cluster.resume(&[Node::Mount(0)]);
+        attempt.join().unwrap().unwrap();
+    });
 }
 
 /// The first file's kernel has not heard that the second has made it 100 bytes long.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
-use deputy_proto::{Ino, Instant, Name};
+use deputy_proto::{Ino, Instant, LockCheck, Name};
 use deputy_serve::{Cached, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
@@ -120,6 +120,15 @@ impl Linux {
 
     pub(super) fn reader(&self) -> &Reader {
         self.reader.wait()
+    }
+
+    /// The release of the lock's file may still be in the kernel's queue.
+    pub(crate) fn check_lock(&self, check: LockCheck) {
+        let host = self.mount.wait().host();
+        run(async move {
+            host.reader().catch_up().await;
+            host.driver.check_lock(check);
+        });
     }
 
     pub(crate) fn device(&self) -> &Device {

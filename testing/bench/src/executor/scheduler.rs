@@ -141,7 +141,11 @@ impl Scheduler {
                 self.mishaps.note(format!("refused by server {server}: {refusal}"));
             }
             PoolEvent::Notice(
-                Notice::Losses(_) | Notice::Purge(_) | Notice::PurgeOver { .. } | Notice::Resize(_),
+                Notice::Losses(_)
+                | Notice::Purge(_)
+                | Notice::PurgeOver { .. }
+                | Notice::Resize(_)
+                | Notice::CheckLock(_),
             ) => {}
             // The call that uses it says so.
             PoolEvent::Notice(Notice::DescriptorFailed { .. }) => {}

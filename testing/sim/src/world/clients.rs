@@ -454,6 +454,7 @@ impl World {
                 let now = self.now();
                 self.drive_mount(client, |mount| mount.begin_resize(now, resize));
             }
+            CheckLock(_) => unreachable!("no simulated client closes late"),
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
