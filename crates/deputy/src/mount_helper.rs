@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use deputy_local::detach;
 
@@ -45,8 +45,8 @@ pub(crate) struct Cli {
     /// The cluster's description
     cluster: PathBuf,
     mountpoint: PathBuf,
-    /// Any option of `deputy mount` without its dashes, such as sync or subdir=PATH, and logfile=FILE
-    #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
+    /// Any option of `deputy mount` without its dashes, such as sync or subdir=PATH, and logfile=FILE. Put a value with commas in double quotes
+    #[arg(short, value_name = "OPTIONS")]
     options: Vec<String>,
     // This and the three below are mount(8)'s own switches, off unless it passes them on. They are for trying out a
     // line of fstab, and gain nothing to measure. No journal entry.
@@ -109,7 +109,8 @@ fn translate(cli: &Cli) -> Result<(Vec<OsString>, PathBuf)> {
     let mut words: Vec<OsString> = vec!["mount".into(), std::path::absolute(&cli.mountpoint)?.into()];
     words.extend(["--cluster".into(), std::path::absolute(&cli.cluster)?.into()]);
     let mut log = DEFAULT_LOG;
-    for option in &cli.options {
+    let options = split_options(&cli.options.join(","))?;
+    for option in &options {
         match option.split_once('=') {
             Some(("logfile", path)) => log = path,
             Some(("credentials", path)) => {
@@ -123,4 +124,31 @@ fn translate(cli: &Cli) -> Result<(Vec<OsString>, PathBuf)> {
         }
     }
     Ok((words, log.into()))
+}
+
+/// At the commas that are not between double quotes, as mount(8) does.
+fn split_options(list: &str) -> Result<Vec<String>> {
+    let mut is_quoted = false;
+    let options = list.split(|letter| {
+        is_quoted ^= letter == '"';
+        letter == ',' && !is_quoted
+    });
+    let options = options.filter(|it| !it.is_empty()).map(|it| it.replace('"', "")).collect();
+    ensure!(!is_quoted, "-o {list}: a quote is not closed");
+    Ok(options)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_option_keeps_the_commas_between_its_quotes() {
+        let words = |options| translate(&Cli::parse_from([NAME, "/c", "/m", "-o", options])).map(|it| it.0);
+        assert_eq!(
+            words(r#"log="warn,deputy=debug",sync"#).unwrap()[4..],
+            ["--log=warn,deputy=debug", "--sync"]
+        );
+        assert!(words(r#"log="warn,sync"#).is_err());
+    }
 }

@@ -139,7 +139,6 @@ pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restricti
 }
 
 fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: bool) -> Config {
-    let label = &label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES)];
     let config = Config {
         synchronous,
         has_kernel: true,

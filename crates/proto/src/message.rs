@@ -26,6 +26,15 @@ pub const MAX_PREFETCH: u32 = 8192;
 /// The longest label that a session may have.
 pub const MAX_LABEL_BYTES: usize = 256;
 
+/// What a session keeps of it. One that is too long ends in a hash, so that jobs below one long path still differ.
+pub fn cut_label(label: &str) -> String {
+    if label.len() <= MAX_LABEL_BYTES {
+        return label.to_owned();
+    }
+    let end = format!("~{}", &blake3::hash(label.as_bytes()).to_hex()[..16]);
+    format!("{}{end}", &label[..label.floor_char_boundary(MAX_LABEL_BYTES - end.len())])
+}
+
 /// From a client to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

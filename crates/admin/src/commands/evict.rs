@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use deputy_cluster::ClusterOption;
-use deputy_proto::{SessionId, ShardId};
+use deputy_proto::{SessionId, ShardId, cut_label};
 
 use crate::{Admin, AdminError, Declined};
 
@@ -43,7 +43,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(label) = &args.label {
         for shard in cluster.shard_ids() {
-            let labelled = admin.sessions(shard)?.into_iter().filter(|session| session.label == *label);
+            let labelled =
+                admin.sessions(shard)?.into_iter().filter(|session| session.label == cut_label(label));
             doomed.extend(labelled.map(|session| (shard, session.id)));
         }
         ensure!(!doomed.is_empty(), "no session has the label {label}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant, MAX_LABEL_BYTES, Request, Seen, SessionId};
+use deputy_proto::{Distance, Instant, Request, Seen, SessionId, cut_label};
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -17,7 +17,7 @@ pub(super) struct Greeting {
 
 impl Greeting {
     pub(super) fn new(label: &str) -> Greeting {
-        let label = label[..label.floor_char_boundary(MAX_LABEL_BYTES)].to_owned();
+        let label = cut_label(label);
         Greeting { label, in_touch: Default::default() }
     }
 

@@ -198,6 +198,21 @@ fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
 
 /// Its supervisor is stopped, and so can't end it first.
 #[test]
+fn of_two_jobs_below_a_very_long_path_one_can_be_evicted_by_its_label() {
+    let long = "x".repeat(255);
+    let cluster = cluster_with(&format!("mkdir -p {long}/loser {long}/other"));
+    let dirs = ["loser", "other"].map(|name| cluster.mount(0).join(&long).join(name));
+    let [mut loser, mut other] =
+        dirs.each_ref().map(|dir| Job::start(&mut job(dir, "exec 9>lock; flock 9; sync -f .; echo; read")));
+    loser.line();
+    other.line();
+    evict_job(&cluster, &dirs[0]);
+    assert_eq!(loser.end().0, LOST);
+    other.go_on();
+    assert_eq!(other.end().0, Some(0));
+}
+
+#[test]
 fn a_job_cannot_accept_its_own_loss() {
     let cluster = cluster_with("mkdir job");
     let dir = cluster.mount(0).join("job");

@@ -464,6 +464,18 @@ fn a_rename_is_not_refused_for_a_cycle_that_another_mount_has_undone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: left behind")]
+fn a_program_inside_a_directory_that_its_mount_renames_into_a_former_child_sees_the_new_parent() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let child = move_out(&cluster);
+    let moved = File::open(cluster.mount(0).join("a")).unwrap();
+    fs::rename(cluster.mount(0).join("a"), through(&child).join("a")).unwrap();
+    let parent = ino(through(&moved).join(".."));
+    assert_ne!(parent, ino(cluster.mount(0)), "known issue: left behind");
+    assert_eq!(parent, ino(through(&child)));
+}
+
+#[test]
 #[should_panic(expected = "known issue: detached")]
 fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothing() {
     let cluster = TestCluster::up("--mounts 2");
