@@ -73,6 +73,25 @@ fn a_lock_can_be_cut_into_only_so_many_pieces_and_all_can_then_be_let_go() {
     world.audit();
 }
 
+#[test]
+#[should_panic(expected = "known issue: one user takes all locks")]
+fn a_user_gets_a_lock_though_another_on_its_mount_has_taken_all_that_it_could() {
+    let (mut world, a, _) = cluster();
+    let greedy: FsResult<()> = world.run(a, async |fs| {
+        let file = open_old(&fs).await?;
+        fs.call(lock(file, 0, u64::MAX)).await?;
+        for byte in (1..80_000).step_by(2) {
+            fs.call(unlock(file, byte, byte)).await?;
+        }
+        Ok(())
+    });
+    assert_eq!(greedy, Err(FsError::Exhausted));
+    let modest = world.spawn_as(a, 1, async |fs| lock_old(&fs, Mode::Read).await.map(drop));
+    let outcome = world.join(modest);
+    assert_ne!(outcome, Err(FsError::Exhausted), "known issue: one user takes all locks");
+    outcome.unwrap();
+}
+
 /// Custody of a new file is taken without asking, so the shard has no chance to refuse these.
 #[test]
 fn locks_that_are_taken_under_custody_count_too_and_until_their_unlocks_have_left() {
