@@ -152,9 +152,22 @@ impl Thread {
             bytes.resize(inode.attr().size as usize, 0);
         }
         let write_ends = inode.writes.borrow().0[returned..].to_vec();
-        let has_stores = inode.page.has_stores.get();
+        let stores = inode.page.stores.borrow().clone();
+        let has_stores = !stores.is_empty();
+        let raced = stores
+            .into_iter()
+            .filter(|&(at, (_, before))| before >= returned && write_ends.iter().any(|&end| at < end));
+        let raced_stores = raced.map(|(at, (byte, _))| (at as usize, byte)).collect();
         let (handle, ino, bytes) = (file.handle(), inode.ino, bytes.into());
-        self.relies_on(Sighting::Read(Read { handle, ino, bytes, write_ends, is_mapped, has_stores }));
+        self.relies_on(Sighting::Read(Read {
+            handle,
+            ino,
+            bytes,
+            write_ends,
+            is_mapped,
+            has_stores,
+            raced_stores,
+        }));
         Ok(())
     }
 

@@ -42,7 +42,7 @@ impl Thread {
         let Some(mut bytes) = inode.page.bytes.borrow().clone() else {
             return self.fault(file).await.map(drop);
         };
-        if inode.page.has_stores.get() {
+        if !inode.page.stores.borrow().is_empty() {
             // As on ext4, a store past the end stays in its page.
             bytes.truncate(inode.attr().size as usize);
         }
@@ -90,7 +90,7 @@ impl Thread {
                 bytes.resize(bytes.len().max(at as usize + 1), 0);
                 bytes[at as usize] = byte;
                 inode.page.dirtier.set(Some(file.handle()));
-                inode.page.has_stores.set(true);
+                inode.page.stores.borrow_mut().insert(at, (byte, inode.writes.borrow().1));
                 break;
             }
         }
@@ -122,7 +122,7 @@ impl Thread {
         }
         let sent = machine.vfs.attr_version();
         inode.page.is_in_doubt.set(false);
-        inode.page.has_stores.set(false);
+        inode.page.stores.borrow_mut().clear();
         let bytes = self.fuse_fill(inode.ino, file.handle(), file.can_write()).await?;
         let is_stable = !self.is_overtaken(inode, Some(sent)) && !inode.attributes.borrow().is_size_unstable;
         if is_stable && (bytes.len() as u64) < inode.attr().size {

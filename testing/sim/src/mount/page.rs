@@ -15,8 +15,8 @@ pub(super) struct Page {
     pub lock: Lock,
     /// If it is dirty, the descriptor that it will be written back through.
     pub dirtier: Cell<Option<Handle>>,
-    /// It has taken a store since it was filled.
-    pub has_stores: Cell<bool>,
+    /// Where it has taken stores since it was filled: the last byte, and how many of the file's writes had returned by then.
+    pub stores: RefCell<BTreeMap<u64, (u8, usize)>>,
     /// A truncation has this to itself: `fuse_set_nowrite`.
     pub write_backs: Lock,
     pub failed_write_backs: Cell<u32>,

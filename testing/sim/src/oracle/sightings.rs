@@ -67,6 +67,8 @@ pub(crate) struct Read {
     pub is_mapped: bool,
     /// Its page has taken a store. That comes before a write which has yet to return, in whatever order they are recorded.
     pub has_stores: bool,
+    /// The places and bytes of those which such a write may cover, so that no state of the file has them. No write had returned since.
+    pub raced_stores: Vec<(usize, u8)>,
 }
 
 /// The system calls in progress on all mounts.
@@ -204,7 +206,8 @@ impl Oracle {
                     && (contents(read.ino).any(|data| read.shows(data))
                         || read.has_stores
                             && !read.write_ends.is_empty()
-                            && (0..read.bytes.len()).all(explains))
+                            && (0..read.bytes.len())
+                                .all(|at| explains(at) || read.raced_stores.contains(&(at, read.bytes[at]))))
             }
             Sighting::Stored { ino, at, byte } => {
                 contents(ino).any(|data| data.get(at as usize).is_none_or(|&it| it == byte))
