@@ -202,3 +202,33 @@ fn a_read_whose_caller_cannot_be_looked_at_fails_alone() {
     scene.cluster.resume(&[Node::Mount(0)]);
     assert_eq!([scene.reader.says(), scene.saved("own")], ["4", "read."]);
 }
+
+#[test]
+fn a_read_into_private_memory_outlasts_the_close_of_its_descriptor_beside_a_writable_mapping() {
+    let script = "
+import mmap, os, threading
+mapping, source = mmap.mmap(os.open('mapped', os.O_RDWR), 1), os.open('source', os.O_RDONLY)
+other = os.open('/proc/self/exe', os.O_RDONLY)
+os.lseek(other, 99, os.SEEK_SET)
+print(mapping[0], flush=True)
+input()
+threading.Thread(target=lambda: print(os.read(source, 99).decode(), flush=True)).start()
+input()
+os.dup2(other, source)";
+    let cluster = TestCluster::up(&format!("--servers 1 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "printf read >source; printf A >mapped; sync -f .");
+    let mut python = Command::new("python3");
+    python.args(["-I", "-c", script]).current_dir(cluster.mount(0));
+    let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut reader = Reader(child, lines);
+    assert_eq!(reader.says(), "65");
+    cluster.pause_every_thread(Node::Mount(0));
+    for function in ["fuse_direct_io", "fuse_flush"] {
+        reader.go_on();
+        eventually("its call waits", || has_thread_in(reader.0.id(), &[function, "request_wait"]));
+    }
+    cluster.resume(&[Node::Mount(0)]);
+    assert_eq!(reader.says(), "read");
+    assert!(reader.0.wait().unwrap().success());
+}

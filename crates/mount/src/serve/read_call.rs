@@ -49,6 +49,38 @@ impl ReadCall {
         mount: DeviceNumber,
     ) -> io::Result<Vec<MappedBuffer>> {
         let buffers = self.buffers(caller)?;
+        let parts = match self.parts(caller, &buffers, read) {
+            Ok(parts) => parts,
+            // Another thread may have closed the descriptor. That matters only if some buffer is mapped.
+            Err(error) => {
+                let is_used = |it: &Mapping| buffers.iter().any(|buffer| it.share(0, buffer).is_some());
+                return if Mapping::writable(caller, mount)?.iter().any(is_used) {
+                    Err(error)
+                } else {
+                    Ok(Vec::new())
+                };
+            }
+        };
+        // A large program has thousands of mappings, and nearly all buffers are private.
+        let pagemap = File::open(caller.path("pagemap"));
+        if pagemap.is_ok_and(|it| parts.iter().all(|(_, addresses)| is_private(&it, addresses))) {
+            return Ok(Vec::new());
+        }
+        let mut found = Vec::new();
+        for mapping in Mapping::writable(caller, mount)? {
+            found.extend(parts.iter().filter_map(|(skipped, addresses)| mapping.share(*skipped, addresses)));
+        }
+        found.sort_by_key(|it| it.bytes.start);
+        Ok(found)
+    }
+
+    /// Those of its `buffers` that get the file's bytes `read`: see [`select`].
+    fn parts(
+        &self,
+        caller: Task,
+        buffers: &[Range<u64>],
+        read: Range<u64>,
+    ) -> io::Result<Vec<(usize, Range<u64>)>> {
         let is_whole = buffers.iter().fold(0, |sum: u64, it| sum.saturating_add(it.end - it.start))
             == read.end - read.start;
         let began = match self.offset {
@@ -57,23 +89,7 @@ impl ReadCall {
             None => self.position(caller)?,
         };
         let skipped = read.start.checked_sub(began).ok_or_else(|| invalid("its descriptor has changed"))?;
-        let parts = select(&buffers, skipped..read.end - began);
-        // A large program has thousands of mappings, and nearly all buffers are private.
-        let pagemap = File::open(caller.path("pagemap"));
-        if pagemap.is_ok_and(|it| parts.iter().all(|(_, addresses)| is_private(&it, addresses))) {
-            return Ok(Vec::new());
-        }
-        let mut found = Vec::new();
-        for line in BufReader::new(File::open(caller.path("maps"))?).split(b'\n') {
-            let mapping = Mapping::parse(&line?).ok_or_else(|| invalid("a mapping can't be parsed"))?;
-            if mapping.device == mount && mapping.takes_stores {
-                found.extend(
-                    parts.iter().filter_map(|(skipped, addresses)| mapping.share(*skipped, addresses)),
-                );
-            }
-        }
-        found.sort_by_key(|it| it.bytes.start);
-        Ok(found)
+        Ok(select(buffers, skipped..read.end - began))
     }
 
     /// A descriptor's offset moves only when the call ends.
@@ -111,6 +127,16 @@ struct Mapping {
 }
 
 impl Mapping {
+    /// Those that take stores to files of `mount`.
+    fn writable(caller: Task, mount: DeviceNumber) -> io::Result<Vec<Mapping>> {
+        let mut found = Vec::new();
+        for line in BufReader::new(File::open(caller.path("maps"))?).split(b'\n') {
+            let mapping = Mapping::parse(&line?).ok_or_else(|| invalid("a mapping can't be parsed"))?;
+            found.extend((mapping.device == mount && mapping.takes_stores).then_some(mapping));
+        }
+        Ok(found)
+    }
+
     /// The path at the line's end is any bytes that a user likes, and is not looked at.
     fn parse(line: &[u8]) -> Option<Mapping> {
         let mut fields = line.split(|&byte| byte == b' ');
