@@ -10,12 +10,12 @@ mod tails;
 use bytes::Bytes;
 use deputy_client::Handle;
 use deputy_kernel_cache::Tid;
+use deputy_proto::Ino;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(super) use self::tails::refuse_later_part;
 use self::tails::{Sequel, Tails};
-use super::files::WriteRequest;
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Pieces};
@@ -57,9 +57,14 @@ impl Vectors {
 
 impl<H: Host> Server<H> {
     /// For a write on a descriptor with `O_APPEND`.
-    pub(super) async fn part_of_append(&self, origin: Origin, write: &WriteRequest) -> Result<Part> {
-        let (&WriteRequest { ino, handle, offset: at, ref data, .. }, caller) =
-            (write, origin.request.thread);
+    pub(super) async fn part_of_append(
+        &self,
+        origin: Origin,
+        (ino, handle): (Ino, Handle),
+        at: u64,
+        data: &Bytes,
+    ) -> Result<Part> {
+        let caller = origin.request.thread;
         let mut rest = self.vectors.rests.lock().remove(&handle);
         rest.take_if(
             |it| matches!(*it, Rest::Written { thread, offset, .. } if (thread, offset) != (caller, at)),

@@ -17,7 +17,6 @@ use rustc_hash::FxHashMap;
 
 use crate::errno::{Errno, NOT_AT_END};
 use crate::host::{Host, Splitting};
-use crate::server::files::WriteRequest;
 use crate::server::{Origin, Server};
 
 /// The longest append that is promised to be whole.
@@ -104,11 +103,11 @@ impl Tails {
 }
 
 impl<H: Host> Server<H> {
-    pub(crate) fn begin_tail(&self, origin: Origin, write: &WriteRequest) {
-        let (&WriteRequest { ino, handle, offset, .. }, thread) = (write, origin.request.thread);
-        let may_go_on = (self.host.pages_of_a_request()..MAX_WHOLE_APPEND).contains(&write.data.len())
+    pub(crate) fn begin_tail(&self, origin: Origin, (ino, handle): (Ino, Handle), offset: u64, len: usize) {
+        let thread = origin.request.thread;
+        let may_go_on = (self.host.pages_of_a_request()..MAX_WHOLE_APPEND).contains(&len)
             && self.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_some());
-        let end = offset + write.data.len() as u64;
+        let end = offset + len as u64;
         let tail = Tail { request: origin.id, handle, thread, end, stage: Stage::Served, sequel: None };
         self.vectors.tails.with(ino, |tails| {
             tails.retain(|it| (it.thread, it.end) == (thread, offset));
