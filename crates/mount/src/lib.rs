@@ -5,7 +5,7 @@
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
-//! - [`job`] is `deputy run`, which gives one job a mount of its own.
+//! - [`job`] is `deputy run`, which gives one job a mount of its own. [`visits`] are its changes on any other.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
@@ -24,6 +24,7 @@ mod serve;
 mod service;
 mod task;
 mod view;
+mod visits;
 
 pub use command::{Args, is_running, run};
 pub use control::{has_daemon, loss as loss_command};

@@ -24,6 +24,7 @@ use crate::options::Options;
 use crate::serve::{Adapter, Departure, Linux, Mount};
 use crate::task::Task;
 use crate::view::View;
+use crate::visits::Visits;
 
 /// What a mount is there for.
 pub(crate) struct Setting {
@@ -52,6 +53,7 @@ pub(crate) struct Service {
     pub(crate) mount: &'static Mount,
     pub(crate) departure: &'static Departure,
     pub(crate) ledger: &'static Ledger,
+    pub(crate) visits: &'static Visits,
     pub(crate) connection: Connection,
     pub(crate) packs: Packs,
     pub(crate) transport: Transport,
@@ -77,7 +79,7 @@ impl Service {
         let setting: &'static Setting = Box::leak(Box::new(setting));
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
-        let Choice { transport, deafness } = choose_transport(setting.is_secluded);
+        let Choice { transport, deafness, needs_filter } = choose_transport(setting.is_secluded);
         let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
         let caveat = deafness.map(|why| {
             format!(
@@ -90,20 +92,23 @@ impl Service {
         let store = Store::open(cluster)?;
         store.check_rights(!setting.restrictions.read_only)?;
         let packs = Packs::new(store, (options.cache_mib as usize) << 20);
+        let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
+        let visits: &'static Visits = Box::leak(Box::new(visits));
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
         let driver = Driver::start(
             configure(options, cluster, &setting.label, synchronous),
             dialer(options, cluster)?,
             packs.clone(),
-            move |notice| heed(slot, setting, ledger, notice),
+            move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
         let host = Linux::new(driver, slot, path, allows_stores)?;
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
-        let adapter = Adapter { server: mount, departure, has_xattrs: options.xattrs };
+        let adapter = Adapter { server: mount, departure, ledger, visits, has_xattrs: options.xattrs };
         let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
+        visits.notes.sign_as(connection.tag());
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
         let profile = Profile {
@@ -121,7 +126,7 @@ impl Service {
         thread::Builder::new().name("session".into()).spawn(move || on_end(session.run()))?;
         let proof = mount.host().own_calls().prove(connection.root());
         proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
-        Ok(Service { mount, departure, ledger, connection, packs, transport, synchronous, caveat })
+        Ok(Service { mount, departure, ledger, visits, connection, packs, transport, synchronous, caveat })
     }
 }
 
@@ -167,7 +172,7 @@ fn dialer(options: &Options, cluster: &Cluster) -> Result<Dialer> {
     Ok(dialer)
 }
 
-fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Notice) {
+fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, visits: &Visits, notice: Notice) {
     let view = &setting.view;
     match notice {
         Notice::Purge(purge) => mount.wait().begin_purge(purge),
@@ -191,6 +196,7 @@ fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Not
         Notice::Losses(losses) => {
             ledger.describe(&losses);
             if losses.is_open() {
+                visits.notes.report_loss();
                 (setting.on_loss)();
             }
         }

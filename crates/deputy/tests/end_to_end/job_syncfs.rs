@@ -146,6 +146,25 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     assert_eq!(job.end().0, Some(0));
 }
 
+/// It has no filter, so its `syncfs` reaches nobody.
+#[test]
+fn changes_by_a_process_that_enters_a_job_are_saved_before_they_are_answered() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = Job::start(&mut filtered_job(&cluster, "echo $$; read; echo own >own; echo; read"));
+    let file = format!("/proc/{}/cwd/entered", job.line());
+    let visitor = without_store(&cluster, || {
+        job.go_on();
+        job.line();
+        let visitor = std::thread::spawn(move || fs::write(file, "data"));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!visitor.is_finished(), "it was answered, though nothing can be saved");
+        visitor
+    });
+    visitor.join().unwrap().unwrap();
+    kill_all_but_the_job(&job);
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/entered")).unwrap(), "data");
+}
+
 /// As the entry point of a container.
 #[test]
 fn a_job_delegates_though_its_supervisor_is_process_1() {

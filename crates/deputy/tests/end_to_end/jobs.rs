@@ -8,11 +8,11 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
-use deputy_local::Node;
+use deputy_local::{Condition, Node};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, succeed};
+use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, succeed};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
 use crate::syncfs::{await_child, is_running};
 
@@ -564,6 +564,78 @@ fn work_through_an_inherited_descriptor_counts_as_the_jobs() {
         supervisor
     });
     assert_eq!(job.wait().unwrap().code(), LOST);
+}
+
+/// The last reopens a descriptor that can only read.
+#[test]
+fn work_on_another_mount_is_saved_before_the_job_succeeds() {
+    let cluster = cluster_with("mkdir job; touch input");
+    let (dir, other) = (cluster.mount(0).join("job"), cluster.mount(1));
+    for (target, name) in [("$OTHER/out", "out"), ("/dev/stdin", "input")] {
+        let mut job = without_store(&cluster, || {
+            // On an old kernel, a `close` of this test's own would wait behind a synchronous write.
+            let mut command = Command::new("sh");
+            command.args(["-c", r#"exec "$0" "$@" <$OTHER/input"#, DEPUTY]).env("OTHER", &other);
+            let mut job =
+                job_arguments(&mut command, &dir, &format!("echo data >>{target}")).spawn().unwrap();
+            let unsaved = || cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes");
+            eventually("it is written", || unsaved() > 0.0);
+            std::thread::sleep(Duration::from_secs(1));
+            assert_eq!(job.try_wait().unwrap(), None);
+            job
+        });
+        assert_eq!(job.wait().unwrap().code(), Some(0));
+        assert_eq!(fs::read_to_string(cluster.mount(0).join(name)).unwrap(), "data\n");
+    }
+}
+
+#[test]
+fn work_on_another_mount_fails_the_job_after_a_loss_or_a_crash_there_but_reading_does_not() {
+    let cluster = cluster_with("mkdir p; echo input >input");
+    let other = cluster.mount(1);
+    let statuses_after = |event: &dyn Fn()| {
+        let mut jobs =
+            ["made=$(mktemp -p $OTHER); echo; read", "read <$OTHER/input; echo; read"].map(|script| {
+                let mut job = Job::start(job(&cluster.mount(0), script).env("OTHER", &other));
+                job.line();
+                job
+            });
+        event();
+        jobs.each_mut().map(|job| (job.go_on(), job.end().0).1)
+    };
+    let restart = |signal| {
+        cluster.signal(&[Node::Mount(1)], signal, Condition::Dead);
+        cluster.revive();
+    };
+    let accept_a_loss = || {
+        without_store(&cluster, || {
+            // On a mount that is synchronous it waits, and fails.
+            let mut writer =
+                Command::new("sh").args(["-c", "echo lost >$0/p/f"]).arg(&other).spawn().unwrap();
+            eventually("it is written", || {
+                cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes") > 0.0
+            });
+            succeed(&mut cluster.command("evict --label mount-1"));
+            eventually("it is lost", || !loss(&other).output().unwrap().status.success());
+            writer.wait().unwrap();
+        });
+        accept_loss(&other);
+    };
+    assert_eq!(statuses_after(&|| restart(Signal::TERM)), [Some(0), Some(0)]);
+    assert_eq!(statuses_after(&accept_a_loss), [LOST, Some(0)]);
+    assert_eq!(statuses_after(&|| restart(Signal::KILL)), [LOST, Some(0)]);
+}
+
+#[test]
+fn a_job_fails_if_its_mount_point_has_been_removed() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        mount --mkdir --bind mnt0 farm
+        coproc job { "$0" run farm/job -- bash -ec 'touch early; echo; read; mkdir -p $PWD/late' 2>said; }
+        supervisor=$job_PID
+        read -u ${job[0]}; umount farm; rmdir farm; echo >&${job[1]}
+        wait $supervisor || echo $?; ls farm/job; ls mnt1/job; grep -c 'has been removed' said"#;
+    assert_eq!(on_another_machine(&cluster, script), "125\nlate\nearly\n1\n");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use deputy_local::{Condition, Node, Signal, mountpoint};
 use rustix::mm::ProtFlags;
 
 use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, loss, succeed, syncfs, under_load};
+use crate::jobs::Job;
 use crate::loss::{assert_lost, assert_refused, assert_syncs_fail, cluster_with, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -256,6 +257,28 @@ fn a_mount_that_is_still_saving_after_a_lazy_umount_leaves_a_loss() {
         assert_lost(syncfs(&mount));
         cluster.kill(&[MOUNT]);
     });
+}
+
+#[test]
+fn a_mount_that_has_been_replaced_after_a_lazy_umount_answers_no_change_before_it_is_saved() {
+    let cluster = cluster_with("touch f");
+    let (mount, answered) = (cluster.mount(0), cluster.scratch().join("answered"));
+    let script = "exec 3>>$0/f; echo; read; printf data >&3; : >$1; echo; read";
+    let mut writer = Job::start(Command::new("bash").args(["-ec", script]).args([&mount, &answered]));
+    writer.line();
+    succeed(Command::new("umount").arg("--lazy").arg(&mount));
+    let (mut command, successor) = (cluster.command("mount"), Node::Mount(2));
+    command.arg(&mount);
+    cluster.start(successor, command);
+    eventually("it is mounted", || cluster.log(successor).contains("mounted"));
+    without_store(&cluster, || {
+        writer.go_on();
+        eventually("it is written", || cluster.metric(MOUNT, "deputy_mount_unsaved_bytes") > 0.0);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!answered.exists(), "it was answered, though nothing can be saved");
+    });
+    writer.line();
+    assert_eq!(fs::read_to_string(mount.join("f")).unwrap(), "data");
 }
 
 #[test]

@@ -86,7 +86,7 @@ impl Graft<'_> {
 }
 
 /// `None` if it has been unmounted or covered since the table was read.
-fn open_top(mount: &MountEntry) -> Result<Option<OwnedFd>> {
+pub(super) fn open_top(mount: &MountEntry) -> Result<Option<OwnedFd>> {
     let path = &mount.mountpoint;
     let open = || {
         let top = find(CWD, path)?;

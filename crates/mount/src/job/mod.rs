@@ -6,6 +6,7 @@
 //! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
 
 pub mod daemon;
+mod elsewhere;
 mod graft;
 mod keys;
 mod link;
@@ -29,10 +30,11 @@ use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Signal, fchdir, getpid, getppid, set_parent_process_death_signal};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use self::elsewhere::Elsewhere;
 use self::seccomp::Filter;
 use self::supervisor::{FAILURE, Supervisor, say};
 use self::user::User;
-use self::workplace::{Destination, inherited_files};
+use self::workplace::Destination;
 use crate::control::{self, Request};
 use crate::kernel::{choose_transport, has_own_mount_namespace};
 use crate::options::{Limits, Options};
@@ -68,7 +70,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     // How it logs is for the job to say.
     let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
     daemon.env_clear().envs(options.environment.variables.into_iter().filter(|(name, _)| !is_for_log(name)));
-    let inherited = inherited_files()?;
+    let elsewhere = Elsewhere::begin()?;
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
     // Inside another job, that one's listener serves this mount too.
@@ -79,7 +81,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     }
     daemon.arg(&destination.existing).arg(&destination.dir);
     let (mut supervisor, device) = Supervisor::start(daemon)?;
-    let workplace = match destination.make(device, user.as_ref(), inherited) {
+    let workplace = match destination.make(device, user.as_ref(), elsewhere) {
         Ok(workplace) => workplace,
         Err(error) => {
             supervisor.dismiss_daemon();

@@ -2,18 +2,19 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fsync, mkdirat, statx};
+use rustix::fs::{CWD, Mode, mkdirat};
 use rustix::io::Errno;
 use rustix::process::umask;
 
-use super::graft::find;
+use super::elsewhere::Elsewhere;
+use super::graft::{find, path_of};
 use super::user::User;
-use crate::kernel::{DeviceNumber, MountEntry, MountTable, request_syncfs};
+use crate::kernel::{DeviceNumber, MountEntry, request_syncfs};
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -66,7 +67,7 @@ impl Destination {
         &self,
         device: DeviceNumber,
         owner: Option<&User>,
-        inherited: Vec<OwnedFd>,
+        elsewhere: Elsewhere,
     ) -> Result<Workplace> {
         let enter = |start: BorrowedFd<'_>, path: &Path| {
             let dir = find(start, &path.join("."))?;
@@ -88,7 +89,7 @@ impl Destination {
             }?;
             dir = enter(dir.as_fd(), name.as_ref())?;
         }
-        Ok(Workplace { dir, inherited })
+        Ok(Workplace { dir, elsewhere })
     }
 }
 
@@ -103,7 +104,7 @@ fn letting_all_pass(make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
 
 pub(super) struct Workplace {
     dir: OwnedFd,
-    inherited: Vec<OwnedFd>,
+    elsewhere: Elsewhere,
 }
 
 impl Workplace {
@@ -114,38 +115,12 @@ impl Workplace {
     /// Waits for as long as the servers are away.
     pub(super) fn save(&self) -> Result<()> {
         request_syncfs(self.dir.as_fd()).context("the job's work is not saved")?;
-        // A directory leads to everything else on its mount.
-        let save = |file: &OwnedFd| match kind_of(file.as_fd())? {
-            FileType::Directory => request_syncfs(file.as_fd()),
-            _ => fsync(file),
-        };
-        let inherited = self.inherited.iter().try_for_each(save);
-        inherited.context("what the job wrote through a descriptor that it inherited is not saved")
+        self.elsewhere.save()?;
+        // To remove a directory is to unmount it in all other namespaces.
+        ensure!(
+            MountEntry::of(&path_of(self.dir()))?.is_some(),
+            "the job's mount point has been removed, so its paths may have led elsewhere since"
+        );
+        Ok(())
     }
-}
-
-/// Copies of the descriptors through which the job could change something on the machine's own Deputy mounts.
-#[allow(unsafe_code)]
-pub(super) fn inherited_files() -> Result<Vec<OwnedFd>> {
-    let (table, mut files) = (MountTable::own()?, Vec::new());
-    let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
-    let mut numbers = Vec::<RawFd>::from_iter(names.filter_map(|name| name.to_str()?.parse().ok()));
-    // One was the listing's own.
-    numbers.retain(|number| fs::symlink_metadata(format!("/proc/self/fd/{number}")).is_ok());
-    for number in numbers {
-        // SAFETY: it is open, and there is no other thread to close it.
-        let file = unsafe { BorrowedFd::borrow_raw(number) };
-        let (kind, flags) = (kind_of(file)?, fcntl_getfl(file)?);
-        let can_change = kind.is_dir() || kind.is_file() && flags.intersects(OFlags::WRONLY | OFlags::RDWR);
-        let device = DeviceNumber::of_file(file)?;
-        if can_change && table.iter().any(|mount| mount.is_deputy && mount.device == device) {
-            files.push(file.try_clone_to_owned()?);
-        }
-    }
-    Ok(files)
-}
-
-fn kind_of(file: BorrowedFd<'_>) -> Result<FileType, Errno> {
-    let stat = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
-    Ok(FileType::from_raw_mode(stat.stx_mode.into()))
 }

@@ -33,30 +33,44 @@ pub(crate) struct Choice {
     pub(crate) transport: Transport,
     /// Why `syncfs` arrives on neither.
     pub(crate) deafness: Option<String>,
+    /// Whether it arrives through a listener, and so only from those under its filter.
+    pub(crate) needs_filter: bool,
 }
 
 /// `fuseblk` comes first, even if it is deaf, since only there `umount` and a file's last `close` wait for us.
 ///
 /// A listener counts only for a mount that `is_secluded`: all who can reach it are under its filter.
 pub(crate) fn choose_transport(is_secluded: bool) -> Choice {
-    let hearing = |transport| Choice { transport, deafness: None };
-    let Err(block) = prove(Transport::Block, is_secluded) else { return hearing(Transport::Block) };
-    let Err(plain) = prove(Transport::Plain, is_secluded) else { return hearing(Transport::Plain) };
+    let hearing = |transport| {
+        prove(transport, is_secluded).map(|needs_filter| Choice { transport, deafness: None, needs_filter })
+    };
+    let (block, plain) = match hearing(Transport::Block)
+        .or_else(|block| hearing(Transport::Plain).map_err(|plain| (block, plain)))
+    {
+        Ok(choice) => return choice,
+        Err(reasons) => reasons,
+    };
     let transport = if block.is::<Unheard>() { Transport::Block } else { Transport::Plain };
-    Choice { transport, deafness: Some(format!("with fuseblk, {block:#}; with fuse, {plain:#}")) }
+    Choice {
+        transport,
+        deafness: Some(format!("with fuseblk, {block:#}; with fuse, {plain:#}")),
+        needs_filter: false,
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("the kernel answers syncfs by itself")]
 struct Unheard;
 
-fn prove(transport: Transport, is_secluded: bool) -> Result<()> {
+/// Returns whether it came through a listener.
+fn prove(transport: Transport, is_secluded: bool) -> Result<bool> {
     let (connection, session) =
         Connection::open(transport, Restrictions::default(), Witness { is_secluded })?;
     thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
     let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     match syncfs(root) {
-        Err(error) if error.raw_os_error() == TOKEN.code() => Ok(()),
+        Err(error) if error.raw_os_error() == TOKEN.code() => Ok(false),
+        Err(error) if error.raw_os_error() == LISTENERS_TOKEN.code() => Ok(true),
         Err(error) => bail!("a failure does not reach the caller, who gets: {error}"),
         Ok(()) => bail!(Unheard),
     }
@@ -64,6 +78,7 @@ fn prove(transport: Transport, is_secluded: bool) -> Result<()> {
 
 /// An error that no kernel would make up. Seeing it proves that failures get back to the caller too.
 const TOKEN: Errno = Errno::EDOM;
+const LISTENERS_TOKEN: Errno = Errno::EMLINK;
 
 /// An empty directory that fails every `syncfs`.
 struct Witness {
@@ -88,7 +103,11 @@ impl Filesystem for Witness {
     }
 
     fn getxattr(&self, _: &Request, _: INodeNo, name: &OsStr, _: u32, reply: ReplyXattr) {
-        reply.error(if name == SYNCFS_XATTR && self.is_secluded { TOKEN } else { Errno::EOPNOTSUPP });
+        reply.error(if name == SYNCFS_XATTR && self.is_secluded {
+            LISTENERS_TOKEN
+        } else {
+            Errno::EOPNOTSUPP
+        });
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {

@@ -22,9 +22,16 @@ impl Tag {
 
     /// That of the mount that `path` shows. Asks no daemon.
     pub(crate) fn at(path: &Path) -> Option<Tag> {
-        let mount = MountEntry::of(path).ok()??;
+        Tag::of(&MountEntry::of(path).ok()??)
+    }
+
+    pub(crate) fn of(mount: &MountEntry) -> Option<Tag> {
         let mut options = mount.superblock_options.split(',');
-        options.find_map(|it| it.strip_prefix(Tag::OPTION)?.strip_prefix('=')?.parse().ok()).map(Tag)
+        options.find_map(|it| Tag::parse(it.strip_prefix(Tag::OPTION)?.strip_prefix('=')?))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Tag> {
+        text.parse().ok().map(Tag)
     }
 }
 

@@ -31,6 +31,9 @@ const DIR: &str = "/run/deputy-losses";
 const UNSAVED: u32 = 1;
 const CLAIMS: u32 = 2;
 const LOSS: u32 = 4;
+/// A later mount in the same place sets this one. It has a byte to itself.
+const REPLACED: u32 = u32::from_ne_bytes([0, 1, 0, 0]);
+const REPLACED_OFFSET: u64 = 1;
 const WORD_BYTES: usize = size_of::<u32>();
 
 pub(crate) struct Ledger {
@@ -103,9 +106,13 @@ impl Ledger {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if self.place.matches(&name)
-                && let Some(mut file) = unless_gone(File::open(entry.path()))?
+                && let Some(mut file) =
+                    unless_gone(File::options().read(true).write(true).open(entry.path()))?
             {
                 let (is_dead, mut bytes) = (file.try_lock_shared().is_ok(), Vec::new());
+                if !is_dead {
+                    file.write_all_at(&[1], REPLACED_OFFSET)?;
+                }
                 file.read_to_end(&mut bytes)?;
                 let left = decode(&bytes);
                 superseded.extend((is_dead || left.is_open()).then(|| entry.path()));
@@ -123,7 +130,13 @@ impl Ledger {
         let Stakes { has_unsaved_changes, has_claims, has_loss } = stakes;
         let bits = [(has_unsaved_changes, UNSAVED), (has_claims, CLAIMS), (has_loss, LOSS)];
         let word = bits.iter().fold(0, |word, &(is_set, bit)| if is_set { word | bit } else { word });
-        own.word.store(word | own.word.load(SeqCst) & self.sticky.load(SeqCst), SeqCst);
+        own.word.fetch_or(word, SeqCst);
+        own.word.fetch_and(word | self.sticky.load(SeqCst) | REPLACED, SeqCst);
+    }
+
+    /// Whether another mount has taken this one's place. Syncs by path reach that one, which would not hear of a loss here.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.own.get().is_some_and(|own| own.word.load(SeqCst) & REPLACED != 0)
     }
 
     pub(crate) fn has_loss(&self) -> bool {
@@ -151,7 +164,7 @@ impl Ledger {
     /// Returns whether the mount leaves no loss behind.
     pub(crate) fn close(&self) -> Result<bool> {
         let Some(own) = self.own.get() else { return Ok(true) };
-        let is_clean = own.word.load(SeqCst) == 0;
+        let is_clean = own.word.load(SeqCst) & !REPLACED == 0;
         if is_clean {
             unless_gone(fs::remove_file(&own.path))
                 .with_context(|| format!("cannot remove {}", own.path.display()))?;
@@ -171,8 +184,8 @@ impl Own {
         file.write_all_at(&if inherited.is_open() { LOSS } else { 0 }.to_ne_bytes(), 0)?;
         write_report(&file, &inherited)?;
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the mapping is aligned and never removed. The file has the word, which only this process changes,
-        // and only through this reference.
+        // SAFETY: the mapping is aligned and never removed. The file has the word, which this process changes only
+        // through this reference, and others only by a single byte.
         let word = unsafe {
             AtomicU32::from_ptr(
                 mmap(std::ptr::null_mut(), WORD_BYTES, access, MapFlags::SHARED, &file, 0)?.cast(),

@@ -1,0 +1,101 @@
+//! A note says that a job has changed something on a mount that is not its own. It is a file, so that it outlives that mount.
+//!
+//! It is named for the job and the mount's tag, and is empty unless the mount has lost work since.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+
+use super::lineage::{Job, JobName};
+use crate::kernel::Tag;
+
+const DIR: &str = "/run/deputy-mounts/visits";
+
+/// Those that one mount has left.
+#[derive(Default)]
+pub(crate) struct Notes {
+    tag: OnceLock<Tag>,
+    left: Mutex<Vec<(Job, File)>>,
+}
+
+impl Notes {
+    /// Call before the first request.
+    pub(crate) fn sign_as(&self, tag: Tag) {
+        self.tag.get_or_init(|| tag);
+    }
+
+    pub(super) fn leave(&self, job: Job) -> io::Result<()> {
+        let mut left = self.left.lock();
+        if left.iter().all(|(noted, _)| *noted != job) {
+            // A job that is killed removes none.
+            left.extract_if(.., |(noted, _)| noted.is_known_to_be_over())
+                .for_each(|(over, _)| self.remove(over));
+            DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
+            left.push((job, File::options().append(true).create(true).open(self.path(job))?));
+        }
+        Ok(())
+    }
+
+    /// The loss may have been accepted by the time that those jobs save. A hole needs no room.
+    pub(crate) fn report_loss(&self) {
+        for (_, note) in self.left.lock().iter() {
+            note.set_len(1).unwrap_or_else(|error| tracing::error!(%error, "cannot tell a job of the loss"));
+        }
+    }
+
+    /// For a mount that has saved everything, and takes no more changes.
+    pub(crate) fn withdraw(&self) {
+        let mut left = self.left.lock();
+        let settled = left.extract_if(.., |(_, note)| note.metadata().is_ok_and(|it| it.len() == 0));
+        settled.for_each(|(job, _)| self.remove(job));
+    }
+
+    fn remove(&self, job: Job) {
+        // The job may have done so.
+        let _ = fs::remove_file(self.path(job));
+    }
+
+    fn path(&self, job: Job) -> PathBuf {
+        format!("{DIR}/{}.{}", job.name, self.tag.wait()).into()
+    }
+}
+
+/// One as its job finds it. It is removed when this is dropped.
+pub(crate) struct Note {
+    pub(crate) mount: Tag,
+    path: PathBuf,
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum Fate {
+    Open,
+    Saved,
+    Lost,
+}
+
+impl Note {
+    pub(crate) fn all_for(job: JobName) -> io::Result<Vec<Note>> {
+        let entries = match fs::read_dir(DIR) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let start = format!("{job}.");
+        let note = |entry: fs::DirEntry| {
+            let mount = Tag::parse(entry.file_name().to_str()?.strip_prefix(&start)?)?;
+            Some(Note { mount, path: entry.path() })
+        };
+        Ok(entries.into_iter().filter_map(note).collect())
+    }
+
+    /// What has become of the job's changes, as far as the mount has said.
+    pub(crate) fn fate(&self) -> io::Result<Fate> {
+        match fs::metadata(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Fate::Saved),
+            note => Ok(if note?.len() == 0 { Fate::Open } else { Fate::Lost }),
+        }
+    }
+}
