@@ -671,6 +671,17 @@ fn an_unbindable_mount_below_the_machines_stays() {
     assert_eq!(on_another_machine(&cluster_with("mkdir tmp"), script), "local\n");
 }
 
+#[test]
+fn a_job_starts_though_a_dead_fuse_mount_below_the_machines_has_another_below_it() {
+    let script = r#"
+        mount --bind mnt1 mnt0/dead; mount -t tmpfs none mnt0/dead/tmp
+        mount -t tmpfs none mnt0/live; mount --mkdir -t tmpfs none mnt0/live/tmp; touch mnt0/live/tmp/local
+        mount --mkdir -t fusectl none control
+        echo 1 >control/$(($(stat -c '%Hd << 20 | %Ld' mnt1)))/abort
+        "$0" run mnt0 -- sh -c 'ls live/tmp; touch dead/new 2>&1 | grep -c "not connected"'"#;
+    assert_eq!(on_another_machine(&cluster_with("mkdir dead live tmp"), script), "local\n1\n");
+}
+
 /// As on btrfs. So it is for a file of an overlay whose layers are on two file systems.
 #[test]
 fn a_mount_below_the_machines_stays_though_its_files_show_another_device() {

@@ -2,6 +2,7 @@
 //!
 //! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
@@ -27,7 +28,14 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
     let is_visible = |mount: &&MountEntry| table.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id);
     let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
+    // Other trees of mounts are copied whole, since a path through a FUSE mount fails if that is dead, or a user's.
+    let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable);
+    let split = BTreeSet::from_iter(special.flat_map(|it| table.lineage(it)).map(|it| it.id));
+    let is_in_a_copy = |mount: &MountEntry| {
+        table.lineage(mount).skip(1).any(|it| !split.contains(&it.id) && is_visible(&it))
+    };
     let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
+    affected.retain(|mount| !is_in_a_copy(mount));
     affected.sort_by_key(|mount| &mount.mountpoint);
     let open = |mount| Some(open_top(mount).transpose()?.map(|top| (mount, top)));
     let affected = affected.into_iter().filter_map(open).collect::<Result<Vec<_>>>()?;
@@ -41,12 +49,12 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
             if !old.is_slave {
                 mount_change(path_of(top.as_fd()), MountPropagationFlags::PRIVATE)?;
             }
-            anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd())?], flags })
+            anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd(), !split.contains(&old.id))?], flags })
         };
         let graft = match is_replaced(old).then(|| counterpart(old, top.as_fd(), root)) {
             None => keep(None),
             // When the machine unmounts its own, that propagates and takes the lower of the two.
-            Some(Ok(new)) => [clone(new.as_fd()), clone(new.as_fd())]
+            Some(Ok(new)) => [clone(new.as_fd(), false), clone(new.as_fd(), false)]
                 .into_iter()
                 .collect::<Result<_>>()
                 .map(|layers| Graft { old, layers, flags: Some(old.flags | MountFlags::NOATIME) }),
@@ -120,9 +128,10 @@ pub(super) fn path_of(file: BorrowedFd<'_>) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
-fn clone(top: BorrowedFd<'_>) -> Result<OwnedFd> {
-    let flags =
+fn clone(top: BorrowedFd<'_>, with_mounts_below: bool) -> Result<OwnedFd> {
+    let mut flags =
         OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
+    flags.set(OpenTreeFlags::AT_RECURSIVE, with_mounts_below);
     Ok(open_tree(top, "", flags)?)
 }
 

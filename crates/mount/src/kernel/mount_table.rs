@@ -23,6 +23,7 @@ pub(crate) struct MountEntry {
     pub(crate) flags: MountFlags,
     pub(crate) is_shared: bool,
     pub(crate) is_slave: bool,
+    pub(crate) is_unbindable: bool,
     pub(crate) is_deputy: bool,
     pub(crate) superblock_options: String,
 }
@@ -60,6 +61,7 @@ impl MountEntry {
                 .collect(),
             is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
             is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
+            is_unbindable: tags.iter().any(|tag| tag == b"unbindable"),
             is_deputy: kind.ends_with(b".deputy"),
             superblock_options: String::from_utf8_lossy(superblock_options).into_owned(),
         })
