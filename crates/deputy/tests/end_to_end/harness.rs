@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
 use deputy_local::{Condition, Layout, Node, Signal};
+use rustix::process::{Pid, kill_process};
 
 pub(crate) const DEPUTY: &str = env!("CARGO_BIN_EXE_deputy");
 /// Only so that a hang ends with a message. Nothing should come near it, even on two busy cores.
@@ -169,19 +170,12 @@ impl TestCluster {
     }
 
     pub(crate) fn pause(&self, nodes: &[Node]) {
-        self.signal(nodes, Signal::STOP, Condition::Paused);
+        let pid = |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it lives");
+        stop(&Vec::from_iter(nodes.iter().map(pid)));
     }
 
-    /// The others may run on for a moment after the first has stopped. One that waits for the mount itself never stops.
     pub(crate) fn pause_every_thread(&self, node: Node) {
         self.pause(&[node]);
-        let daemon = self.layout.process(node).pid().unwrap().unwrap();
-        eventually("none of its threads runs", || {
-            let mut threads = fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
-            threads.all(|it| {
-                fs::read_to_string(it.path().join("status")).is_ok_and(|it| !it.contains("State:\tR"))
-            })
-        });
     }
 
     pub(crate) fn resume(&self, nodes: &[Node]) {
@@ -235,6 +229,19 @@ pub(crate) fn with_slowed_timeouts(options: &str) -> Vec<String> {
 
 pub(crate) fn slowdown() -> Option<u32> {
     std::env::var("DEPUTY_TEST_SLOWDOWN").ok().map(|factor| factor.parse().unwrap())
+}
+
+/// SIGSTOP takes effect only as each thread next runs, so this waits for all. One that waits for a mount never stops.
+pub(crate) fn stop(processes: &[Pid]) {
+    processes.iter().for_each(|&process| kill_process(process, Signal::STOP).unwrap());
+    let is_in =
+        |task: &Path, state| fs::read_to_string(task.join("status")).is_ok_and(|it| it.contains(state));
+    for process in processes.iter().map(|it| PathBuf::from(format!("/proc/{it}"))) {
+        eventually("none of its threads runs", || {
+            let mut threads = fs::read_dir(process.join("task")).unwrap().flatten();
+            is_in(&process, "State:\tT") && !threads.any(|it| is_in(&it.path(), "State:\tR"))
+        });
+    }
 }
 
 /// A tmpfs over a directory, until it is dropped.

@@ -6,7 +6,7 @@ use std::process::Command;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, stop, succeed};
 use crate::jobs::{Job, evict_job, job_arguments};
 use crate::loss::{cluster_with, without_store};
 use crate::syncfs::{await_child, is_running};
@@ -54,9 +54,7 @@ fn python_job(cluster: &TestCluster, program: &str) -> Job {
 fn kill_all_but_the_job(job: &Job) {
     let daemon = job.daemon();
     let helpers = [await_child(daemon, |_| true), job.supervisor(), daemon];
-    helpers.into_iter().rev().for_each(|it| kill_process(it, Signal::STOP).unwrap());
-    let is_stopped = |it| fs::read_to_string(format!("/proc/{it}/status")).unwrap().contains("(stopped)");
-    eventually("they have stopped", || helpers.into_iter().all(is_stopped));
+    helpers.into_iter().rev().for_each(|it| stop(&[it]));
     helpers.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
     eventually("they are dead", || !helpers.into_iter().any(is_running));
 }
@@ -127,7 +125,9 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     let script = r#"
         "$0" run inner -- sh -c 'sync -f .; echo $PPID >$SCRATCH/supervisor; exec sleep 1000' &
         until [[ -s $SCRATCH/supervisor ]]; do sleep 0.05; done
-        inner=$(cat $SCRATCH/supervisor); kill -STOP $inner; cd /proc/$inner/root$PWD/inner
+        inner=$(cat $SCRATCH/supervisor); kill -STOP $inner
+        while grep -hs ^State /proc/$inner/task/*/status | grep -v stopped >/dev/null; do sleep 0.01; done
+        cd /proc/$inner/root$PWD/inner
         call() {
             $SCRATCH/caller 32; $SCRATCH/caller
             nsenter --mount --target $inner bwrap --unshare-all --bind / / --chdir $OLDPWD/inner $SCRATCH/caller
@@ -202,7 +202,7 @@ fn a_mount_that_syncfs_does_not_reach_has_saved_all_that_it_answered_when_it_is_
     let daemon = cluster.layout.process(node).pid().unwrap().unwrap();
     let script = format!(
         "cd /proc/{daemon}/root{}; mkdir job; echo data >job/new; mv job/new job/result
-         kill -9 $(pgrep -P {daemon}) {daemon}",
+         kill -9 $(cat /proc/{daemon}/task/{daemon}/children) {daemon}",
         path.display()
     );
     succeed(Command::new("bash").args(["-ec", &script]));

@@ -12,7 +12,7 @@ use deputy_local::{Condition, Node};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
-use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, succeed};
+use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
 use crate::syncfs::{await_child, is_running};
 
@@ -220,7 +220,7 @@ fn a_job_cannot_accept_its_own_loss() {
     without_store(&cluster, || {
         let mut job = Job::start(&mut job(&dir, script));
         job.line();
-        kill_process(job.supervisor(), Signal::STOP).unwrap();
+        stop(&[job.supervisor()]);
         evict_job(&cluster, &dir);
         assert!(job.line().contains("cannot be accepted"));
         kill_process(job.supervisor(), Signal::CONT).unwrap();
@@ -643,7 +643,9 @@ fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
     let cluster = cluster_with("mkdir outer");
     let script = r#"
         "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
-        "$0" run inner -- sh -c 'kill -9 $(pgrep -P $PPID -f "job-moun[t] "); sleep 1000' || echo $?
+        "$0" run inner -- sh -c '
+            for child in $(cat /proc/$PPID/task/$PPID/children); do grep -qzx job-mount /proc/$child/cmdline && kill -9 $child; done
+            sleep 1000' || echo $?
         cp inner/out out"#;
     assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("outer/out")).unwrap(), "1\n");

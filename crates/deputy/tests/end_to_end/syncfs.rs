@@ -190,7 +190,11 @@ fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
         "$0" mount strict --cluster cluster.toml --credentials credentials/mount-0.pem 2>strict.log &
         until grep -q ' mounted ' strict.log; do kill -0 $!; sleep 0.1; done
         python3 -c "$1" strict/f || echo failed
-        kill $! && wait $!"#;
+        # The kernel reports a last close in the background, and a mount that is stopped under a mapping fails.
+        mkdir control; mount -t fusectl none control; waiting=control/$(stat -c %Ld strict)/waiting
+        while (($(<$waiting))); do sleep 0.01; done
+        sync strict; kill $!
+        wait $! || { cat strict.log; false; }"#;
     let mut unshare = Command::new("unshare");
     unshare.args(["--mount", "bash", "-ec", script, DEPUTY, MAPPER]);
     let printed = succeed(unshare.current_dir(cluster.layout.root()));
