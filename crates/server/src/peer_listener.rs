@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use deputy_net::{BlockingLink, Link, Role};
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, Stamp};
 use deputy_replica::ShardInput;
 use tracing::debug;
 
@@ -45,8 +45,13 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
 }
 
 /// Hears out a server that is no peer yet. It calls again if this fails.
+///
+/// One whose stamp the store lacks may have run on from a time that a restore has given up.
 pub(crate) fn take_roster(shared: &Shared, link: Link) {
-    if let Ok(roster) = BlockingLink::new(link).receive(MAX_ROSTER_BYTES, ROSTER_PATIENCE) {
+    let mut link = BlockingLink::new(link);
+    if let Ok((roster, stamp)) = link.receive::<(_, Option<Stamp>)>(MAX_ROSTER_BYTES, ROSTER_PATIENCE)
+        && stamp.is_none_or(|stamp| shared.store.has_stamps(&[stamp]).is_ok_and(|found| found == [true]))
+    {
         shared.adopt(roster);
     }
 }

@@ -268,6 +268,29 @@ fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() 
 }
 
 #[test]
+fn a_server_that_is_frozen_through_a_restore_of_the_others_and_the_store_takes_no_part() {
+    let cluster = backed_up();
+    admit(&cluster, "replace-server 2", 3);
+    await_new_stamps(&cluster);
+    cluster.kill(&[Server(0), Server(1), Server(2)]);
+    // No write of its marks may be under way, or it would land in the restored store.
+    let root = cluster.layout.root();
+    bash(root, "cp cluster.toml later.toml; mv store store.away");
+    eventually("it misses the store", || {
+        status_of(&cluster, "later.toml").contains("deputy-store is missing")
+    });
+    cluster.pause(&[Server(3)]);
+    bash(root, "mkdir store");
+    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    start(&cluster, &[0, 1, 2]);
+    eventually("the shards serve", || cluster.status()["available"] == true);
+    cluster.resume(&[Server(3)]);
+    eventually("it knows", || cluster.log(Server(3)).contains("the object store has gone back"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(cluster.status()["servers"][2]["id"], 2);
+}
+
+#[test]
 fn frozen_servers_whose_copies_have_gone_on_elsewhere_stop_when_they_thaw() {
     let cluster = TestCluster::up("--mounts 0 --servers 1 --shards 1");
     await_beacons(&cluster);

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
-use deputy_proto::{Refusal, ServerId};
+use deputy_proto::{Refusal, ServerId, Stamp};
 use tracing::{info, warn};
 
 use super::frame::PeerFrame;
@@ -37,6 +37,8 @@ struct State {
     frames: Vec<PeerFrame>,
     bytes: usize,
     roster: Roster,
+    /// The last that was to be sent.
+    stamp: Option<Stamp>,
     closed: bool,
 }
 
@@ -65,6 +67,9 @@ impl Sender {
         }
         let mut state = self.0.state.lock().unwrap();
         for frame in frames {
+            if let PeerFrame::Stamp(stamp) = frame {
+                state.stamp = Some(stamp);
+            }
             if state.bytes < MAX_QUEUED_BYTES {
                 state.bytes += frame.approximate_bytes();
                 state.frames.push(frame);
@@ -125,7 +130,8 @@ impl Queue {
             return Ok(());
         }
         let mut link = BlockingLink::dial(credentials, peer, address, Purpose::Introduction, DIAL_PATIENCE)?;
-        link.send(&roster)?;
+        let stamp = self.state.lock().unwrap().stamp;
+        link.send(&(roster, stamp))?;
         // It hangs up once it has read that. To close first could reset the connection.
         link.receive(0, DIAL_PATIENCE)
     }
