@@ -277,6 +277,12 @@ impl Sessions {
         self.live.iter().map(|(&id, session)| (id, &**session))
     }
 
+    /// The live session that has been granted `ino`, and has not used it.
+    pub(crate) fn yet_to_spend(&self, ino: Ino) -> Option<SessionId> {
+        let has_it = |session: &Session| session.numbers.to_vec().iter().any(|range| range.contains(&ino));
+        self.iter().find(|(_, session)| has_it(session)).map(|(id, _)| id)
+    }
+
     /// The inode numbers that live sessions have been granted and have not used.
     pub(super) fn unspent_numbers(&self) -> impl Iterator<Item = Range<Ino>> {
         self.live.values().flat_map(|session| session.numbers.to_vec())

@@ -178,6 +178,25 @@ fn a_repair_replaces_no_inode_and_takes_no_number_that_may_yet_be_used() {
 }
 
 #[test]
+fn a_repair_ends_the_session_of_a_dead_mount_that_has_its_number_but_not_that_of_a_live_one() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    let ino = rig.numbers(client).start;
+    let is_repaired = |rig: &mut Rig, busy: &[usize]| {
+        for _ in 0..10 {
+            rig.shard.repair(Repair::Blank { ino, kind: Kind::File, names: 1, parent: Ino::ROOT });
+            rig.wait(SECOND, busy);
+        }
+        rig.shard.snapshot().namespace().get(ino).is_some()
+    };
+    assert!(!is_repaired(&mut rig, &[client]));
+    assert_eq!(rig.shard.sessions().len(), 1);
+    rig.restart(config(5 * SECOND));
+    assert!(is_repaired(&mut rig, &[]));
+}
+
+#[test]
 fn a_client_is_told_of_work_that_was_given_up_though_its_tombstone_has_been_crowded_out() {
     let (mut rig, mut config) = (Rig::new(), config(5 * SECOND));
     let [client, _, _] = [(); 3].map(|()| rig.join());
