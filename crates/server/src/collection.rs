@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Twin;
 use deputy_packs::{ShardSnapshot, Source};
-use deputy_proto::{PackId, Reference, Retired, SessionId, ShardId, Stock};
+use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
@@ -42,7 +42,7 @@ impl Source for ReplicaSource {
             self.own.with(move |replica| {
                 if replica.is_leading() {
                     let (term, survey) = (replica.applied().term, replica.machine_mut().checked_survey());
-                    let kept = replica.machine().kept_through().map(|through| (through, Retired::default()));
+                    let kept = replica.machine().kept_through().map(|_| Retired::default());
                     drop(answer.send(survey.map(|survey| Applied { term, survey, kept })));
                 }
             });
@@ -87,8 +87,8 @@ impl Source for ReplicaSource {
 struct Applied {
     term: u64,
     survey: Survey,
-    /// After an override: the last session whose packs stay, and what passes for retired, so that every shared pack does.
-    kept: Option<(SessionId, Retired)>,
+    /// After an override: what passes for retired, so that every shared pack stays.
+    kept: Option<Retired>,
 }
 
 impl ShardSnapshot for Applied {
@@ -97,13 +97,11 @@ impl ShardSnapshot for Applied {
     }
 
     fn may_yet_claim(&self, pack: PackId) -> bool {
-        let is_kept =
-            self.kept.as_ref().is_some_and(|(through, _)| (SessionId(1)..=*through).contains(&pack.session));
-        is_kept || self.survey.may_yet_claim(pack)
+        self.survey.keeps_for_override(pack) || self.survey.may_yet_claim(pack)
     }
 
     fn retired(&self) -> &Retired {
-        self.kept.as_ref().map_or(self.survey.retired(), |(_, none)| none)
+        self.kept.as_ref().unwrap_or(self.survey.retired())
     }
 
     fn is_whole(&self) -> bool {

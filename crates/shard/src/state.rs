@@ -90,6 +90,9 @@ pub(crate) struct State {
     /// A disk that an override has passed over may need the packs of the sessions up to this, and any shared one.
     #[serde(skip)]
     kept_through: Option<SessionId>,
+    /// The watermarks of the sessions that were live at that override.
+    #[serde(skip)]
+    kept_batches: Arc<BTreeMap<SessionId, Seq>>,
     /// The highest session of which a transaction was aborted before that session had begun. Only a liar names one.
     #[serde(skip)]
     foretold: Option<SessionId>,
@@ -241,6 +244,12 @@ impl State {
         self.txns.prepared().of_session(session).is_some_and(|(_, it)| it.batch.seq == batch)
     }
 
+    /// Whether a session that has outlived the override has saved that batch since, which was then not given up.
+    fn is_since_override(&self, PackId { session, batch, .. }: PackId) -> bool {
+        self.kept_batches.get(&session).is_some_and(|&kept| kept < batch)
+            && self.sessions.live_or_ended(session).is_some_and(|it| batch <= it.saved())
+    }
+
     /// Whether the batch whose own pack this is could still be applied.
     fn may_yet_apply(&self, batch: PackId) -> bool {
         self.is_prepared(batch.session, batch.batch)
@@ -285,6 +294,7 @@ impl State {
             history: History::default(),
             era_names: EraNames::default(),
             kept_through: None,
+            kept_batches: Arc::default(),
             foretold: None,
             set_back: Arc::default(),
             leaders_build: Build::default(),
@@ -468,7 +478,7 @@ impl State {
                     Event::Output(Output::Reply { conn, reply: Reply::Refused(Refusal::OtherHistory) })
                 });
             }
-            Command::ReleasePacks => self.kept_through = None,
+            Command::ReleasePacks => (self.kept_through, self.kept_batches) = Default::default(),
             Command::Repair(repair) => self.repair(repair),
             Command::Upgrade(format) => {
                 if self.format == Format::V6 {
@@ -491,6 +501,8 @@ impl State {
                 self.era_names.enter(era, started);
                 if eras > COLD_ERAS {
                     self.kept_through = Some(*sessions.end());
+                    self.kept_batches =
+                        Arc::new(self.sessions.iter().map(|(id, it)| (id, it.saved())).collect());
                 }
             }
             self.history.enter(era, skip, sessions);

@@ -53,6 +53,7 @@ enum Item<'a> {
     KeptThrough(SessionId),
     SetBack(Arc<BTreeMap<SessionId, Seq>>),
     Foretold(SessionId),
+    KeptBatches(Arc<BTreeMap<SessionId, Seq>>),
 }
 
 impl Snapshot {
@@ -102,6 +103,12 @@ impl Snapshot {
         self.0.may_yet_apply(pack.whole()) || self.keeps(pack)
     }
 
+    /// Whether a disk that an override has passed over may need this private pack.
+    pub fn keeps_for_override(&self, pack: PackId) -> bool {
+        self.0.kept_through.is_some_and(|through| (SessionId(1)..=through).contains(&pack.session))
+            && !self.0.is_since_override(pack.whole())
+    }
+
     /// Whether `pack` is resident, and has not been shelved.
     pub fn keeps(&self, pack: PackId) -> bool {
         self.0.residents.has(pack)
@@ -136,6 +143,7 @@ impl Snapshot {
                     (Item::Format(format), Some(state)) => state.format = format,
                     (Item::EraNames(names), Some(state)) => state.era_names = names.into_owned(),
                     (Item::KeptThrough(session), Some(state)) => state.kept_through = Some(session),
+                    (Item::KeptBatches(batches), Some(state)) => state.kept_batches = batches,
                     (Item::Foretold(session), Some(state)) => state.foretold = Some(session),
                     (Item::SetBack(sessions), Some(state)) => state.set_back = sessions,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
@@ -176,6 +184,7 @@ impl Snapshot {
             .chain([Item::Format(self.0.format)])
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
             .chain(self.0.kept_through.map(Item::KeptThrough))
+            .chain(self.0.kept_through.map(|_| Item::KeptBatches(self.0.kept_batches.clone())))
             .chain(self.0.foretold.map(Item::Foretold))
             .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))

@@ -67,4 +67,8 @@ impl Survey {
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
         self.snapshot.may_yet_claim(pack)
     }
+
+    pub fn keeps_for_override(&self, pack: PackId) -> bool {
+        self.snapshot.keeps_for_override(pack)
+    }
 }

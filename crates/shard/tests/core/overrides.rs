@@ -4,7 +4,7 @@ use deputy_proto::{
     Ino, Instant, Kind, Moment, PackId, Query, QueryId, Record, Reply, Request, Seen, Seq, SessionId,
     ShardId, Timestamp, TxnId,
 };
-use deputy_shard::{Repair, Shard};
+use deputy_shard::{Repair, Shard, Snapshot};
 
 use crate::rig::{Rig, SECOND, config};
 
@@ -210,4 +210,23 @@ fn a_client_is_told_of_work_that_was_given_up_though_its_tombstone_has_been_crow
     let has = |is_it: fn(&Reply) -> bool| rig.replies(client).iter().any(is_it);
     assert!(has(|it| matches!(it, Reply::Ended { saved: None, .. })), "it has a tombstone");
     assert!(has(|it| matches!(it, Reply::GivenUp { .. })));
+}
+
+#[test]
+fn an_override_keeps_no_pack_that_a_surviving_session_saves_afterwards() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    let next =
+        |rig: &Rig| PackId { shard: ShardId(0), session: rig.session(client), batch: rig.next_batch(client) };
+    let old = next(&rig);
+    rig.create(client, "old");
+    rig.shard = Shard::restore(config(5 * SECOND), rig.shard.snapshot());
+    rig.shard.lead(Instant::default(), 64);
+    rig.greet(client);
+    let new = next(&rig);
+    rig.create(client, "new");
+    let (stored, perhaps_given_up) =
+        (Snapshot::from_chunks(rig.shard.snapshot().chunks()).unwrap(), next(&rig));
+    assert_eq!([old, new, perhaps_given_up].map(|it| stored.keeps_for_override(it)), [true, false, true]);
 }
