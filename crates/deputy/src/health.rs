@@ -138,7 +138,8 @@ impl Health {
     fn assess_history(&mut self, &ServerStatus { id, twin, has_store_gone_back, .. }: &ServerStatus) {
         if has_store_gone_back {
             let advice = "Mount the right store, and check that server's cluster.toml. If it is from after a restore of all \
-                          the others, give it an empty disk. If the newer store is lost: deputy accept-store";
+                          the others, give it an empty disk. If the newer store is lost, or that server has \
+                          written to a copy: deputy accept-store";
             self.report(format!("the store of server {id} has gone back: it is an old copy"), None, advice);
         }
         match twin {

@@ -341,10 +341,12 @@ impl Marks {
     /// Gives up whatever those objects have, for what the others have. Otherwise every cold start would wait for them.
     fn replace_unreadable(&self, reading: &Reading) -> Result<(), StoreError> {
         let stored = self.stored.lock().unwrap();
-        reading.unreadable.iter().try_for_each(|&(name, _)| {
+        reading.unreadable.iter().try_for_each(|&(name, ref error)| {
             warn!(server = name.server().0, "replacing a server's unreadable marks in the object store");
-            // Its object also shows that it has been formed.
-            MarksWriter::new(self.store.clone(), name.server()).write(encode(&*stored).into())?;
+            // Its object also shows that it has been formed, and only a later one stands for its stamp.
+            let mut writer = MarksWriter::new(self.store.clone(), name.server());
+            writer.on_read(&[(name, Err(error.clone()))]);
+            writer.write(encode(&*stored).into())?;
             self.store.delete_marks([name])
         })
     }
@@ -596,5 +598,19 @@ mod tests {
         assert_eq!(reading.unreadable.len(), 1);
         marks.replace_unreadable(&reading).unwrap();
         assert!(marks.read().unwrap().unreadable.is_empty());
+    }
+
+    #[test]
+    fn marks_that_replace_unreadable_ones_stand_for_their_stamp() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&deputy_cluster::Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+        store.create().unwrap();
+        let mut writer = MarksWriter::new(store.clone(), ServerId(1));
+        let [.., stamp] = [(); 3].map(|()| writer.write(encode(&Record::default()).into()).unwrap());
+        let marks = Marks::new(store.clone(), ServerId(0));
+        let (newest, _) = store.marks(ServerId(0)).unwrap().pop().unwrap();
+        let reading = Reading { unreadable: vec![(newest, store.gone_back())], ..marks.read().unwrap() };
+        marks.replace_unreadable(&reading).unwrap();
+        assert_eq!(store.has_stamps(&[stamp]), Ok(vec![true]));
     }
 }
