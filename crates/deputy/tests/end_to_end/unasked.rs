@@ -50,6 +50,16 @@ except BlockingIOError: print('refused')";
 }
 
 #[test]
+#[should_panic(expected = "known issue: a bare mount point")]
+fn a_sync_by_path_reports_a_loss_after_root_has_unmounted() {
+    let cluster = cluster_with("mkdir p");
+    lose(&cluster, 0, "echo lost >p/f");
+    assert_lost(syncfs(&cluster.mount(0)));
+    rustix::mount::unmount(cluster.mount(0), rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert!(fsync(&cluster.mount(0)).is_err(), "known issue: a bare mount point");
+}
+
+#[test]
 #[should_panic(expected = "known issue: read-only superblock")]
 fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
     let cluster = cluster_with("mkdir p");

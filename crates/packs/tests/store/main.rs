@@ -5,6 +5,7 @@ mod collection;
 mod faults;
 mod gateway;
 mod lost_writes;
+mod outsiders;
 mod reading;
 mod sharing;
 mod site;

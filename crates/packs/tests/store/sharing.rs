@@ -147,9 +147,10 @@ fn an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage(mut site: 
     assert_eq!(inspect(shared(), &list), Health::Unknown);
 }
 
-fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
+/// Shares two chunks, and changes the second as anybody with the store's keys can.
+fn forge(site: &Site) -> Vec<Chunk> {
     site.write(pack(1), 100);
-    let list = share(&site, &[chunk(0, 10), chunk(10, 10)]).unwrap();
+    let list = share(site, &[chunk(0, 10), chunk(10, 10)]).unwrap();
     site.tamper(shared(), |object| {
         let seed = ChecksumSeed::new(&site.cluster.id.to_string(), Key::first(shared()));
         let layout = Layout::parse(seed, object).unwrap();
@@ -157,6 +158,21 @@ fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
         bytes[list[1].offset as usize] ^= 1;
         object.extend(layout.encode_blocks(seed, 0..1, &mut &bytes[..]));
     });
+    list
+}
+
+#[test]
+#[should_panic(expected = "known issue: whoever can write to the store")]
+fn a_reader_gets_no_bytes_that_another_client_has_put_into_a_shared_pack() {
+    let site = Site::directory();
+    let (chunk, (done, bytes), client) = (forge(&site)[1], channel(), site.client());
+    client.read(shared(), chunk.offset, chunk.len, move |bytes| done.send(bytes).unwrap());
+    let is_wrong = wait(bytes).is_ok_and(|bytes| ChunkHash::of([&bytes[..]]) != chunk.hash);
+    assert!(!is_wrong, "known issue: whoever can write to the store can change files");
+}
+
+fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
+    let list = forge(&site);
     let condition = &site.store().scrub([shared()], Depth::Contents).unwrap()[&shared()];
     let faults = Vec::from_iter(list.iter().map(|it| condition.fault(it.offset, it.len)));
     assert_eq!(faults, [None, Some(Fault::WrongHash)]);
