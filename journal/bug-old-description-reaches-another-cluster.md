@@ -11,3 +11,5 @@ It was served. New files read as the old cluster's bytes, and what it synced gav
 **Cost.** The protocol's version rises, and a greeting has 17 bytes more.
 
 **Test.** `server: roles::a_node_whose_description_has_another_id_or_number_of_shards_is_refused`.
+
+A server with such a file and an empty disk is refused by its peers too, so it never leads and collects nothing. That was tried on real servers, with each of the two differences.

@@ -444,6 +444,23 @@ fn a_disk_that_was_passed_over_is_not_replaced_by_a_checkpoint() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a passed-over tail")]
+fn a_disk_that_was_passed_over_keeps_saved_entries_that_it_did_not_know_to_be_committed() {
+    let mut cluster = Cluster::of(3);
+    let old = back_up(&mut cluster, &[0, 1]);
+    let kept = cluster.status(0).last_index;
+    cluster.crash(1);
+    cluster.save(1);
+    restore(&mut cluster, &old);
+    cluster.go_on_with(&[0, 1]);
+    cluster.start(2);
+    cluster.give_up(2);
+    assert!(cluster.status(2).commit_index <= kept && kept < cluster.status(2).last_index);
+    cluster.run_ms(5000);
+    assert_eq!(cluster.status(2).waiting, Some(Waiting::Diverged), "known issue: a passed-over tail");
+}
+
+#[test]
 fn a_server_that_was_only_behind_catches_up_across_an_override() {
     let mut cluster = Cluster::of(3);
     cluster.save(10);
