@@ -41,7 +41,9 @@ pub(crate) struct Twins {
 #[derive(Default)]
 struct Watch {
     seen: VecDeque<Beacon>,
-    /// Since when a twin could have seen that it lacks one, with the store answering all the while.
+    /// For how long a twin could have seen that it lacks one. The time beside a failed look does not count.
+    silence: Duration,
+    /// Up to when that has been counted, unless the last look has failed.
     asked_at: Option<Instant>,
     has_answered: bool,
 }
@@ -86,6 +88,8 @@ impl Twins {
             self.store.beacons(self.server)?.into_iter().partition(|it| it.site() == self.site);
         let new = Vec::from_iter(others.iter().copied().filter(|it| !watch.seen.contains(it)));
         let asked_at = asked_at.filter(|_| new.is_empty());
+        let silence = watch.silence + asked_at.map_or(Duration::ZERO, |at| began - at);
+        watch.silence = if new.is_empty() { silence } else { Duration::ZERO };
         if !new.is_empty() && !watch.seen.is_empty() && !std::mem::replace(&mut watch.has_answered, true) {
             error!("another process runs as this server, with the same store; stop the one that is a copy");
         }
@@ -94,7 +98,7 @@ impl Twins {
 
         let is_kept_out = watch.has_answered && !self.is_established();
         let patience = if is_kept_out { PATIENCE_AFTER_AN_ANSWER } else { PATIENCE };
-        if watch.seen.is_empty() || asked_at.is_some_and(|at| began >= at + patience) {
+        if watch.seen.is_empty() || watch.silence >= patience {
             *self.twin.lock().unwrap() = None;
             self.is_established.store(true, Relaxed);
             self.store.delete_beacons(&others)?;
@@ -104,7 +108,7 @@ impl Twins {
             *self.twin.lock().unwrap() = Some(twin).filter(|_| watch.has_answered || !self.is_established());
             // The one that stays has this process ask again if it is restarted.
             self.store.delete_beacons(others.get(1..).unwrap_or_default())?;
-            watch.asked_at = Some(asked_at.unwrap_or_else(now));
+            watch.asked_at = Some(asked_at.map_or_else(now, |_| began));
         }
         if self.is_established() {
             self.store.delete_beacons(own.get(BEACONS..).unwrap_or_default())?;
@@ -150,5 +154,22 @@ mod tests {
         assert_eq!(successor.look_after(Duration::ZERO), (false, Some(Twin::MayRun)));
         assert_eq!(successor.look_after(PATIENCE), (true, None));
         assert_eq!(Vec::from_iter(store.beacons(ServerId(0)).unwrap().iter().map(|it| it.site())), [2, 2]);
+    }
+
+    #[test]
+    fn a_failed_look_stops_the_wait_for_a_twin_but_does_not_start_it_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+        store.create().unwrap();
+        store.add_beacon(ServerId(0), 1).unwrap();
+        let mut rebooted = Process(Twins::new(store, ServerId(0), 2), Watch::default(), Instant::now());
+        rebooted.look_after(Duration::ZERO);
+        rebooted.look_after(PATIENCE / 2);
+        let [place, away] = ["store", "away"].map(|name| dir.path().join(name));
+        fs::rename(&place, &away).unwrap();
+        rebooted.0.look(&mut rebooted.1, || rebooted.2).unwrap_err();
+        fs::rename(away, place).unwrap();
+        assert_eq!(rebooted.look_after(PATIENCE), (false, Some(Twin::MayRun)));
+        assert_eq!(rebooted.look_after(PATIENCE / 2), (true, None));
     }
 }
