@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use deputy_proto::PackId;
 
+use crate::backend::MARKS;
 use crate::backend::Slice;
 use crate::format::{Block, ChecksumSeed, Damage, Layout, blocks_of, merge};
 use crate::key::{Key, TryId};
@@ -172,5 +173,9 @@ async fn segment_under(
 }
 
 pub(crate) async fn get(objects: &Objects, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
+    // Whether marks may be judged depends on those beside them.
+    if key.pack.shard == MARKS {
+        return objects.get(key, range).await.map_err(Failure::Store)?.ok_or(Failure::NotFound);
+    }
     objects.get_or_judge(key, range).await
 }

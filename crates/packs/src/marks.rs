@@ -12,6 +12,7 @@ use deputy_proto::{PackId, Seq, ServerId, SessionId, Stamp};
 use futures_util::future::join_all;
 
 use crate::backend::{MARKS, pack_name};
+use crate::format::Layout;
 use crate::key::{Key, NewKey, nonce};
 use crate::store::Objects;
 use crate::tries::Failure;
@@ -135,6 +136,15 @@ impl Objects {
             if whole.iter().any(|it| it.outdoes(*name)) {
                 *bytes = Ok(Bytes::new());
             }
+        }
+        // One bad byte costs one write's news, whichever checksum finds it. More may be a store that has lost its newest disk.
+        let mut unreadable = found.iter_mut().filter(|(_, bytes)| bytes.is_err());
+        if let (Some((name, bytes)), None) = (unreadable.next(), unreadable.next())
+            && !whole.is_empty()
+            && let Err(Failure::Damaged(_)) =
+                self.get_or_judge(Key::first(name.pack()), 0..Layout::whole(MAX_BYTES).object_bytes()).await
+        {
+            *bytes = Ok(Bytes::new());
         }
         Some(found)
     }

@@ -33,15 +33,16 @@ impl Objects {
                 Ok(slice) => return slice.ok_or(Failure::NotFound),
                 Err(error) => error,
             };
-            // Damaged marks count as empty, and only an operator may give up what these may have.
-            let Some(bytes) = MaybeDamage::bytes_of(&error).filter(|_| key.pack.shard != MARKS) else {
+            let Some(bytes) = MaybeDamage::bytes_of(&error) else {
                 return Err(Failure::Store(self.error(error)));
             };
             if witnesses == WITNESSES {
                 tracing::error!(%key, %error, "the object store works, but cannot read this object");
                 verdicts.lock().put(key, Instant::now());
             }
-            if verdicts.lock().get(&key).is_some_and(|reached| reached.elapsed() < BELIEVED_FOR) {
+            // No marks are written while some are judged, so that is done only once.
+            let stands = |reached: &Instant| key.pack.shard == MARKS || reached.elapsed() < BELIEVED_FOR;
+            if verdicts.lock().get(&key).is_some_and(stands) {
                 return Err(Failure::Damaged(Damage::Unreadable));
             }
             let failed_at = Instant::now();

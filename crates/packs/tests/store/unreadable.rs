@@ -77,19 +77,23 @@ fn a_shared_pack_that_the_store_cannot_read_is_mended() {
 }
 
 #[test]
-fn unreadable_marks_hold_up_a_cold_start_only_if_their_server_has_no_newer_ones() {
+fn one_object_of_marks_that_a_working_store_cannot_read_holds_up_no_cold_start() {
     let (site, server) = (Site::garage(), ServerId(1));
     let mut writer = MarksWriter::new(site.store(), server);
     for turn in 1..=2 {
         writer.write(vec![turn].into()).unwrap();
     }
-    let is_all_known = [1u64, 2].map(|number| {
-        let ending = format!("-{} ", number << 32 | u64::from(server.0));
-        let store = behind(&site, move |request, service| match request.contains(&ending) {
-            true => reply("500 Internal Error", ""),
-            false => service(),
+    let read_without = |numbers: &[u64], status: &'static str| {
+        let endings =
+            Vec::from_iter(numbers.iter().map(|it| format!("-{} ", it << 32 | u64::from(server.0))));
+        let store = behind(&site, move |request, service| {
+            let is_spoilt = request.contains("/marks/") && endings.iter().any(|it| request.contains(it));
+            if is_spoilt { reply(status, "") } else { service() }
         });
-        store.marks(server).unwrap().iter().all(|(_, bytes)| bytes.is_ok())
-    });
-    assert_eq!(is_all_known, [true, false]);
+        Vec::from_iter(store.marks(server).unwrap().into_iter().map(|(_, bytes)| bytes.ok().map(Vec::from)))
+    };
+    assert_eq!(read_without(&[1], "503 Slow Down"), [Some(vec![]), Some(vec![2])]);
+    assert_eq!(read_without(&[2], "500 Internal Error"), [Some(vec![1]), Some(vec![])]);
+    assert_eq!(read_without(&[2], "503 Slow Down"), [Some(vec![1]), None]);
+    assert_eq!(read_without(&[1, 2], "500 Internal Error"), [None, None]);
 }
