@@ -84,6 +84,7 @@ pub struct ShardStatus {
     pub replica: deputy_replica::Status,
     /// `None` if the shard's thread did not answer in time, as while it loads a checkpoint.
     pub core: Option<deputy_shard::Status>,
+    pub obstacles: Vec<deputy_shard::Obstacle>,
     /// It takes no requests for now, and they wait in their connections.
     pub full: bool,
     /// Of its whole state at the latest marks in the log, newest first.

@@ -8,6 +8,7 @@ use deputy_admin::{ClusterStatus, Room, ServerStatus, Twin};
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Waiting};
+use deputy_shard::Obstacle;
 use serde::Serialize;
 
 /// A replica that trails its leader by more entries than this is not merely busy.
@@ -231,9 +232,26 @@ impl Health {
                 "Keep both disks, and run deputy fsck. See \"When replicas disagree\" in OPERATIONS.md";
             self.report(format!("the replicas on servers {one} and {other} differ"), Some(id), advice);
         }
+        leader.iter().flat_map(|(_, it)| &it.obstacles).for_each(|it| self.assess_obstacle(id, it));
         let load = leader.and_then(|(_, leader)| leader.core);
         load.inspect(|core| self.assess_core(id, core));
         self.shards.push(ShardHealth { id, leader: leader.map(|(server, _)| server), load, replicas });
+    }
+
+    /// What a client has said is quoted, so that it can't control a terminal.
+    fn assess_obstacle(&mut self, shard: ShardId, obstacle: &Obstacle) {
+        let (what, advice) = match obstacle {
+            Obstacle::Store { label, why } => (
+                format!("mount {label:?} is waiting for the object store: {why:?}"),
+                "If the store works for others, check that machine's route to it, its store.toml, and the store's \
+                 limits for its keys. Until then it is evicted if another mount needs its unsaved work",
+            ),
+            Obstacle::OtherShards { label } => (
+                format!("a change of mount {label:?} has long been waiting for another shard"),
+                "See that every shard has a leader, and check the network between their servers",
+            ),
+        };
+        self.report(what, Some(shard), advice);
     }
 
     fn assess_core(&mut self, shard: ShardId, core: &deputy_shard::Status) {
@@ -365,6 +383,7 @@ mod tests {
         let shard = deputy_admin::ShardStatus {
             replica: deputy_replica::Status { role: Role::Follower, ..Default::default() },
             core: None,
+            obstacles: Vec::new(),
             full: false,
             digests: digests.iter().map(|&(mark, it)| (deputy_shard::AuditId(mark), it)).collect(),
         };

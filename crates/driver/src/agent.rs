@@ -3,12 +3,13 @@
 //! Its owner feeds it, then empties [`Agent::poll`]: what is left there is for a socket or a caller.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use deputy_client::{
     Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Purge, Resize,
 };
 use deputy_packs::Packs;
-use deputy_proto::{Ino, LockCheck, PackRange, Refusal, Request, ServerId, ShardId};
+use deputy_proto::{Ino, Instant, LockCheck, PackRange, Refusal, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
 use crate::mailbox::{Address, Stored};
@@ -16,6 +17,7 @@ use crate::read::{Attempt, Progress, Read};
 
 /// Hashing this much takes less time than waking another thread does.
 const HASHED_AT_ONCE: usize = 32 << 10;
+const TROUBLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a call ends.
 pub type CallResult = Result<Done, FsError>;
@@ -46,6 +48,8 @@ pub(crate) struct Agent {
     reads: FxHashMap<CallId, Read>,
     last_attempt: Attempt,
     outputs: VecDeque<Output>,
+    /// When the leaders were last told of trouble with the store, while that lasts.
+    trouble_told_at: Option<Instant>,
 }
 
 impl Agent {
@@ -57,6 +61,7 @@ impl Agent {
             reads: FxHashMap::default(),
             last_attempt: Attempt::default(),
             outputs: VecDeque::new(),
+            trouble_told_at: None,
         }
     }
 
@@ -106,6 +111,19 @@ impl Agent {
                 };
                 self.outputs.extend(outcome.map(|outcome| Output::Done { id, outcome }));
             }
+        }
+    }
+
+    /// Renewals wake its owner often enough for this.
+    pub(crate) fn report_store_trouble(&mut self, now: Instant) {
+        let trouble = self.packs.trouble();
+        let is_due = match trouble {
+            Some(_) => self.trouble_told_at.is_none_or(|at| now.since(at) >= TROUBLE_INTERVAL),
+            None => self.trouble_told_at.is_some(),
+        };
+        if is_due {
+            self.trouble_told_at = trouble.is_some().then_some(now);
+            self.tell(|core| core.report_store_trouble(trouble.as_deref()));
         }
     }
 

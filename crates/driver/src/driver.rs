@@ -297,6 +297,7 @@ impl State {
         while let Some((_, answer)) = mailbox.take() {
             self.agent.on_stored(now, answer);
         }
+        self.agent.report_store_trouble(now.instant);
         if self.agent.core().deadline().is_some_and(|due| due <= now.instant) {
             self.agent.tell(|core| core.on_timer(now));
         }

@@ -163,6 +163,11 @@ impl Packs {
         self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.repeat.notify_waiters());
     }
 
+    /// Why some upload or fetch has been waiting for a while, if one has.
+    pub fn trouble(&self) -> Option<String> {
+        self.inner.outage.trouble()
+    }
+
     /// Lets one session's uploads overtake the others that are waiting their turn.
     pub fn expedite(&self, shard: ShardId, session: SessionId) {
         let all = PackId { shard, session, batch: Seq(0) }..=PackId { shard, session, batch: Seq(u64::MAX) };
@@ -312,7 +317,7 @@ impl Inner {
     }
 
     async fn put(&self, mut new: NewKey, parts: &Parts) -> Encoded {
-        let (pack, mut failures) = (new.key().pack, 0);
+        let (pack, mut wait) = (new.key().pack, self.outage.begin_wait());
         loop {
             let mut result = match Encoded::put(&self.objects, new, parts).await {
                 Ok(stored) => return stored,
@@ -321,8 +326,8 @@ impl Inner {
             // Each try has to be encoded anew, so none is made while the store is away.
             while let Err(error) = result {
                 self.state.lock().counters.retries += 1;
-                self.outage.wait(failures, &error).await;
-                (result, failures) = (self.objects.probe().await, failures.saturating_add(1));
+                wait.pause_after(error).await;
+                result = self.objects.probe().await;
             }
             new = NewKey::later(pack, &[]);
         }
@@ -367,7 +372,7 @@ impl Inner {
 
     /// Gets a segment that a file points into, however long that takes.
     async fn segment(self: &Arc<Inner>, id: SegmentId, scope: Scope) -> Result<Arc<Segment>, ReadError> {
-        let mut failures = 0;
+        let mut wait = self.outage.begin_wait();
         let mut was_missing = false;
         loop {
             let Some(result) = self.attempt(id, scope).await else { continue };
@@ -387,8 +392,7 @@ impl Inner {
             };
             was_missing = false;
             self.state.lock().counters.retries += 1;
-            self.outage.wait(failures, &error).await;
-            failures += 1;
+            wait.pause_after(error).await;
         }
     }
 

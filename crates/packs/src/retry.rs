@@ -1,5 +1,6 @@
 //! Waiting for a store that is away, without hammering it or flooding the log.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,24 +10,63 @@ use crate::StoreError;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// An operator should hear of an upload or a fetch that has met a failure and lasted so long, and of any that lasts far longer.
+const FAILING_TOO_LONG: Duration = Duration::from_secs(3);
+const WAITING_TOO_LONG: Duration = Duration::from_secs(20);
 
-/// When the store's failure was last logged. Shared by all who wait.
+/// Shared by all who wait.
 #[derive(Default)]
-pub(crate) struct Outage(Mutex<Option<Instant>>);
+pub(crate) struct Outage {
+    warned_at: Mutex<Option<Instant>>,
+    /// When each began, and its latest failure. Oldest first.
+    waits: Mutex<BTreeMap<u64, (Instant, Option<StoreError>)>>,
+}
 
 impl Outage {
-    /// Reports `error`, and sleeps for longer the more `failures` came before it.
-    pub(crate) async fn wait(&self, failures: u32, error: &StoreError) {
-        self.warn(error);
-        tokio::time::sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(failures)).min(LONGEST_PAUSE))
-            .await;
+    pub(crate) fn begin_wait(&self) -> Wait<'_> {
+        let mut waits = self.waits.lock();
+        let number = waits.last_key_value().map_or(0, |(last, _)| last + 1);
+        waits.insert(number, (Instant::now(), None));
+        Wait { outage: self, number, failures: 0 }
+    }
+
+    pub(crate) fn trouble(&self) -> Option<String> {
+        let waits = self.waits.lock();
+        let mut long = waits.values().take_while(|(began, _)| began.elapsed() >= FAILING_TOO_LONG).peekable();
+        let is_silent = long.peek()?.0.elapsed() >= WAITING_TOO_LONG;
+        long.find_map(|(_, failure)| failure.as_ref().map(StoreError::to_string))
+            .or_else(|| is_silent.then(|| format!("it has had no answer for over {WAITING_TOO_LONG:?}")))
     }
 
     fn warn(&self, error: &StoreError) {
-        let mut last = self.0.lock();
+        let mut last = self.warned_at.lock();
         if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
             *last = Some(Instant::now());
             tracing::warn!(%error, "waiting for the object store");
         }
+    }
+}
+
+/// One upload or fetch, through all its tries.
+pub(crate) struct Wait<'a> {
+    outage: &'a Outage,
+    number: u64,
+    failures: u32,
+}
+
+impl Wait<'_> {
+    /// Reports `error`, and sleeps for longer the more failures came before it.
+    pub(crate) async fn pause_after(&mut self, error: StoreError) {
+        self.outage.warn(&error);
+        self.outage.waits.lock().entry(self.number).and_modify(|(_, failure)| *failure = Some(error));
+        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE);
+        self.failures = self.failures.saturating_add(1);
+        tokio::time::sleep(pause).await;
+    }
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.outage.waits.lock().remove(&self.number);
     }
 }

@@ -47,7 +47,8 @@ pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, M
 pub use lock_table::LockTable;
 pub use message::{
     Answer, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES,
-    MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Seen, Space, Usage, cut_label,
+    MAX_TROUBLE_BYTES, MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Seen, Space,
+    Usage, cut_label,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};

@@ -25,6 +25,8 @@ pub const MAX_EARLY_GRANTS: usize = 256;
 pub const MAX_PREFETCH: u32 = 8192;
 /// The longest label that a session may have.
 pub const MAX_LABEL_BYTES: usize = 256;
+/// The longest [`Request::StoreTrouble`].
+pub const MAX_TROUBLE_BYTES: usize = 1024;
 
 /// What a session keeps of it. One that is too long ends in a hash, so that jobs below one long path still differ.
 pub fn cut_label(label: &str) -> String {
@@ -122,6 +124,8 @@ pub enum Request {
         ino: Ino,
         number: u64,
     },
+    /// To every leader, for operators alone: why the client is waiting for the object store, or that it no longer is. No reply comes.
+    StoreTrouble(Option<String>),
 }
 
 impl Request {

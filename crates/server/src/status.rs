@@ -17,14 +17,23 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     let deadline = Instant::now() + SHARD_PATIENCE;
     let ask = |shard: &deputy_replica_host::Handle<deputy_shard::Shard>| {
         let (answer, answered) = mpsc::channel();
-        shard.with(move |replica| drop(answer.send((replica.status(), Some(replica.machine().status())))));
+        shard.with(move |replica| {
+            let core = replica.machine();
+            drop(answer.send((replica.status(), Some(core.status()), core.obstacles())))
+        });
         answered
     };
     let pending: Vec<_> = shared.shards.iter().map(ask).collect();
     let shards = shared.shards.iter().zip(pending).map(|(shard, answered)| {
         let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (replica, core) = answer.unwrap_or_else(|_| (shard.status(), None));
-        ShardStatus { digests: shared.digests.of(replica.shard), replica, core, full: shard.is_full() }
+        let (replica, core, obstacles) = answer.unwrap_or_else(|_| (shard.status(), None, Vec::new()));
+        ShardStatus {
+            digests: shared.digests.of(replica.shard),
+            replica,
+            core,
+            obstacles,
+            full: shard.is_full(),
+        }
     });
     let counters = &shared.counters;
     ServerStatus {

@@ -31,4 +31,4 @@ pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};
 pub use shard::Shard;
 pub use state::{ApplyError, RestoreError, Snapshot, Survey};
-pub use status::{Leftovers, SessionStatus, Status};
+pub use status::{Leftovers, Obstacle, SessionStatus, Status};

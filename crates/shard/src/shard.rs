@@ -20,7 +20,7 @@ use crate::leader::{Headroom, Leader, View};
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
-use crate::status::{self, Leftovers, SessionStatus, Status};
+use crate::status::{self, Leftovers, Obstacle, SessionStatus, Status};
 use crate::surveys::Surveys;
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
@@ -392,6 +392,11 @@ impl Shard {
 impl Shard {
     pub fn status(&self) -> Status {
         Status::of(&self.state, self.leader.as_ref())
+    }
+
+    /// Only a leader knows of any.
+    pub fn obstacles(&self) -> Vec<Obstacle> {
+        self.leader.as_ref().map(|leader| Obstacle::some_of(&self.state, leader)).unwrap_or_default()
     }
 
     pub fn sessions(&self) -> Vec<SessionStatus> {

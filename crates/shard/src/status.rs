@@ -56,6 +56,13 @@ pub struct SessionStatus {
     pub silent_for: Duration,
 }
 
+/// What keeps one client's calls or saves waiting, though its shard serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    Store { label: String, why: String },
+    OtherShards { label: String },
+}
+
 /// Work in progress. All of it is zero on a shard that has been left in peace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leftovers {
@@ -103,6 +110,21 @@ impl SessionStatus {
             SessionStatus { id, label, saved, changes, last_dir, recalled_for, connected, silent_for }
         });
         all.collect()
+    }
+}
+
+impl Obstacle {
+    /// A whole farm may have the same.
+    const MAX_OF_A_KIND: usize = 3;
+
+    pub(crate) fn some_of(state: &State, leader: &Leader) -> Vec<Obstacle> {
+        let label = |id| Some(state.sessions().get(id)?.label().into());
+        let store = leader
+            .store_troubles()
+            .filter_map(|(id, why)| Some(Obstacle::Store { label: label(id)?, why: why.into() }));
+        let shards =
+            leader.stuck_in_vetting().filter_map(|id| Some(Obstacle::OtherShards { label: label(id)? }));
+        store.take(Self::MAX_OF_A_KIND).chain(shards.take(Self::MAX_OF_A_KIND)).collect()
     }
 }
 

@@ -40,6 +40,7 @@ impl Cue {
             | Request::Stranded
             | Request::Ping
             | Request::Bookmark(_)
+            | Request::StoreTrouble(_)
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }

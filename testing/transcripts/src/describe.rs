@@ -97,6 +97,7 @@ impl Paths {
                 format!("restate: {}", shorten(names.collect()).join("; "))
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
+            Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
             Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
             Request::Withdraw { .. } => "answer that query now".to_owned(),

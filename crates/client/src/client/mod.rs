@@ -204,6 +204,11 @@ impl Client {
         self.base.sessions.report_damage(&mut self.base.rt, pack);
     }
 
+    /// Tells operators why the object store keeps this client waiting, or that it no longer does. Repeat it for new leaders.
+    pub fn report_store_trouble(&mut self, why: Option<&str>) {
+        self.base.sessions.report_store_trouble(&mut self.base.rt, why);
+    }
+
     pub fn on_timer(&mut self, now: Now) {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();

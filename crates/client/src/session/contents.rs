@@ -116,6 +116,14 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn report_store_trouble(&self, rt: &mut Runtime, why: Option<&str>) {
+        let why = why.map(|it| &it[..it.floor_char_boundary(deputy_proto::MAX_TROUBLE_BYTES)]);
+        for shard in self.shards().filter(|&shard| self[shard].link.is_attached()) {
+            let request = Request::StoreTrouble(why.map(str::to_owned));
+            rt.emit(Event::Send { server: self[shard].link.server(), shard, request });
+        }
+    }
+
     /// Fills in the pieces whose packs are here, and may never be anywhere else.
     pub(crate) fn with_unsaved_bytes(&self, shard: ShardId, pieces: Vec<Piece>) -> Vec<Piece> {
         let (session, mut filled) = (&self[shard], Vec::with_capacity(pieces.len()));

@@ -125,3 +125,25 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     assert!(!cluster.layout.root().join("store").exists());
     succeed(&mut cluster.command("fsck"));
 }
+
+#[test]
+fn status_names_a_mount_that_the_store_refuses_until_its_keys_work_again() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+    let (file, keys) = (cluster.mount(0).join("file"), cluster.layout.root().join("credentials/store.toml"));
+    let valid = fs::read_to_string(&keys).unwrap();
+    let status = || cluster.command("status --no-store").output().unwrap();
+    fs::write(&keys, valid.replace(SECRET_ACCESS_KEY, "revoked")).unwrap();
+    // Keys are read again once they are a second old.
+    thread::sleep(std::time::Duration::from_secs(1));
+    fs::write(file, Vec::from_iter((0..100_000).map(|_| fastrand::u8(..)))).unwrap();
+    let mount = cluster.mount(0);
+    let sync = thread::spawn(move || syncfs(&mount));
+    eventually("status gives the mount's reason", || {
+        let said = String::from_utf8(status().stdout).unwrap();
+        said.lines().any(|it| it.contains("is waiting for the object store") && it.contains("403"))
+    });
+    fs::write(&keys, valid).unwrap();
+    sync.join().unwrap().unwrap();
+    eventually("status is healthy", || status().status.success());
+}

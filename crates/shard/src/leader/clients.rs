@@ -22,6 +22,8 @@ struct Client {
     /// The credit that it was last told.
     credit: u32,
     allowance: Allowance,
+    /// What it has last said of the object store on this connection.
+    store_trouble: Option<String>,
 }
 
 impl Clients {
@@ -47,6 +49,7 @@ impl Clients {
     pub(super) fn attach(&mut self, conn: ConnId, session: SessionId) {
         self.disconnect(conn);
         let client = self.all.entry(session).or_default();
+        client.store_trouble = None;
         client.conn.replace(conn).and_then(|old| self.by_conn.remove(&old));
         self.by_conn.insert(conn, session);
     }
@@ -59,6 +62,16 @@ impl Clients {
 
     pub(super) fn remove(&mut self, session: SessionId) {
         self.all.remove(&session).and_then(|client| self.by_conn.remove(&client.conn?));
+    }
+
+    pub(super) fn set_store_trouble(&mut self, session: SessionId, why: Option<String>) {
+        self.all.entry(session).and_modify(|client| client.store_trouble = why);
+    }
+
+    pub(super) fn store_troubles(&self) -> impl Iterator<Item = (SessionId, &str)> {
+        self.all
+            .iter()
+            .filter_map(|(&id, client)| Some((id, client.conn.and(client.store_trouble.as_deref())?)))
     }
 
     pub(super) fn headroom(&self) -> Headroom {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use deputy_index::Event;
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    MAX_PREFETCH, MAX_RESIDENT_READ, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request,
-    SessionId,
+    MAX_PREFETCH, MAX_RESIDENT_READ, MAX_TROUBLE_BYTES, Principal, Query, QueryId, RANGE_SIZE, Refusal,
+    Reply, Request, SessionId,
 };
 
 use super::birth::Birth;
@@ -58,6 +58,10 @@ impl Leader {
             }
             (Request::Damaged { pack }, _) => {
                 self.suspect(pack, state, out);
+                return None;
+            }
+            (Request::StoreTrouble(why), session) => {
+                self.clients.set_store_trouble(session?, why);
                 return None;
             }
             (_, None) => return Some(Reply::NotLeader { leader: None, hello: None }),
@@ -188,6 +192,7 @@ impl Leader {
 fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
     match request {
         Request::Hello { label, .. } if label.len() > MAX_LABEL_BYTES => Some("the label is too long"),
+        Request::StoreTrouble(Some(why)) if why.len() > MAX_TROUBLE_BYTES => Some("the report is too long"),
         Request::Goodbye { unused, .. } if unused.len() > state.limits().number_grants_per_session => {
             Some("too many unused ranges")
         }

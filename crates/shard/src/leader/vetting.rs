@@ -29,6 +29,8 @@ use crate::output::Output;
 use crate::state::State;
 
 const OVERDUE: Duration = Duration::from_millis(400);
+/// No election takes so long.
+const STUCK: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Vetting {
@@ -70,6 +72,10 @@ impl Vetting {
         BTreeSet::from_iter(preparers.chain(self.lines.sessions()))
             .into_iter()
             .filter(move |&id| self.awaited_by(now, id, state).is_some_and(is_overdue))
+    }
+
+    pub(super) fn stuck(&self, now: Instant) -> impl Iterator<Item = SessionId> {
+        self.lines.standstills().filter(move |&(_, since)| now.since(since) >= STUCK).map(|(id, _)| id)
     }
 
     fn awaited_by(&self, now: Instant, session: SessionId, state: &State) -> Option<(ShardId, Instant)> {

@@ -40,6 +40,11 @@ impl Lines {
         self.all.keys().copied().collect()
     }
 
+    /// Since when each has not moved.
+    pub(super) fn standstills(&self) -> impl Iterator<Item = (SessionId, Instant)> {
+        self.all.iter().map(|(&session, line)| (session, line.since))
+    }
+
     #[inline]
     pub(super) fn must_wait(&self, session: SessionId, command: &Command, state: &State) -> bool {
         matches!(command, Command::Vetted { .. })
