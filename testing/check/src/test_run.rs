@@ -86,6 +86,7 @@ fn run_in(dir: PathBuf, report: &Report, args: &RunArgs) -> anyhow::Result<()> {
     if let Err(error) = test_run.conduct(Storms::new(args.seed, args.size, &args.storms)) {
         test_run.failures.push(format!("{error:#}"));
     }
+    test_run.failures.extend(test_run.rig.oversteps());
     let TestRun { dir, rig, injector, mut actors, failures, .. } = test_run;
     actors.iter_mut().for_each(|(_, child)| drop(child.kill()));
     // An actor that hangs in a call can die only once its mount has.

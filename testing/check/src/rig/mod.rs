@@ -9,6 +9,7 @@ mod janitor;
 mod keys;
 mod network;
 mod operator;
+mod oversteps;
 mod shared_packs;
 mod store;
 
@@ -215,6 +216,11 @@ impl Rig {
 
     pub(crate) fn log(&self, node: Node) -> PathBuf {
         self.dir.join(format!("log/{node}.log"))
+    }
+
+    /// What the servers have logged of evictions for overstepping. Every mount here is honest, so no fault excuses one.
+    pub(crate) fn oversteps(&self) -> Vec<String> {
+        self.size.all_servers().flat_map(|server| oversteps::in_log(&self.log(server))).collect()
     }
 
     pub(crate) fn pid(&self, node: Node) -> Option<u32> {

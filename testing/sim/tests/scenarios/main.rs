@@ -24,6 +24,7 @@ mod outages;
 mod owners;
 mod parts;
 mod patience;
+mod rearranging;
 mod recall;
 mod replay;
 mod rivals;
@@ -150,13 +151,17 @@ fn every_moment() -> impl Iterator<Item = Duration> {
 const LOST: FsResult<()> = Err(FsError::Lost);
 
 /// Makes a directory in the root whose entries are on shard 1, with the file `f` in it. Returns its name.
-fn remote_dir(world: &mut World, (user, maker): (ClientId, ClientId)) -> String {
+fn remote_dir(world: &mut World, clients: (ClientId, ClientId)) -> String {
+    dir_on(world, clients, ShardId(1), "remote")
+}
+
+fn dir_on(world: &mut World, (user, maker): (ClientId, ClientId), shard: ShardId, prefix: &str) -> String {
     let is_remote = |dir: &String| {
         let (name, file) = (dir.clone(), format!("{dir}/f"));
         must(world, maker, async move |fs| fs.mkdir(&name).await);
-        must(world, user, async move |fs| fs.touch(&file).await).origin() == ShardId(1)
+        must(world, user, async move |fs| fs.touch(&file).await).origin() == shard
     };
-    (0..100).map(|number| format!("remote{number}")).find(is_remote).expect("directories spread")
+    (0..100).map(|number| format!("{prefix}{number}")).find(is_remote).expect("directories spread")
 }
 
 /// Has the first page of `d/old` read, in the one way that reserves nothing.
