@@ -8,7 +8,7 @@ Found by a tester of the store, with MinIO, Garage and SeaweedFS. A tester of th
 
 **The fix** (`packs/src/unreadable.rs`). An object is damaged if nine reads in a row are broken off, or give 500 or a disk's `EIO`, and between each two the store takes and gives back a new object as large as the read.
 Throttling, refusals, a gateway's errors and timeouts never count. Every read still asks the store, so the verdict ends by itself. Compaction leaves such a pack alone; a mend replaces it only by a copy that has every hash.
-Marks get no such verdict, since damaged ones count as empty. Unreadable ones are passed over only if a newer object of their server was read whole.
+Marks have [stricter rules](bug-bad-byte-in-the-marks.md).
 
 | Other witness | Why not |
 |---|---|

@@ -491,3 +491,15 @@ fn other_names_do_not_wait_for_a_shard_that_is_down_above_a_moved_directory() {
     world.run_for(millis(50));
     assert_only_changed_names_wait(&mut world, (a, b), [place(inner, "sub"), place(near, "n2")]);
 }
+
+#[test]
+fn a_leader_reports_a_change_for_as_long_as_it_waits_for_another_shard() {
+    let (mut world, a, _) = two_trees(millis(1));
+    let obstacles = |world: &World| Vec::from_iter(world.shards().flat_map(|it| world.shard(it).obstacles()));
+    world.set_notes_lost(true);
+    let sync = world.spawn(a, async |fs| fs.rename("d/n0", "far/n0").await.and(fs.syncfs().await));
+    world.run_for(secs(12));
+    assert!(matches!(obstacles(&world)[..], [deputy_shard::Obstacle::OtherShards { .. }, ..]));
+    world.heal();
+    assert_eq!((world.join(sync), evictions(&mut world), obstacles(&world)), (Ok(()), 0, Vec::new()));
+}
