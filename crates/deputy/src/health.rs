@@ -244,7 +244,7 @@ impl Health {
             Obstacle::Store { label, why } => (
                 format!("mount {label:?} is waiting for the object store: {why:?}"),
                 "If the store works for others, check that machine's route to it, its store.toml, and the store's \
-                 limits for its keys. Until then it is evicted if another mount needs its unsaved work",
+                 limits for its keys. Until then it may be evicted if another mount needs its unsaved work",
             ),
             Obstacle::OtherShards { label } => (
                 format!("a change of mount {label:?} has long been waiting for another shard"),

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::agent::{Agent, CallResult, Notice, Output};
 use crate::clock::now;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Stored};
 
 const CLIENT: ClientKey = ClientKey(0);
 /// Most calls hold the lock for less than a microsecond, and sleeping for it costs about as much as this many tries.
@@ -73,6 +73,8 @@ impl Driver {
         on_stakes: impl FnMut(Stakes) + Send + 'static,
     ) -> io::Result<Driver> {
         let mailbox = Mailbox::new(dialer.waker());
+        let address = mailbox.address(CLIENT);
+        packs.relay_through(move |part| address.post(Stored::ToRelay(part)));
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
         let state = State {
             agent,
@@ -277,8 +279,12 @@ impl State {
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
         let now = now();
         while let Some(event) = dialer.poll_event() {
-            if let DialEvent::Stamp(stamp) = event {
-                self.agent.packs().expect_stamp(stamp);
+            match event {
+                DialEvent::Stamp(stamp) => self.agent.packs().expect_stamp(stamp),
+                DialEvent::Reply { reply: deputy_proto::Reply::Relayed { number, is_taken }, .. } => {
+                    self.agent.packs().on_relayed(number, is_taken)
+                }
+                _ => {}
             }
             self.agent.tell(|core| match event {
                 DialEvent::Reply { server, shard, reply, .. } => {

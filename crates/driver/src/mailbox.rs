@@ -8,14 +8,21 @@ use bytes::Bytes;
 use deputy_client::{CallId, Hashed};
 use deputy_net::{ClientKey, Waker};
 use deputy_packs::ReadError;
-use deputy_proto::PackId;
+use deputy_proto::{PackId, RelayPart};
 
 use crate::read::Attempt;
 
 pub(crate) enum Stored {
     Hashed(Hashed),
     Uploaded(PackId),
-    Fetched { id: CallId, attempt: Attempt, index: usize, result: Result<Bytes, ReadError> },
+    /// The store refuses this upload.
+    ToRelay(RelayPart),
+    Fetched {
+        id: CallId,
+        attempt: Attempt,
+        index: usize,
+        result: Result<Bytes, ReadError>,
+    },
 }
 
 pub(crate) struct Mailbox {

@@ -25,6 +25,7 @@ mod noticeboard;
 mod packs;
 mod parts;
 mod read_back;
+mod relay;
 mod retry;
 mod rewrite;
 mod round;

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, SessionId, ShardId, Stamp};
+use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, Stamp};
 use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use lru::LruCache;
@@ -28,6 +28,7 @@ use crate::format::{BLOCK_BYTES, Block, blocks_of};
 use crate::hedge::Hedge;
 use crate::key::{Key, NewKey, TryId};
 use crate::parts::{Parts, join};
+use crate::relay::Relay;
 use crate::retry::Outage;
 use crate::store::Objects;
 use crate::tries::Failure;
@@ -43,6 +44,8 @@ const MAX_URGENT_UPLOADS: usize = 48;
 const MAX_REPEATS: usize = 48;
 /// A try is stuck if it has taken this many times as long as a repeat of any pack took, for each byte if it has more.
 const STUCK_FACTOR: u32 = 4;
+/// So many uploads are repeated after one has been relayed.
+const RELAYED_AHEAD: usize = 4;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
 /// Packs whose places are remembered, unless they are whole in their first tries.
@@ -116,6 +119,7 @@ impl Packs {
             compute_turns: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
             hedge: Hedge::new(),
             outage: Outage::default(),
+            relay: Relay::new(),
             state,
         };
         Packs { inner: Arc::new(inner), store }
@@ -161,6 +165,15 @@ impl Packs {
     /// If the repeat ends first, all other uploads that it shows to be stuck are repeated too. After an outage there may be dozens.
     pub fn upload_again(&self, pack: PackId) {
         self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.repeat.notify_waiters());
+    }
+
+    /// From now on a [repeat](Self::upload_again) that an S3 service refuses is given to `send`, part by part. Only the first call counts.
+    pub fn relay_through(&self, send: impl Fn(RelayPart) + Send + Sync + 'static) {
+        self.inner.relay.connect(Box::new(send));
+    }
+
+    pub fn on_relayed(&self, number: u64, is_taken: bool) {
+        self.inner.relay.on_answer(number, is_taken);
     }
 
     /// Why some upload or fetch has been waiting for a while, if one has.
@@ -232,6 +245,7 @@ struct Inner {
     compute_turns: Semaphore,
     hedge: Hedge,
     outage: Outage,
+    relay: Relay,
     state: Arc<Mutex<State>>,
 }
 
@@ -336,18 +350,37 @@ impl Inner {
     /// Tries once each time that it is `asked`, if there is a free turn. Returns when one of those tries has worked.
     async fn put_again(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
         tokio::time::sleep(REPEAT_AFTER).await;
+        let relaying = Semaphore::new(1);
         let try_once = |()| async {
             let (turn, began) = (self.repeat_turns.try_acquire().ok()?, Instant::now());
             self.state.lock().counters.repeats += 1;
             self.state.lock().note_try(pack);
-            let stored = Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await.ok()?;
+            let stored = Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await;
             drop(turn);
-            self.state.lock().repeat_stuck_uploads(parts.len(), began.elapsed());
-            Some(stored)
+            if stored.is_err() && self.objects.is_service() {
+                let _only_one = relaying.try_acquire().ok()?;
+                return self.put_through_a_server(pack, parts).await;
+            }
+            stored.ok().inspect(|_| self.state.lock().repeat_stuck_uploads(parts.len(), began.elapsed()))
         };
         let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
         let mut stored = requests.map(try_once).buffer_unordered(MAX_REPEATS).filter_map(ready).boxed();
         stored.next().await.expect("requests never end")
+    }
+
+    async fn put_through_a_server(&self, pack: PackId, parts: &Parts) -> Option<Encoded> {
+        self.relay.carry(pack, parts).await.then(|| {
+            // The next few are likely to be refused too, and whoever has waited for this one may need them.
+            let state = self.state.lock();
+            let mut later = Vec::from_iter(state.uploading.iter().filter(|(it, _)| {
+                (it.shard, it.session) == (pack.shard, pack.session) && it.whole().batch > pack.whole().batch
+            }));
+            later.sort_by_key(|(it, _)| it.whole().batch);
+            later.iter().take(RELAYED_AHEAD).for_each(|(_, upload)| upload.repeat.notify_waiters());
+            drop(state);
+            // Nothing has this key, so in a new era the pack is written again.
+            Encoded::new(&self.objects, NewKey::later(pack, &[]).key(), parts)
+        })
     }
 
     fn cached(self: &Arc<Inner>, state: &mut State, id: SegmentId) -> Option<Arc<Segment>> {

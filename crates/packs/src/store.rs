@@ -202,10 +202,15 @@ impl Objects {
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
-        if !key.is_first() && matches!(self.backend, Backend::Bucket(_)) {
+        if !key.is_first() && self.is_service() {
             self.wait_until_listed(key).await?;
         }
         Ok(key)
+    }
+
+    /// Unlike a directory, that has late listings, and rights and limits for each user.
+    pub(crate) fn is_service(&self) -> bool {
+        matches!(self.backend, Backend::Bucket(_))
     }
 
     /// Readers find a later try only by a listing, which may lag. It may also have been collected already.

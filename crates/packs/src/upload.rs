@@ -20,7 +20,7 @@ pub(crate) struct Encoded {
 }
 
 impl Encoded {
-    fn new(objects: &Objects, key: Key, parts: &Parts) -> Encoded {
+    pub(crate) fn new(objects: &Objects, key: Key, parts: &Parts) -> Encoded {
         let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
         let (layout, seed, mut contents) = (Layout::whole(len), objects.checksum_seed(key), parts.reader());
         let ids = (0..layout.block_count().div_ceil(SEGMENT_BLOCKS))

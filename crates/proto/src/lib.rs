@@ -21,6 +21,7 @@ mod open_mode;
 mod parts;
 pub mod probe;
 mod record;
+mod relay;
 mod resident;
 mod right;
 mod sharing;
@@ -55,6 +56,7 @@ pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use parts::{Bulk, PART_BYTES, Part, Parts};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Portion, Record, Removal};
+pub use relay::{RELAY_PART_BYTES, RelayPart};
 pub use resident::{
     BLOCK_BYTES, FULL_RESIDENT_PACK, MAX_RESIDENT_BYTES, MAX_RESIDENT_READ, PackRange,
     RESIDENT_PACK_OPEN_FOR, Residence, Resident,

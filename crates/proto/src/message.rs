@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Attr, Bulk, Chunk, ChunkHash, ClusterIdentity, DecodeError, EarlyGrant, EarlyGrantId, Entries, Finding,
     Grant, Ino, Inquiry, Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange,
-    Part, QueryId, Question, QuestionId, Recall, Record, Residence, Seq, ServerId, SessionId, ShardId, TxnId,
-    Vote, Whereabouts, Xattrs,
+    Part, QueryId, Question, QuestionId, Recall, Record, RelayPart, Residence, Seq, ServerId, SessionId,
+    ShardId, TxnId, Vote, Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -126,6 +126,8 @@ pub enum Request {
     },
     /// To every leader, for operators alone: why the client is waiting for the object store, or that it no longer is. No reply comes.
     StoreTrouble(Option<String>),
+    /// To the leader of the pack's shard.
+    Relay(Box<RelayPart>),
 }
 
 impl Request {
@@ -353,6 +355,11 @@ pub enum Reply {
         ino: Ino,
         number: u64,
         saved: Box<Glimpse>,
+    },
+    /// Answers a [`Request::Relay`]. The last part `is_taken` only if the store has confirmed the pack.
+    Relayed {
+        number: u64,
+        is_taken: bool,
     },
 }
 

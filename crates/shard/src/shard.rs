@@ -179,7 +179,7 @@ impl Shard {
     /// Ends an [`Output::Shelve`].
     pub fn on_shelved(&mut self, pack: PackId, is_durable: bool) {
         if let Some(leader) = &mut self.leader {
-            leader.on_shelved(pack, is_durable);
+            leader.on_shelved(pack, is_durable, &mut self.outputs);
         }
     }
 

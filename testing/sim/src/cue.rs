@@ -41,6 +41,7 @@ impl Cue {
             | Request::Ping
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)
+            | Request::Relay(_)
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }

@@ -98,6 +98,7 @@ impl Paths {
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
+            Request::Relay(part) => format!("relay {}", part.contents.pack),
             Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
             Request::Withdraw { .. } => "answer that query now".to_owned(),
@@ -221,6 +222,7 @@ impl Paths {
             Reply::Part { .. } => "a part of the answer".to_owned(),
             Reply::Prepared { batch, .. } => format!("prepared batch {batch}"),
             Reply::CheckLock(_) => "does your lock stand?".to_owned(),
+            Reply::Relayed { is_taken, .. } => format!("relayed: {is_taken}"),
             Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),

@@ -209,6 +209,16 @@ impl Client {
         self.base.sessions.report_store_trouble(&mut self.base.rt, why);
     }
 
+    /// Sends `part` to the leader of its pack's shard, if there is one. The answer is not for the core.
+    pub fn relay(&mut self, part: deputy_proto::RelayPart) {
+        let shard = part.contents.pack.shard;
+        self.base.sessions.send_if_attached(
+            &mut self.base.rt,
+            shard,
+            deputy_proto::Request::Relay(part.into()),
+        );
+    }
+
     pub fn on_timer(&mut self, now: Now) {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();

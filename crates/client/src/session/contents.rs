@@ -99,9 +99,13 @@ impl Sessions {
     }
 
     fn send_to_index(&self, rt: &mut Runtime, request: Request) {
-        let link = &self[INDEX_SHARD].link;
+        self.send_if_attached(rt, INDEX_SHARD, request);
+    }
+
+    pub(crate) fn send_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {
+        let link = &self[shard].link;
         if link.is_attached() {
-            rt.emit(Event::Send { server: link.server(), shard: INDEX_SHARD, request });
+            rt.emit(Event::Send { server: link.server(), shard, request });
         }
     }
 
@@ -118,9 +122,8 @@ impl Sessions {
 
     pub(crate) fn report_store_trouble(&self, rt: &mut Runtime, why: Option<&str>) {
         let why = why.map(|it| &it[..it.floor_char_boundary(deputy_proto::MAX_TROUBLE_BYTES)]);
-        for shard in self.shards().filter(|&shard| self[shard].link.is_attached()) {
-            let request = Request::StoreTrouble(why.map(str::to_owned));
-            rt.emit(Event::Send { server: self[shard].link.server(), shard, request });
+        for shard in self.shards() {
+            self.send_if_attached(rt, shard, Request::StoreTrouble(why.map(str::to_owned)));
         }
     }
 

@@ -147,3 +147,34 @@ fn status_names_a_mount_that_the_store_refuses_until_its_keys_work_again() {
     sync.join().unwrap().unwrap();
     eventually("status is healthy", || status().status.success());
 }
+
+/// The long timeout lets a starved machine do the relaying in time. Without that it only puts the eviction off.
+#[test]
+fn a_mount_that_the_store_alone_refuses_saves_through_a_server_when_another_needs_its_work() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1 --recall-timeout 60s");
+    let (refuser, mut description) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.description());
+    let deputy_cluster::Store::S3 { endpoint, .. } = &mut description.store else { unreachable!() };
+    *endpoint = Some(format!("http://{}", refuser.local_addr().unwrap()));
+    thread::spawn(move || refuser.incoming().for_each(drop));
+    let own = cluster.layout.root().join("refused.toml");
+    description.save(&own).unwrap();
+    fs::create_dir(cluster.mount(1)).unwrap();
+    let mut mount = Command::new(DEPUTY);
+    mount.arg("mount").arg(cluster.mount(1)).arg("--cluster").arg(own);
+    cluster.start(Node::Mount(1), mount);
+    eventually("it has mounted", || cluster.log(Node::Mount(1)).contains(" mounted "));
+
+    let bytes = Vec::from_iter((0..20_000_001).map(|_| fastrand::u8(..)));
+    let ([theirs, ours], written) = ([0, 1].map(|k| cluster.mount(k).join("file")), bytes.clone());
+    // It may have to wait for its uploads, and those wait until the other mount looks.
+    let writer = thread::spawn(move || fs::write(ours, written));
+    while !writer.is_finished() {
+        thread::sleep(std::time::Duration::from_millis(200));
+        _ = fs::metadata(&theirs);
+    }
+    writer.join().unwrap().unwrap();
+    assert!(fs::read(theirs).unwrap() == bytes);
+    syncfs(&cluster.mount(1)).unwrap();
+    succeed(&mut cluster.command("fsck"));
+}

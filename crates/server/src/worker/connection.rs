@@ -208,7 +208,7 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) | Request::Bookmark(_) | Request::Resized { .. } => 1,
-        Request::StoreTrouble(_) => 1,
+        Request::StoreTrouble(_) | Request::Relay(_) => 1,
         Request::Find { .. } | Request::Offer { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),

@@ -77,6 +77,9 @@ impl Leader {
                 self.arbiter.on_restated(state, session, grants);
                 return None;
             }
+            (Request::Relay(part), Some(session)) => {
+                return self.relays.on_part(self.liveness.now(), (conn, session), *part, state, out);
+            }
             (Request::SentBefore(through), Some(session)) => {
                 self.shelving.on_sent_before(session, through);
                 return None;

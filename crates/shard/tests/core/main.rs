@@ -9,6 +9,7 @@ mod locks;
 mod overrides;
 mod pins;
 mod queueing;
+mod relays;
 mod rig;
 mod rights;
 mod settings;

@@ -1,0 +1,96 @@
+//! Packs that the leader writes to the object store for clients that it refuses.
+//!
+//! Each is a later try with a key of its own, like a client's repeat. So nothing is logged, and one that lands late is only garbage.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{Instant, PackId, RELAY_PART_BYTES, RelayPart, Reply, Resident, SessionId};
+
+use crate::output::{ConnId, Output};
+use crate::state::State;
+
+/// For all together. Each counts as at least one whole part.
+const MAX_BYTES: usize = 32 << 20;
+/// A pack whose next part takes longer is dropped.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Relays(BTreeMap<PackId, Relay>);
+
+struct Relay {
+    bytes: usize,
+    stage: Stage,
+}
+
+enum Stage {
+    Arriving {
+        parts: Vec<Resident>,
+        until: Instant,
+    },
+    /// With where its last part came from.
+    Writing {
+        conn: ConnId,
+        number: u64,
+    },
+}
+
+impl Relays {
+    /// Returns the answer, unless that waits for the store.
+    pub(super) fn on_part(
+        &mut self,
+        now: Instant,
+        (conn, session): (ConnId, SessionId),
+        RelayPart { number, pack_bytes, contents }: RelayPart,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Reply> {
+        let (pack, bytes) = (contents.pack, pack_bytes as usize);
+        let earlier =
+            is_unsaved_upload(pack, session, state).then(|| self.take_parts_before(&contents, bytes));
+        let Some(mut parts) = earlier.flatten() else {
+            return Some(Reply::Relayed { number, is_taken: false });
+        };
+        parts.push(contents);
+        if parts.len() * RELAY_PART_BYTES < bytes {
+            self.0.insert(pack, Relay { bytes, stage: Stage::Arriving { parts, until: now + PATIENCE } });
+            return Some(Reply::Relayed { number, is_taken: true });
+        }
+        self.0.insert(pack, Relay { bytes, stage: Stage::Writing { conn, number } });
+        out.push_back(Output::Shelve { pack, is_first: false, contents: parts });
+        None
+    }
+
+    /// `None` unless `part` is the next of a pack of so many `bytes`, or the first of one that there is room for.
+    fn take_parts_before(&mut self, part: &Resident, bytes: usize) -> Option<Vec<Resident>> {
+        if let Some(Relay { stage: Stage::Writing { .. }, .. }) = self.0.get(&part.pack) {
+            return None;
+        }
+        let parts = match self.0.remove(&part.pack) {
+            Some(Relay { stage: Stage::Arriving { parts, .. }, .. }) if part.offset > 0 => parts,
+            _ => Vec::new(),
+        };
+        let (offset, held) =
+            (parts.len() * RELAY_PART_BYTES, self.0.values().map(|it| it.bytes.max(RELAY_PART_BYTES)));
+        let fits = part.offset as usize == offset
+            && part.bytes.len() == bytes.checked_sub(offset)?.min(RELAY_PART_BYTES);
+        (fits && held.sum::<usize>() + bytes <= MAX_BYTES).then_some(parts)
+    }
+
+    /// Returns the answer, if `pack` was being written for a client.
+    pub(super) fn on_written(&mut self, pack: PackId, is_durable: bool) -> Option<Output> {
+        let Stage::Writing { conn, number } = self.0.get(&pack)?.stage else { return None };
+        self.0.remove(&pack);
+        Some(Output::Reply { conn, reply: Reply::Relayed { number, is_taken: is_durable } })
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.0.retain(|_, relay| !matches!(relay.stage, Stage::Arriving { until, .. } if until < now));
+    }
+}
+
+fn is_unsaved_upload(pack: PackId, session: SessionId, state: &State) -> bool {
+    (pack.shard, pack.session) == (state.id(), session)
+        && [pack.whole(), pack.whole().remainder()].contains(&pack)
+        && state.sessions().get(session).is_some_and(|it| it.saved() < pack.whole().batch)
+}
