@@ -1,7 +1,7 @@
 //! Honest moves of directories that look like a liar's. Every world fails if a shard evicts anybody for overstepping.
 
 use deputy_client::{NewInode, Victim};
-use deputy_proto::{Ino, Kind, OpenMode};
+use deputy_proto::{Ino, Kind, Note, OpenMode};
 use deputy_sim::{millis, place};
 
 use super::*;
@@ -72,23 +72,41 @@ fn two_mounts_each_turn_a_parent_and_child_round_while_they_move_directories_bel
 
 #[test]
 fn a_move_behind_an_upload_is_no_cycle_though_another_mount_has_since_swapped_its_ends() {
-    for upload in (0..60).map(|step| millis(10 * step)) {
+    for (here, there) in [(1, 2), (2, 1)] {
         let (mut world, a, b) = cluster_with(sharded(4), |_| ());
-        let (top, [x, r, q, _, to, z]) =
-            tree_on(&mut world, (b, a), 1, ["x", "x/r", "x/r/q", "a", "a/to", "z"]);
-        let (other, []) = tree_on(&mut world, (b, a), 2, []);
-        world.script_store([upload; 20]);
+        let paths = ["p", "p/x", "p/x/r", "p/x/r/q", "s", "s/a", "s/a/to", "z"];
+        let (_, [p, x, r, q, s, _, to, z]) = tree_on(&mut world, (b, a), here, paths);
+        let (other, []) = tree_on(&mut world, (b, a), there, []);
+        world.script_store([secs(1); 20]);
         must(&mut world, a, async move |fs| {
             let file = fs.open(fs.make(place(x, "result"), NewInode::File).await?).await?;
             fs.append(file, vec![1; 3000]).await.and(fs.close(file).await)?;
-            mv(&fs, (top, "x"), (to, "x")).await
+            mv(&fs, (p, "x"), (to, "x")).await
         });
+        // While their first transaction waits, the other moves gather in a second.
+        world.set_notes_lost(true);
         let theirs = world.spawn(b, async move |fs| {
             mv(&fs, (z, "f"), (other, "g")).await?;
+            fs.sleep(millis(150)).await;
+            mv(&fs, (s, "f"), (other, "h")).await?;
             mv(&fs, (r, "q"), (z, "q")).await?;
-            mv(&fs, (top, "a"), (q, "a")).await.and(fs.syncfs().await)
+            mv(&fs, (s, "a"), (q, "a")).await?;
+            for number in 0..40 {
+                fs.make(place(other, &format!("out{number}")), NewInode::File).await?;
+            }
+            fs.syncfs().await
         });
-        assert_eq!((syncfs(&mut world, a), world.join(theirs), evictions(&mut world)), (Ok(()), Ok(()), 0));
+        let ours = world.spawn(a, async |fs| fs.syncfs().await);
+        world.run_for(millis(200));
+        // That is still prepared when the upload ends.
+        let first = std::cell::OnceCell::new();
+        world.lose_notes(
+            move |note| matches!(note, Note::Decided { txn, .. } if first.get_or_init(|| *txn) != txn),
+        );
+        world.run_for(millis(1300));
+        assert!(world.shard(ShardId(here)).leftovers().prepared > 0);
+        world.heal();
+        assert_eq!((world.join(ours), world.join(theirs), evictions(&mut world)), (Ok(()), Ok(()), 0));
         world.audit();
     }
 }
