@@ -92,7 +92,7 @@ fn a_move_behind_an_upload_is_no_cycle_though_another_mount_has_since_swapped_it
             mv(&fs, (r, "q"), (z, "q")).await?;
             mv(&fs, (s, "a"), (q, "a")).await?;
             for number in 0..40 {
-                fs.make(place(other, &format!("out{number}")), NewInode::File).await?;
+                fs.make(place(other, format!("out{number}")), NewInode::File).await?;
             }
             fs.syncfs().await
         });
