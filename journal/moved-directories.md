@@ -78,14 +78,15 @@ To keep them, the kernel would have to follow the other mount's move between the
 
 ## A cycle that the notes miss
 
-Seed 51 fails at df307576, on a rename's `Within` sighting. Later commits shift the seed, but mend nothing. The oracle is right: the kernel gave `EINVAL` for moving a directory into itself, though that directory was empty.
+Seed 51 fails at df307576, on a rename's `Within` sighting. The next commits shifted the seed, but mended nothing. The oracle is right: the kernel gave `EINVAL` for moving a directory into itself, though that directory was empty.
 The target was not, so the right answer there was `ENOTEMPTY`. With a free name, the rename should succeed. This is a gap in the cure of 90850aee, whose stricter oracle shows it.
 
 Two nodes of one directory were noted under one name. A lookup had displaced one, which was still a thread's working directory. Then the mount itself moved that name to another parent.
 The kernel moved only the dentry that it had found. `Nodes::renamed` can't tell which that is, so it retired both nodes, but also noted both at the new place alone.
 When the thread renamed the old parent into its working directory, the kernel still had the one below the other. `steps_between` went by the notes and found no cycle, so no step was looked up. Printing the notes during the replay confirmed this.
 
-The likely cure, not tried: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` would then find the stale step, and the cycle would be broken like any other, with the same cost to mounts below.
+The cure: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` then finds the stale step, and the cycle is broken like any other, with the same cost to mounts below.
+The simulator's `a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has_moved_out` stages it, and fails as that seed did without the cure.
 Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
 
 ## What is left
