@@ -22,6 +22,8 @@ const HOLD_INTERVAL: Duration = Duration::from_millis(10);
 /// Between one `stat` that the kernel has discarded and the next.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const FAILURE_INTERVAL: Duration = Duration::from_secs(1);
+/// The round may be waiting for somebody who waits for the lock.
+const SETATTR_PATIENCE: Duration = Duration::from_millis(250);
 /// A fence is taken to be behind another's lock once it has been found waiting for one this many times in a row.
 const FENCE_LOOKS: u32 = 3;
 
@@ -133,6 +135,18 @@ impl<H: Host> Server<H> {
         }
     }
 
+    /// A setattr that brings a larger size goes on to zero the last page, whose fill would have to be refused. But it has the inode's
+    /// lock, and so keeps away the writes that have each `stat` discarded. Returns whether that was enough.
+    async fn settle_under_lock(&self, ino: Ino) -> bool {
+        if !self.inspect_cache(|cache| cache.has_read_pages(ino)) {
+            return false;
+        }
+        let Some(ticket) = self.inspect_cache(|cache| cache.hold_for_size(ino)) else { return true };
+        let (settled, patience) =
+            (pin!(self.hold_unless(ticket, || false)), pin!(self.host.sleep(SETATTR_PATIENCE)));
+        matches!(select(settled, patience).await, Either::Left(_))
+    }
+
     /// For the getattr or setattr that the daemon has had the kernel send.
     pub(super) async fn answer_own(
         &self,
@@ -140,6 +154,9 @@ impl<H: Host> Server<H> {
         node: NodeId,
         is_setattr: bool,
     ) -> Result<Cacheable<AttrReply>> {
+        if is_setattr && Box::pin(self.settle_under_lock(self.ino(node))).await {
+            return Err(Errno::ALREADY);
+        }
         let known = if is_setattr { self.size_for_setattr(node, None).await } else { None };
         let stat = match self.inspect_cache(|cache| cache.settling_to(node)) {
             Some(stat) => stat,
