@@ -2,7 +2,7 @@
 
 **How it showed.** It was a known issue, with a test that was expected to fail. Another mount overwrote a large library in place while its reader was evicted, and `read` went on giving the old bytes. A running program could get old pages beside new ones.
 
-**Cause.** A program's pages are never purged, since it keeps writers out. An eviction ends that for good. Only after a forfeit were its bytes compared, and even then its pages stayed.
+**Cause.** A program's pages are never purged, since it keeps writers out. An eviction ended that for good. Only after a forfeit were its bytes compared, and even then its pages stayed.
 
 **Fix.** A program that no longer keeps writers out is purged at a recall, like any open file. If its right comes back with other bytes, its descriptors fail and its pages are dropped (`on_regained` in `client/src/handles/mod.rs`).
 To purge it at the eviction would end a program whose file is removed meanwhile. The simulator's oracle allows the new error only if another client has written the file since that session ended.

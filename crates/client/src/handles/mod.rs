@@ -67,6 +67,8 @@ struct OpenFile {
     pin: Option<OpenMode>,
     /// Present once a descriptor has allowed stores through a mapping.
     mapped: Option<Box<MappedFile>>,
+    /// A write-back waits, as for the right to write. Another client's write would make its page stale.
+    stores_wait: bool,
     /// If it is being run, its extents and size when this client last held it.
     program: Option<Box<(Extents, u64)>>,
     last_write_end: u64,
@@ -99,6 +101,13 @@ impl OpenFile {
     /// Of all its descriptors together.
     fn mode(&self) -> OpenMode {
         self.modes.iter().fold(OpenMode::READ, |all, &(_, mode)| all.union(mode))
+    }
+
+    /// Stores that wait keep others out as if they had reserved the file already, unless its mode `elsewhere` forbids that.
+    fn mode_to_pin(&self, elsewhere: OpenMode) -> OpenMode {
+        let (mode, reserved) = (self.mode(), OpenMode::MAP_WRITE);
+        let keeps_out = self.stores_wait && mode.writes && !reserved.is_text_busy(elsewhere);
+        if keeps_out { mode.union(reserved) } else { mode }
     }
 
     /// Returns `mode` if the shard has yet to hear of it.
@@ -137,6 +146,15 @@ impl Handles {
         modes.filter(|(it, _)| self.descriptors[it].may_store).for_each(|(_, it)| *it = OpenMode::MAP_WRITE);
     }
 
+    pub(crate) fn set_stores_wait(&mut self, handle: Handle, stores_wait: bool) {
+        let file = self
+            .descriptors
+            .get(&handle)
+            .filter(|it| it.may_store)
+            .and_then(|it| self.files.get_mut(&it.ino));
+        file.into_iter().for_each(|file| file.stores_wait = stores_wait);
+    }
+
     pub(crate) fn set_barred(&mut self, handle: Handle, is_barred: bool) {
         self.descriptors.entry(handle).and_modify(|it| it.is_barred = is_barred);
     }
@@ -155,7 +173,9 @@ impl Handles {
         let file = self.files.get_mut(&ino).expect("every open file has an entry");
         file.modes.retain(|(open, _)| *open != handle);
         if !file.modes.is_empty() {
-            let new_pin = file.pin.and_then(|pin| file.set_pin(pin.intersection(file.mode())));
+            file.stores_wait &= file.modes.iter().any(|(it, _)| self.descriptors[it].may_store);
+            let left = file.mode_to_pin(OpenMode::READ);
+            let new_pin = file.pin.and_then(|pin| file.set_pin(pin.intersection(left)));
             return Some((ino, Closed::Shared { new_pin }));
         }
         self.suspended.remove(&ino);
@@ -190,7 +210,7 @@ impl Handles {
         }
     }
 
-    /// The descriptors that run it and keep no writer out, as after an eviction.
+    /// The descriptors that run it and keep no writer out, as from an eviction until its right is back.
     fn unprotected_programs(&self, ino: Ino) -> impl Iterator<Item = Handle> {
         let modes = self.files.get(&ino).into_iter().flat_map(|file| &file.modes);
         modes.filter(|(it, mode)| self.descriptors[it].runs && !mode.executes).map(|&(it, _)| it)
@@ -249,11 +269,20 @@ impl Handles {
         if is_rewritten {
             violated.extend(self.unprotected_programs(ino));
             self.outdated.extend((nlink == 0 || !violated.is_empty()).then_some(ino));
+        } else if !OpenMode::EXECUTE.conflicts_with(elsewhere) {
+            self.protect_programs(ino);
         }
         violated
             .iter()
             .for_each(|handle| self.descriptors.get_mut(handle).expect("it has a mode").has_lost = true);
         !violated.is_empty()
+    }
+
+    /// Those that have come through an eviction unharmed keep writers out again, and so can keep their pages at a recall.
+    fn protect_programs(&mut self, ino: Ino) {
+        let modes = self.files.get_mut(&ino).into_iter().flat_map(|file| &mut file.modes);
+        let unharmed = modes.filter(|(it, _)| self.descriptors[it].runs && !self.descriptors[it].has_lost);
+        unharmed.for_each(|(_, mode)| *mode = OpenMode::EXECUTE);
     }
 
     pub(crate) fn take_outdated(&mut self) -> Vec<Ino> {
@@ -326,9 +355,9 @@ impl Handles {
     }
 
     /// Pins `ino` in the mode in which it is open. Returns that mode, if the shard has yet to hear of it.
-    pub(crate) fn pin(&mut self, ino: Ino) -> Option<OpenMode> {
+    pub(crate) fn pin(&mut self, ino: Ino, elsewhere: OpenMode) -> Option<OpenMode> {
         let file = self.files.get_mut(&ino)?;
-        file.set_pin(file.mode())
+        file.set_pin(file.mode_to_pin(elsewhere))
     }
 
     pub(crate) fn may_hold_locks(&self, ino: Ino) -> bool {
@@ -455,7 +484,10 @@ mod tests {
     fn a_pin_shrinks_with_each_close_and_the_last_one_ends_all_locks() {
         let mut handles = Handles::default();
         let [reader, writer] = [OpenMode::READ, OpenMode::WRITE].map(|mode| handles.open_file(FILE, mode));
-        assert_eq!([handles.pin(FILE), handles.pin(FILE)], [Some(OpenMode::WRITE), None]);
+        assert_eq!(
+            [handles.pin(FILE, OpenMode::READ), handles.pin(FILE, OpenMode::READ)],
+            [Some(OpenMode::WRITE), None]
+        );
         handles.note_lock(FILE, OWNER, reader, 7);
 
         assert_eq!(handles.close(writer), Some((FILE, Closed::Shared { new_pin: Some(OpenMode::READ) })));
@@ -469,10 +501,13 @@ mod tests {
     fn a_reservation_begins_with_a_page_and_ends_with_the_last_descriptor_that_can_store() {
         let mut handles = Handles::default();
         let first = handles.open_file(FILE, OpenMode::MAP_WRITE);
-        assert_eq!((handles.pin(FILE), handles.needs_right_for_pages(FILE)), (Some(OpenMode::WRITE), true));
+        assert_eq!(
+            (handles.pin(FILE, OpenMode::READ), handles.needs_right_for_pages(FILE)),
+            (Some(OpenMode::WRITE), true)
+        );
         handles.reserve(FILE);
         assert_eq!(
-            (handles.pin(FILE), handles.needs_right_for_pages(FILE)),
+            (handles.pin(FILE, OpenMode::READ), handles.needs_right_for_pages(FILE)),
             (Some(OpenMode::MAP_WRITE), false)
         );
         let [second, _] = [OpenMode::MAP_WRITE, OpenMode::MAP_READ].map(|it| handles.open_file(FILE, it));

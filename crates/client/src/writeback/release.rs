@@ -77,7 +77,7 @@ impl Writeback<'_> {
 
     /// If `ino` is open, tells the shard in which mode. Call before giving up the right that kept others out.
     fn pin(&mut self, ino: Ino) {
-        if let Some(mode) = self.handles.pin(ino) {
+        if let Some(mode) = self.handles.pin(ino, self.cache[ino].open_elsewhere()) {
             self.append(ino.origin()).hand_back(Record::Pin { ino, mode });
         }
         if self.handles.watches().take_news(ino) {

@@ -33,6 +33,7 @@ impl Thread {
 
     /// `fuse_change_attributes`, for a request that was sent at version `sent`. One that makes a name notes none.
     pub(super) async fn file_attributes(&mut self, inode: &Inode, reply: &AttrReply, sent: Option<u64>) {
+        let _resizing = (reply.attr.size != inode.attr().size).then(|| inode.page.resizing());
         if reply.attr.size > inode.attr().size && self.machine.linux.drops_last_page_before_growing() {
             self.drop_page(inode).await;
         }
@@ -74,11 +75,13 @@ impl Thread {
         };
         inode.attributes.borrow_mut().is_size_unstable = set.size.is_some();
         set.size.inspect(|_| inode.page.begin_change(0..0));
+        let _resizing = set.size.map(|_| inode.page.resizing());
         let result = self.fuse_setattr(inode.node, handle, set).await;
         let sizes = result.as_ref().map(|reply| (self.store_attributes(inode, reply).size, reply.attr.size));
         drop(no_write_backs);
         match sizes {
             Ok((old, new)) if old != new => {
+                let _resizing = inode.page.resizing();
                 self.cut_page(inode, old.min(new)).await;
                 self.drop_page(inode).await;
             }

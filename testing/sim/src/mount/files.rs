@@ -144,7 +144,7 @@ impl Thread {
             let cached =
                 inode.page.bytes.borrow().clone().inspect(|_| probe::reached("mount: read a cached page"));
             bytes = if let Some(page) = cached { page } else { self.fault(file).await? };
-            if inode.page.dirtier.get().is_some() || inode.page.failed_write_backs.get() > 0 {
+            if inode.page.dirtier.get().is_some() || inode.page.has_lost_stores() {
                 // It may have stores, which the oracle has yet to hear of.
                 return Ok(());
             }

@@ -98,6 +98,7 @@ impl Thread {
     }
 
     pub(super) async fn fault(&mut self, file: &File) -> Result<Vec<u8>> {
+        let (page, earlier) = (&file.inode().page, file.inode().page.ended_resizes());
         for _ in 1..TRIES {
             match self.fill_page(file).await {
                 Err(Errno::IO) => self.preempt().await,
@@ -105,7 +106,7 @@ impl Thread {
             }
         }
         let outcome = self.fill_page(file).await;
-        if outcome == Err(Errno::IO) && self.judged_error.is_none() {
+        if outcome == Err(Errno::IO) && self.judged_error.is_none() && page.resizes.get() > earlier {
             // A loud refusal, of a fault that has raced changes of the size.
             probe::reached("mount: a fault was refused for want of the size");
             self.judged_error = Some(Errno::IO);

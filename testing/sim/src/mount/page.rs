@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use deputy_client::Handle;
 
@@ -24,6 +25,9 @@ pub(super) struct Page {
     pub changes: Cell<u32>,
     /// A change has failed, which may have been made all the same, and the page has not been read since.
     pub is_in_doubt: Cell<bool>,
+    /// How many changes of the kernel's size have begun.
+    pub resizes: Cell<usize>,
+    resizers: Rc<()>,
     /// For each byte, how many writes and stores have begun, and how many have ended.
     touches: RefCell<BTreeMap<u64, (u32, u32)>>,
 }
@@ -37,6 +41,21 @@ impl Page {
     /// Whether it must have just what the file has.
     pub(super) fn is_at_rest(&self) -> bool {
         self.changes.get() == 0 && !self.is_in_doubt.get()
+    }
+
+    pub(super) fn has_lost_stores(&self) -> bool {
+        !self.stores.borrow().is_empty() && self.is_in_doubt.get()
+    }
+
+    /// Until the result is dropped, a thread is giving the file another size.
+    pub(super) fn resizing(&self) -> Rc<()> {
+        self.resizes.update(|count| count + 1);
+        Rc::clone(&self.resizers)
+    }
+
+    /// It is less than a later `resizes` if any was under way in between.
+    pub(super) fn ended_resizes(&self) -> usize {
+        self.resizes.get() + 1 - Rc::strong_count(&self.resizers)
     }
 
     pub(super) fn begin_change(&self, bytes: Range<u64>) {

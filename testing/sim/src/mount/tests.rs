@@ -1,5 +1,7 @@
 //! Scripted races between a mount's kernel and another client. The oracle judges these too.
 
+mod old_pages;
+
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -231,6 +233,23 @@ fn a_rename_of_a_directory_that_is_replaced_keeps_its_second_pass() {
     for stall in [Duration::ZERO, secs(15)] {
         assert_eq!(rename_around_a_replaced_directory("a", stall), Ok(()), "{stall:?}");
     }
+}
+
+/// Seed 51 at df307576. Two nodes are noted at `p/d` when the mount renames that, and the kernel moves only the new one.
+#[test]
+fn a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has_moved_out() {
+    let set_up = async |fs: Fs| fs.mkdir("p").await.and(fs.mkdir("p/d").await).map(drop);
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let child = Path { dirs: vec![name("p")], ..path(&root, "d") };
+        let former = thread.resolve(&child).await?;
+        thread.machine.scheduler.sleep(secs(2)).await;
+        next_call(thread);
+        thread.rename(&child, &path(&root, "successor")).await?;
+        next_call(thread);
+        thread.rename(&path(&root, "p"), &path(&former, "p")).await
+    };
+    let change = async |fs: Fs| fs.rename("p/d", "former").await.and(fs.mkdir("p/d").await).map(drop);
+    assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into(), "successor".into()]));
 }
 
 /// As from io_uring. The kernel would fail to move the directory, and `mkdir` does not start over.

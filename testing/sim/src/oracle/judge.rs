@@ -69,6 +69,13 @@ impl Oracle {
         let Some(pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
         let stamp = self.next_stamp();
         self.finished.note_end(&pending, stamp);
+        let written_back =
+            |it: &Pending| it.op.open.filter(|_| is_write_back(&it.op.call) && it.client == pending.client);
+        if let Some(ino) = written_back(&pending).filter(|_| pending.recorded.is_some())
+            && self.calls.values().all(|other| written_back(other) != Some(ino))
+        {
+            self.open_modes.note_write_back(pending.client, ino, Some(stamp));
+        }
         let is_slow =
             now > pending.began + secs(1) && !matches!(pending.op.call, Call::Lock { wait: true, .. });
         if is_slow && self.health.is_calm(pending.began) {

@@ -115,6 +115,8 @@ struct Account {
     /// The sessions that an operator has asked to have evicted.
     banished: Vec<(ShardId, SessionId)>,
     has_given_up: bool,
+    /// When its process last went on after a pause. That is never, while it is paused.
+    resumed: Option<Time>,
     descriptors: BTreeMap<Handle, Descriptor>,
     /// When the latest call began that led it to each inode by name.
     found: BTreeMap<Ino, Time>,
@@ -211,6 +213,9 @@ impl Oracle {
                 self.locks.unlock(now, client, ino, owner, (first, last));
                 self.account(client).losses.unlock(now, ino);
             }
+            (_, Some(ino)) if losses::is_write_back(call) => {
+                self.open_modes.note_write_back(client, ino, None)
+            }
             _ => {}
         }
         let (op, stamp, moment) =
@@ -260,12 +265,18 @@ impl Oracle {
 
     pub(crate) fn crash(&mut self, client: ClientId) {
         self.calls.retain(|_, pending| pending.client != client);
+        self.open_modes.crash(self.stamp, client);
         self.account(client).versions = Versions::default();
     }
 
     /// It says goodbye with work unsaved, and has told its operator so.
     pub(crate) fn give_up(&mut self, client: ClientId) {
         self.account(client).has_given_up = true;
+    }
+
+    /// Its process stands still `until` then.
+    pub(crate) fn note_pause(&mut self, client: ClientId, until: Time) {
+        self.account(client).resumed = Some(until);
     }
 
     pub(crate) fn has_session(&self, client: ClientId) -> bool {

@@ -25,6 +25,8 @@ struct Open {
     mode: OpenMode,
     /// When it was closed, or its session ended.
     ended: Option<Stamp>,
+    /// When it was closed, or its client crashed. Until then a program may be protected again, after an eviction.
+    closed: Option<Stamp>,
     /// From a forfeit until it is next read from.
     suspended: Option<Suspension>,
 }
@@ -40,7 +42,7 @@ struct Suspension {
 
 impl Open {
     fn suspend(&mut self, since: Stamp, is_written: bool) {
-        if !self.mode.writes && self.ended.is_none() {
+        if !self.mode.writes && (self.ended.is_none() || self.mode.executes) {
             self.suspended.get_or_insert(Suspension { since, is_written, old_data: None });
         }
     }
@@ -52,6 +54,8 @@ pub(crate) struct OpenModes {
     pages: BTreeMap<(ClientId, Ino), Pages>,
     /// When each client last changed each file's contents.
     written: BTreeMap<Ino, BTreeMap<ClientId, Stamp>>,
+    /// Until when each client's write-backs may have kept others out by waiting. One that has no effect may until the file is closed.
+    write_backs: BTreeMap<(Ino, ClientId), Option<Stamp>>,
 }
 
 /// Of a file that a client has opened for stores.
@@ -90,12 +94,24 @@ impl OpenModes {
     /// An open by another client that conflicts with `mode`, and had not ended by `since`.
     fn rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> Option<&Open> {
         self.files.get(&ino).into_iter().flatten().find(|open| {
-            open.client != client && mode.conflicts_with(open.mode) && open.ended.is_none_or(|at| at > since)
+            let lasted = |end: Option<Stamp>| end.is_none_or(|at| at > since);
+            open.client != client
+                && mode.conflicts_with(open.mode)
+                && (lasted(open.ended) || open.mode.executes && lasted(open.closed))
         })
     }
 
     pub(crate) fn has_had_rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> bool {
+        let kept_out = |(&(file, other), ended): (&(Ino, ClientId), &Option<Stamp>)| {
+            file == ino && other != client && ended.is_none_or(|at| at > since)
+        };
         self.rival(client, ino, mode, since).is_some()
+            || mode.conflicts_with(OpenMode::MAP_WRITE) && self.write_backs.iter().any(kept_out)
+    }
+
+    /// A write-back begins, or the last one under way has taken effect and `ended`.
+    pub(crate) fn note_write_back(&mut self, client: ClientId, ino: Ino, ended: Option<Stamp>) {
+        self.write_backs.insert((ino, client), ended);
     }
 
     fn check_allowed(&self, client: ClientId, ino: Ino, mode: OpenMode) {
@@ -120,7 +136,8 @@ impl OpenModes {
         let mut opens = self.files.get(&ino).into_iter().flatten();
         let is_reserved = opens.any(|it| it.client == client && it.ended.is_none() && it.mode.reserves());
         let maps = mode.maps.filter(|_| mode.reserves() && is_reserved);
-        let mut open = Open { client, handle, mode: OpenMode { maps, ..mode }, ended, suspended: None };
+        let mut open =
+            Open { client, handle, mode: OpenMode { maps, ..mode }, ended, closed: None, suspended: None };
         forfeited.into_iter().for_each(|since| open.suspend(since, true));
         // Its maker had it open first, and may have waited for it to be saved while another client reserved it.
         let is_overtaken = has_made_it
@@ -150,7 +167,7 @@ impl OpenModes {
         for &handle in self.pages.get(&(client, ino)).into_iter().flat_map(|pages| &pages.storers) {
             match opens.iter_mut().find(|it| (it.client, it.handle, it.ended) == (client, handle, None)) {
                 Some(open) => open.mode = mode,
-                None => opens.push(Open { client, handle, mode, ended: None, suspended: None }),
+                None => opens.push(Open { client, handle, mode, ended: None, closed: None, suspended: None }),
             }
         }
     }
@@ -182,11 +199,18 @@ impl OpenModes {
         let opens = self.files.get_mut(&ino).into_iter().flatten();
         for open in opens.filter(|open| (open.client, open.handle) == (client, handle)) {
             open.ended.get_or_insert(now);
+            open.closed = Some(now);
         }
         self.pages.entry((client, ino)).and_modify(|pages| _ = pages.storers.remove(&handle));
         if was_last {
             self.pages.remove(&(client, ino));
+            self.write_backs.entry((ino, client)).and_modify(|ended| _ = ended.get_or_insert(now));
         }
+    }
+
+    pub(crate) fn crash(&mut self, now: Stamp, client: ClientId) {
+        let opens = self.files.values_mut().flatten().filter(|open| open.client == client);
+        opens.for_each(|open| _ = open.closed.get_or_insert(now));
     }
 
     pub(crate) fn end_session(&mut self, now: Stamp, client: ClientId, shard: ShardId, lost: &[Change]) {

@@ -4,6 +4,7 @@
 //! calls on that mount may see the state from before, provided that no other change has been made to the same thing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{CallId, Handle};
@@ -15,7 +16,10 @@ use super::history::{History, Moment, Stamp};
 use super::tree::{Node, Tree};
 use super::{Oracle, broken};
 use crate::network::ClientId;
-use crate::time::Time;
+use crate::time::{Time, millis};
+
+/// By then a purge that began as its daemon woke has ended, or counts as late.
+const PURGE_TIME: Duration = millis(1100);
 
 #[derive(Debug)]
 pub(crate) enum Sighting {
@@ -146,12 +150,22 @@ impl Oracle {
         if matches!(sighting, Sighting::CachedSize(..)) && !self.health.hears_announcements(now, client) {
             return;
         }
+        if matches!(sighting, Sighting::Page(..)) && self.has_lost_rights_while_stopped(now, client) {
+            return;
+        }
         if !self.was_true((client, thread), &sighting) {
             broken!(Fresh, "a system call of {thread:?} on {client:?} relied on {sighting:?}");
         }
         if let Sighting::Entry(place, Some(ino)) = sighting {
             self.system_calls.0.entry((client, thread)).and_modify(|it| it.found.push((place, ino)));
         }
+    }
+
+    /// Only its daemon can drop a mount's pages.
+    fn has_lost_rights_while_stopped(&mut self, now: Time, client: ClientId) -> bool {
+        let account = self.account(client);
+        account.resumed.is_some_and(|at| now.saturating_sub(at) < PURGE_TIME)
+            && !(account.evicted.is_empty() && account.forfeited.is_empty())
     }
 
     fn has_lost_removal(&self, client: ClientId, ino: Ino) -> bool {
@@ -212,12 +226,8 @@ impl Oracle {
             Sighting::Stored { ino, at, byte } => {
                 contents(ino).any(|data| data.get(at as usize).is_none_or(|&it| it == byte))
             }
-            // A mount that was stopped could not drop it when its rights were taken.
             Sighting::Page(ino, ref bytes) => {
-                contents(ino).any(|data| without_zeros(data) == without_zeros(bytes)) || {
-                    let account = self.account(caller.0);
-                    !account.evicted.is_empty() || !account.forfeited.is_empty()
-                }
+                contents(ino).any(|data| without_zeros(data) == without_zeros(bytes))
             }
             // So a program that was inside it may find it empty for good, though none that enters it by name.
             Sighting::Removed { ino, is_found_by_name: false } if self.has_lost_removal(caller.0, ino) => {

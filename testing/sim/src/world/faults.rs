@@ -6,7 +6,7 @@ use deputy_proto::{Note, Reply, ServerId};
 
 use super::{World, trace};
 use crate::network::{ClientId, Node};
-use crate::time::millis;
+use crate::time::{Time, millis};
 
 impl World {
     /// Stops a process, as `SIGSTOP` does. Its clock goes on.
@@ -14,6 +14,9 @@ impl World {
         let node = node.into();
         trace!(self, "FAULT pause {node:?}");
         self.paused.entry(node).or_default();
+        if let Node::Client(client) = node {
+            self.oracle.note_pause(client, Time::MAX);
+        }
         self.note_troubles();
     }
 
@@ -21,6 +24,9 @@ impl World {
     pub fn resume(&mut self, node: impl Into<Node>) {
         let node = node.into();
         trace!(self, "FAULT resume {node:?}");
+        if let (Node::Client(client), true) = (node, self.paused.contains_key(&node)) {
+            self.oracle.note_pause(client, self.now());
+        }
         for event in self.paused.remove(&node).unwrap_or_default() {
             let delay = self.about(millis(1));
             self.agenda.after(delay, event);
