@@ -1,4 +1,4 @@
-//! A kernel's own copy of an open file's size reflects each change that has returned.
+//! A kernel's own copy of an open file's size reflects each change that has returned, and a load below that size succeeds.
 //!
 //! It is judged only while its mount has surely had a lease, and no change can have given up waiting for it.
 
@@ -27,9 +27,37 @@ pub(super) fn check(round: &Round, excuses: &Excuses) -> Vec<Violation> {
     let looks = round.ops.iter().filter(|op| op.error.is_none() && op.end < round.history.horizon);
     let judge = |look: &Op| match look.call {
         Call::CachedSize { file, cells } => check_look(round, excuses, look, cells, changes.get(&file)?),
+        Call::RefusedLoad { file } => {
+            check_refusal(round, excuses, look, changes.get(&file).map_or(&[], Vec::as_slice))
+        }
         _ => None,
     };
     looks.filter_map(judge).collect()
+}
+
+/// Whether the kernel may have an old size at `look`, for a fault or one of the changes that had `begun`.
+fn may_lack_size<'a>(excuses: &Excuses, look: &Op, mut begun: impl Iterator<Item = &'a Op>) -> bool {
+    let excuses_look = |op: &Op| {
+        let is_own_cut = op.actor.worker == look.actor.worker && matches!(op.call, Call::Truncate { .. });
+        op.end - op.start >= SLOW && look.start <= op.end + AFTERMATH
+            || is_own_cut && look.start <= op.end + AFTER_OWN_CUT
+    };
+    let mut faults = excuses.servers.iter().copied().chain(excuses.away(look.actor.worker));
+    faults.any(|span| span.meets(look.start, look.end)) || begun.any(excuses_look)
+}
+
+/// A page may be refused only while the file's size may be changing. A change that fails or is lost can do that at any later time.
+fn check_refusal(round: &Round, excuses: &Excuses, load: &Op, changes: &[OpId]) -> Option<Violation> {
+    let uncertainty = round.history.uncertainty;
+    let begun = || changes.iter().copied().filter(|&id| round.ops[id].start <= load.end + uncertainty);
+    let may_race = |id: OpId| {
+        let change = &round.ops[id];
+        change.error.is_some() || !round.fates.is_kept(id) || load.start <= change.end + uncertainty
+    };
+    let is_excused = begun().any(may_race) || may_lack_size(excuses, load, begun().map(|id| &round.ops[id]));
+    (!is_excused).then(|| {
+        Violation::about(Promise::NothingFails, "SIGBUS, though nothing was changing the file", load)
+    })
 }
 
 fn check_look(
@@ -45,13 +73,7 @@ fn check_look(
     let begun = || {
         changes.iter().map(|&id| (id, &round.ops[id])).filter(|(_, op)| op.start <= look.end + uncertainty)
     };
-    let excuses_look = |op: &Op| {
-        let is_own_cut = op.actor.worker == look.actor.worker && matches!(op.call, Call::Truncate { .. });
-        op.end - op.start >= SLOW && look.start <= op.end + AFTERMATH
-            || is_own_cut && look.start <= op.end + AFTER_OWN_CUT
-    };
-    let mut faults = excuses.servers.iter().copied().chain(excuses.away(look.actor.worker));
-    if faults.any(|span| span.meets(look.start, look.end)) || begun().any(|(_, op)| excuses_look(op)) {
+    if may_lack_size(excuses, look, begun().map(|(_, op)| op)) {
         return None;
     }
     let returned =

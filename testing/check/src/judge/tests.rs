@@ -785,3 +785,13 @@ fn a_kernels_size_reflects_each_change_that_has_returned_unless_its_mount_was_aw
     let appended = || calm().ok(A, Call::Append { file: FILE, stamp: Stamp(1) }).syncs(A);
     assert_eq!([0, 1].map(|found| appended().ok(B, look(found)).broken()), [vec![FreshSizes], vec![]]);
 }
+
+#[test]
+fn a_load_may_be_refused_only_beside_a_change_of_its_file_or_a_fault() {
+    let (refusal, cut) = (|| Call::RefusedLoad { file: FILE }, || Call::Truncate { file: FILE, cells: 2 });
+    let calm = || Script::new().fault(Harm::Nothing, None, 0.0).ok(A, cut()).syncs(A);
+    assert_eq!(calm().ok(B, refusal()).broken(), [NothingFails]);
+    assert_eq!(calm().fault(Harm::MountSilenced, Some(C), 0.1).ok(B, refusal()).broken(), [NothingFails]);
+    assert_eq!(calm().fault(Harm::MountSilenced, Some(B), 0.1).ok(B, refusal()).broken(), HELD);
+    assert_eq!(calm().meanwhile(A, cut()).ok(B, refusal()).later().syncs(A).broken(), HELD);
+}

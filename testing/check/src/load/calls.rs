@@ -336,10 +336,14 @@ impl Calls {
     /// Returns the first cell.
     pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
         let (size, tries_mapping) = (cell_size(file.ino), self.count.is_multiple_of(MAPPED_READS));
-        let (times, bytes) = self.timed(|| match tries_mapping.then(|| load_all(file)).flatten() {
-            Some(bytes) => Ok(bytes),
-            None => read_all(&file.fd, CELLS * size),
-        });
+        let (times, (is_refused, bytes)) =
+            self.timed(|| match tries_mapping.then(|| map_all(file)).flatten().map(|it| it.load()) {
+                Some(Some(bytes)) => (false, Ok(bytes)),
+                loaded => (loaded.is_some(), read_all(&file.fd, CELLS * size)),
+            });
+        if is_refused && bytes.is_ok() {
+            self.note(file.round, times, Call::RefusedLoad { file: file.ino }, Ok(()))?;
+        }
         let found = bytes.as_deref().unwrap_or_default().chunks(size).zip(0..=u8::MAX);
         let cells: Vec<_> =
             found.map(|(found, cell)| contents::recognise(file.ino, cell, found, size)).collect();
@@ -447,8 +451,8 @@ fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u
     Ok(bytes)
 }
 
-/// Through a mapping. `None` if that is refused in any way, so that a `read` can say why.
-fn load_all(file: &Open) -> Option<Vec<u8>> {
+/// `None` if the file is empty, or that is refused in any way, so that a `read` can say why.
+fn map_all(file: &Open) -> Option<Mapping> {
     let reader = match file.reader.get() {
         Some(reader) => reader,
         None => {
@@ -458,7 +462,7 @@ fn load_all(file: &Open) -> Option<Vec<u8>> {
         }
     };
     let size = fs::fstat(reader).ok()?.st_size as usize;
-    Mapping::new(reader, size, ProtFlags::READ).ok()?.load()
+    Mapping::new(reader, size, ProtFlags::READ).ok()
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
@@ -489,7 +493,7 @@ mod tests {
         fs::fcntl_lock(&file.fd, FlockOperation::LockExclusive).unwrap();
         assert!(is_locked());
 
-        assert_eq!(load_all(&file).unwrap(), b"cells");
+        assert_eq!(map_all(&file).unwrap().load().unwrap(), b"cells");
         assert!(is_locked());
     }
 }

@@ -190,6 +190,10 @@ pub(crate) enum Call {
         file: Ino,
         cells: u32,
     },
+    /// A load through a mapping would have given `SIGBUS` below the size that `fstat` had just shown, and then a `read` succeeded.
+    RefusedLoad {
+        file: Ino,
+    },
 }
 
 impl Call {
@@ -377,6 +381,7 @@ impl fmt::Display for Call {
             Call::ReadLog { file, cells } => write!(f, "read {file}: {} appends", cells.len()),
             Call::CachedSize { file, cells } => write!(f, "FIONREAD {file}: {cells} cells"),
             Call::Lock { file } => write!(f, "lock {file}"),
+            Call::RefusedLoad { file } => write!(f, "load from a mapping of {file}: SIGBUS"),
             Call::Map { file } => write!(f, "mmap {file}"),
             Call::Close { file, .. } => write!(f, "close {file}"),
             Call::Fsync { ino } => write!(f, "fsync {ino}"),
