@@ -14,3 +14,4 @@ To let write-backs leave a set mtime alone would miss a later store to a page th
 
 **What is left.** Stores are still dated at their write-back, so such a file can look newer than one that was written after its last store. POSIX allows that.
 The kernel sends no request at a store. The only earlier time that the mount knows is the page's fill, which may be hours before, and would hide the change from `make`.
+`doubts::a_mapped_file_is_no_newer_than_a_local_one_that_was_written_after_its_last_store` is expected to fail.

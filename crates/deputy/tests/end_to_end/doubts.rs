@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::fs::{Advice, fadvise};
@@ -116,7 +117,7 @@ fn a_store_that_could_not_be_written_back_shows_no_longer() {
 fn lost_bytes_leave_the_pages_of_a_file_whose_removal_is_lost_too() {
     let cluster = cluster_with("echo old >f");
     let (mount, path) = (cluster.mount(0), cluster.mount(0).join("f"));
-    let mapping = Mapping::new(&File::open(&path).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::view(&File::open(&path).unwrap());
     without_store(&cluster, || {
         bash(&mount, "echo new 1<>f; rm f");
         assert_eq!(first_byte(&mapping), Some(b'n'));
@@ -183,4 +184,71 @@ fn stores_below_the_end_of_a_file_that_only_grows_all_succeed_beside_a_stat() {
         grown.unwrap();
     });
     assert_eq!(fs::read(&path).unwrap()[..4], [1, 1, 1, 0]);
+}
+
+/// The write-back needs a right that another mount has taken. No signal ends the kernel's wait for that page.
+#[test]
+#[should_panic(expected = "known issue: msync can't be killed")]
+fn an_msync_that_waits_for_the_servers_can_be_killed() {
+    const STORE: &str = "exec 3<>f; exec python3 -c 'import mmap, sys
+pages = mmap.mmap(3, 0); pages[0]; print(flush=True); sys.stdin.read(); pages[0] = 1; pages.flush()'";
+    let cluster = three_mounts();
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let mut storer = start(&cluster.mount(0), STORE, "true");
+    bash(&cluster.mount(1), "chmod 600 f");
+    cluster.pause_every_thread(Node::Mount(1));
+    cluster.pause(&cluster.servers());
+    drop(storer.stdin.take());
+    let stack = format!("/proc/{}/stack", storer.id());
+    eventually("it waits", || fs::read_to_string(&stack).unwrap().contains("msync"));
+    storer.kill().unwrap();
+    // Any other call ends within 1.25 s.
+    thread::sleep(Duration::from_secs(3));
+    let has_ended = storer.try_wait().unwrap().is_some();
+    cluster.resume(&[cluster.servers(), vec![Node::Mount(1)]].concat());
+    storer.wait().unwrap();
+    assert!(has_ended, "known issue: msync can't be killed");
+}
+
+/// The kernel sends no request at a store, so it is dated when it is written back.
+#[test]
+#[should_panic(expected = "known issue: a store is dated late")]
+fn a_mapped_file_is_no_newer_than_a_local_one_that_was_written_after_its_last_store() {
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let path = cluster.mount(0).join("f");
+    fs::write(&path, "old").unwrap();
+    let file = open_both_ways(&path);
+    let mapping = Mapping::new(&file, ProtFlags::WRITE).unwrap();
+    // The kernel may write any one of them back early.
+    for round in 0..20 {
+        mapping.store(0, round);
+        thread::sleep(Duration::from_millis(20));
+        let local = tempfile::tempfile().unwrap();
+        thread::sleep(Duration::from_millis(20));
+        mapping.sync().unwrap();
+        let [stored, written] = [&file, &local].map(|it| it.metadata().unwrap().modified().unwrap());
+        assert!(stored <= written, "known issue: a store is dated late");
+    }
+}
+
+/// Each mount's appends make its kernel discard the size in a `stat`, so it is brought by a setattr, which zeroes the last page.
+#[test]
+fn the_end_of_a_log_that_three_mounts_append_to_can_be_sent_from_each() {
+    let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1, 2].map(|k| cluster.mount(k).join("log"));
+    fs::write(&paths[0], "x").unwrap();
+    let readers = paths.each_ref().map(|it| File::open(it).unwrap());
+    let sink = File::options().write(true).open("/dev/null").unwrap();
+    let follow = |mount: usize| {
+        let mut last = readers[mount].metadata().unwrap().len() - 1;
+        assert_eq!(rustix::fs::sendfile(&sink, &readers[mount], Some(&mut last), 1), Ok(1));
+    };
+    under_load(3, follow, || {
+        thread::scope(|scope| {
+            for path in &paths {
+                let mut log = File::options().append(true).open(path).unwrap();
+                scope.spawn(move || (0..200).for_each(|_| log.write_all(&[b'x'; 200]).unwrap()));
+            }
+        });
+    });
 }

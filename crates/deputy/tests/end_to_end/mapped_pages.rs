@@ -22,6 +22,7 @@ use crate::harness::{
 };
 use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
+use crate::page_cache::has_shared_mappings;
 use crate::space::{SMALL, assert_no_space, await_refusal, with_a_disk_of};
 
 /// Has the kernel send the write-backs that it has held back.
@@ -90,7 +91,7 @@ fn a_mapping_that_only_reads_shows_a_write_that_bypasses_its_page() {
     let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
     let path = cluster.mount(0).join("f");
     fs::write(&path, "a").unwrap();
-    let mapping = Mapping::new(&File::open(&path).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::view(&File::open(&path).unwrap());
     assert_eq!(mapping.load(0), b'a');
     File::options().write(true).open(&path).unwrap().write_all(b"b").unwrap();
     assert_eq!(mapping.load(0), b'b');
@@ -359,7 +360,7 @@ fn a_write_that_is_killed_before_the_mount_reads_it_leaves_nothing_in_its_page()
     let path = cluster.mount(0).join("f");
     fs::write(&path, [0; 8192]).unwrap();
     let (file, mut writer) = (open_both_ways(&path), start_writer(&path));
-    let mapping = Mapping::new(&file, ProtFlags::READ).unwrap();
+    let mapping = Mapping::view(&file);
     mapping.lock_first_page();
     stop_and_kill(&cluster, &mut writer);
     cluster.resume(&[Node::Mount(0)]);
@@ -414,6 +415,8 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     syncfs(&cluster.mount(0)).unwrap();
 }
 
+/// An exit status.
+const LEASE_IS_BROKEN: i32 = 3;
 const TAKE_LEASE: &str = "
 import fcntl, signal
 signal.signal(signal.SIGIO, signal.SIG_IGN)
@@ -426,9 +429,11 @@ fn start_leaseholder(cluster: &TestCluster, meanwhile: &str) -> Child {
 
 /// The same, but the lease is left to `first` or `meanwhile`.
 fn start_reader(cluster: &TestCluster, first: &str, meanwhile: &str) -> Child {
-    let then = "
+    let then = format!(
+        "
 assert os.read(file, 1) == b'0'
-sys.exit(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)";
+sys.exit(0 if fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK else {LEASE_IS_BROKEN})"
+    );
     bash(&cluster.mount(1), "echo 0 >f; echo >other");
     start_python(&cluster.mount(0).join("f"), first, &format!("{meanwhile}{then}"))
 }
@@ -539,7 +544,8 @@ while thread.is_alive(): thread.join(0.01)
 assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').read() == bytes([48, 7])";
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let status = start_leaseholder(&cluster, &format!("{first}{SCRIPT}")).wait().unwrap();
-    assert!(status.success(), "known issue: syncfs breaks a lease: {status}");
+    assert_ne!(status.code(), Some(LEASE_IS_BROKEN), "known issue: syncfs breaks a lease");
+    assert!(status.success(), "{status}");
 }
 
 /// Counts the daemon's reads, since times depend on the machine.
@@ -754,8 +760,9 @@ fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_stor
     bash(&cluster.mount(1), "head -c 32M /dev/urandom >f; sync -f .");
     let (writer, last) = (File::options().write(true).open(&there).unwrap(), 64 << 20);
     writer.write_all_at(b"old", last).and_then(|()| writer.sync_all()).unwrap();
+    let kind = if has_shared_mappings() { "SHARED" } else { "PRIVATE" };
     let first = format!(
-        "pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[{last}]"
+        "pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_{kind}, prot=mmap.PROT_READ); pages[{last}]"
     );
     let mut slow = start_python(&here, &first, "pages[24 << 20]");
     let mut looker = start_python(&here, &first, &format!("assert pages[{last}:] == b'new'"));

@@ -16,6 +16,7 @@ use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
 use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
+use crate::page_cache::has_shared_mappings;
 
 const PAGE: usize = 4096;
 
@@ -29,8 +30,18 @@ impl Mapping {
     }
 
     pub(crate) fn at(file: &File, offset: u64, access: ProtFlags) -> Result<Mapping, Errno> {
+        Mapping::of_kind(file, offset, access, MapFlags::SHARED)
+    }
+
+    /// One that only reads. It is private on a kernel that has no other kind, and shows the same pages.
+    pub(crate) fn view(file: &File) -> Mapping {
+        let kind = if has_shared_mappings() { MapFlags::SHARED } else { MapFlags::PRIVATE };
+        Mapping::of_kind(file, 0, ProtFlags::READ, kind).unwrap()
+    }
+
+    fn of_kind(file: &File, offset: u64, access: ProtFlags, kind: MapFlags) -> Result<Mapping, Errno> {
         // SAFETY: the kernel chooses the address.
-        unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, MapFlags::SHARED, file, offset) }
+        unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, kind, file, offset) }
             .map(|start| Mapping(start.cast()))
     }
 
@@ -298,6 +309,26 @@ fn sqlite_with_a_write_ahead_log_serves_one_mount_at_a_time_and_loses_no_commit(
         await_closes(&cluster, mount as u32);
     }
     assert_eq!(succeed(&mut sqlite(&databases[1], CHECK)), "ok\n30\n");
+}
+
+/// Both have the file open before either uses a page. With a write-ahead log that takes a race, for its index.
+#[test]
+#[should_panic(expected = "known issue: SQLite dies of SIGBUS")]
+fn sqlite_gets_an_error_for_a_database_that_another_mount_has_mapped_since_it_was_opened() {
+    const MAP: &str = ".output /dev/null\npragma mmap_size = 1000000;\n.output\nselect count(*) from t;";
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let databases = shared_directory(&cluster).map(|dir| dir.join("db"));
+    succeed(&mut sqlite(&databases[0], "create table t(x); insert into t values (1);"));
+    let [mut first, mut second] = databases.each_ref().map(|it| Connection::open(it));
+    assert_eq!([second.ask("select count(*) from sqlite_master;"), first.ask(MAP)], ["1", "1"]);
+    writeln!(second.0.stdin.as_ref().unwrap(), "{MAP}").unwrap();
+    let status = second.0.wait().unwrap();
+    first.close();
+    assert_ne!(
+        status.signal(),
+        Some(rustix::process::Signal::BUS.as_raw()),
+        "known issue: SQLite dies of SIGBUS"
+    );
 }
 
 #[test]
@@ -570,21 +601,42 @@ fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_byte
     assert_eq!(errno_of(read()), Some(Errno::IO));
 }
 
-/// An eviction ends its protection from writers for good.
-#[test]
-fn a_library_outlasts_an_eviction_but_gives_no_old_bytes_once_it_is_overwritten() {
-    let cluster = TestCluster::up("--mounts 2 --shards 1");
+fn read_header(library: &File) -> Option<Errno> {
+    errno_of(library.read_exact_at(&mut [0; 832], 0))
+}
+
+/// The first mount has a library open, and is evicted. Before it is back, `meanwhile` is given the path on the second.
+fn evict_with_a_library<T>(cluster: &TestCluster, meanwhile: impl FnOnce(&Path) -> T) -> (File, T) {
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
     write_library(&here, 128 << 10);
     syncfs(&cluster.mount(0)).unwrap();
     let library = File::open(&here).unwrap();
-    let read = || errno_of(library.read_exact_at(&mut [0; 832], 0));
-    assert_eq!(read(), None);
-    succeed(&mut cluster.command("evict --label mount-0"));
+    assert_eq!(read_header(&library), None);
+    cluster.pause_every_thread(Node::Mount(0));
+    fs::metadata(&there).unwrap();
+    let outcome = meanwhile(&there);
+    cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    assert_eq!((errno_of(File::open(&here)), read()), (None, None));
-    File::options().write(true).open(&there).unwrap().write_all_at(b"x", 100).unwrap();
-    eventually("its page has gone", || read() == Some(Errno::IO));
+    assert_eq!((errno_of(library.metadata()), read_header(&library)), (None, None));
+    (library, outcome)
+}
+
+#[test]
+fn a_library_outlasts_an_eviction_but_gives_no_old_bytes_once_it_is_overwritten() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let (library, writer) =
+        evict_with_a_library(&cluster, |it| File::options().write(true).open(it).unwrap());
+    writer.write_all_at(b"x", 100).unwrap();
+    eventually("its page has gone", || read_header(&library) == Some(Errno::IO));
+}
+
+/// Otherwise each recall would take its pages, which are all that is left of a removed file after a long eviction.
+#[test]
+fn a_library_that_nobody_has_touched_during_an_eviction_keeps_writers_out_again() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let (library, there) = evict_with_a_library(&cluster, Path::to_owned);
+    assert_eq!(errno_of(File::options().write(true).open(there)), Some(Errno::TXTBSY));
+    assert_eq!(read_header(&library), None);
 }
 
 /// The pages are filled through a reader, which reserves nothing.
@@ -605,6 +657,41 @@ fn another_mounts_write_to_one_page_is_no_harm_to_a_store_to_another() {
         drop((view, mapping));
         await_closes(&cluster, 0);
     }
+}
+
+/// The mount hears of the store only when it drops that page for the writer's sake.
+#[test]
+fn a_store_to_a_page_that_a_reader_has_filled_keeps_another_mounts_write_out() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let [here, there] = shared_file(&cluster);
+    let writer = File::options().write(true).open(&there).unwrap();
+    let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::new(&open_both_ways(&here), ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    // This leaves the first mount no right to write.
+    writer.write_all_at(b"b", 0).unwrap();
+    assert_eq!(view.load(0), b'b');
+    mapping.store(1, b'S');
+    let refusal = errno_of(writer.write_all_at(b"c", 0));
+    assert_eq!((mapping.sync(), refusal), (Ok(()), Some(Errno::TXTBSY)));
+    drop((view, mapping));
+    await_closes(&cluster, 0);
+    writer.write_all_at(b"d", 0).unwrap();
+    assert_eq!(fs::read(&there).unwrap()[..2], *b"dS");
+}
+
+/// Only one of them can reserve the file, and the other has no fault in which it could be refused.
+#[test]
+#[should_panic(expected = "known issue: a second mount's store is lost")]
+fn two_mounts_that_store_to_pages_which_readers_have_filled_lose_nothing() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let paths = shared_file(&cluster);
+    let mappings = paths.each_ref().map(|it| Mapping::new(&open_both_ways(it), ProtFlags::WRITE).unwrap());
+    let views = paths.each_ref().map(|it| Mapping::view(&File::open(it).unwrap()));
+    assert_eq!(views.each_ref().map(|it| it.load(0)), [0, 0]);
+    mappings.iter().enumerate().for_each(|(at, mapping)| mapping.store(at, 1));
+    let outcomes = mappings.each_ref().map(Mapping::sync);
+    assert!(outcomes.contains(&Ok(())), "{outcomes:?}");
+    assert!(!outcomes.contains(&Err(Errno::IO)), "known issue: a second mount's store is lost");
 }
 
 /// Counts the daemon's reads, since times depend on the machine. To visit a file takes at least six.
