@@ -8,4 +8,4 @@
 
 **Test.** `copies::a_copy_to_a_file_that_was_once_mapped_keeps_no_other_mount_from_writing_its_source`.
 
-**What is left.** A copy into a file that has stayed open since it was mapped still reserves its source, as `sendfile` does.
+**What is left.** A copy into a file that has been mapped, and has stayed open or is open for reading again, still reserves its source, as `sendfile` does.

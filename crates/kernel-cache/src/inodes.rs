@@ -295,6 +295,10 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.may_have_pages && inode.has_only_idle_pages)
     }
 
+    pub(crate) fn can_be_mapped(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.readers + inode.storers > 0)
+    }
+
     pub(crate) fn has_read_pages(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.has_read_pages)
     }

@@ -252,3 +252,58 @@ fn the_end_of_a_log_that_three_mounts_append_to_can_be_sent_from_each() {
         });
     });
 }
+
+/// Whether a fault succeeds in each of so many new files, during a copy into it. That waits for mount 1, which has the file open.
+fn faults_outlast_copies(rounds: u32, open_source: fn(&Path) -> File, was_mapped: bool) -> bool {
+    let cluster = three_mounts();
+    bash(&cluster.mount(0), "head -c 8192 /dev/zero >source; sync -f .");
+    let source = open_source(&cluster.mount(0).join("source"));
+    (0..rounds).all(|round| {
+        let [here, watched, seen] = [0, 1, 2].map(|k| cluster.mount(k).join(round.to_string()));
+        fs::write(&here, [0; 4096]).unwrap();
+        if was_mapped {
+            assert_eq!(Mapping::view(&File::open(&here).unwrap()).load(0), 0);
+        }
+        syncfs(&cluster.mount(0)).unwrap();
+        let (_watcher, target) = (File::open(watched).unwrap(), open_both_ways(&here));
+        let turn = Barrier::new(2);
+        thread::scope(|scope| {
+            let fault = scope.spawn(|| {
+                let mapping = Mapping::view(&target);
+                turn.wait();
+                turn.wait();
+                first_byte(&mapping)
+            });
+            turn.wait();
+            cluster.pause_every_thread(Node::Mount(1));
+            let copy =
+                scope.spawn(|| rustix::fs::copy_file_range(&source, Some(&mut 0), &target, None, 8192));
+            eventually("the copy is saved", || fs::metadata(&seen).unwrap().len() == 8192);
+            turn.wait();
+            thread::sleep(Duration::from_millis(100));
+            cluster.resume(&[Node::Mount(1)]);
+            assert_eq!(copy.join().unwrap(), Ok(8192));
+            fault.join().unwrap().is_some()
+        })
+    })
+}
+
+#[test]
+fn a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before() {
+    assert!(faults_outlast_copies(10, open_both_ways, true));
+}
+
+#[test]
+fn a_files_first_fault_outlasts_a_copy_from_a_source_that_is_only_read() {
+    assert!(faults_outlast_copies(10, |path| File::open(path).unwrap(), false));
+}
+
+/// The page is refused, and the fault's next tries mostly lock it before the copier does.
+#[test]
+#[should_panic(expected = "known issue: a fault beside a copy gives SIGBUS")]
+fn a_files_first_fault_outlasts_a_copy_from_a_source_that_is_open_for_writing_too() {
+    assert!(
+        faults_outlast_copies(200, open_both_ways, false),
+        "known issue: a fault beside a copy gives SIGBUS"
+    );
+}

@@ -22,6 +22,9 @@ impl<H: Host> Server<H> {
         if let Err(errno) = self.prepare_copy(origin, source, read.handle, ino).await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
         }
+        if self.may_meet_faults(source, ino) {
+            return Cacheable { reply: Err(Errno::OPNOTSUPP), receipt: Receipt::default() };
+        }
         if self.inspect_cache(|cache| cache.has_only_idle_pages(ino)) {
             self.drop_bypassed(ino, 0..u64::MAX).await;
             self.cache.lock().dropped_idle_pages(ino);
@@ -43,6 +46,14 @@ impl<H: Host> Server<H> {
         self.settle_after_write(ino);
         self.copy_targets.lock().remove(&ino);
         reply
+    }
+
+    /// A fault during the daemon's copy may have to be refused. But the kernel's copy reserves a source that can take stores,
+    /// and a target that has never been mapped is not worth that.
+    fn may_meet_faults(&self, source: Ino, target: Ino) -> bool {
+        let (can_be_mapped, was_mapped) =
+            self.inspect_cache(|cache| (cache.can_be_mapped(target), cache.has_read_pages(target)));
+        can_be_mapped && (was_mapped || !self.storers.has(source))
     }
 
     async fn copy_past_pages(

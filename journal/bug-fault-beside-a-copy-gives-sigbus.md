@@ -1,0 +1,14 @@
+# A fault beside a copy into its file gave `SIGBUS` (partly open)
+
+**How it showed.** Found by a tester of [another fix](bug-copy-reserves-its-source.md), on one mount with no fault. Processes stored to their parts of a file while one filled its own with `copy_file_range`: 136 `SIGBUS` in 183 rounds. For a new file the race was known. That fix had opened it to files that had been mapped before.
+
+**Cause.** After the daemon's copy the kernel discards the target's pages, with any stores. So a fill that began meanwhile must be refused, and the fault's next tries mostly lock the page before the copier does.
+
+**Fix.** The copy is left to the kernel, which makes plain writes of it, if the target has a descriptor that can be mapped (`may_meet_faults` in `serve/src/server/copies.rs`). `cp` has none.
+
+**Tests.** `doubts::a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before` and `a_files_first_fault_outlasts_a_copy_from_a_source_that_is_only_read`.
+
+**Cost.** Such a copy goes through the source's pages, and reserves a source that is open with `O_RDWR`.
+
+**What is left.** For that reason the daemon still copies from such a source to a target that has never been mapped, or any copy between two `O_RDWR` descriptors would keep other mounts from writing its source.
+`doubts::a_files_first_fault_outlasts_a_copy_from_a_source_that_is_open_for_writing_too` is expected to fail. Not tried: have the kernel make the copy again if a fill has come meanwhile. That would leave only the time that the copier takes to wake.
