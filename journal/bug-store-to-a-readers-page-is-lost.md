@@ -15,7 +15,7 @@ The simulator's oracle allows that refusal from a write-back's start, and no lon
 
 **Test.** `open_files::a_store_to_a_page_that_a_reader_has_filled_keeps_another_mounts_write_out`.
 
-**Cost.** That write is refused even if it is to another page.
+**Cost.** That write is refused even if it is to another page. `copies::stores_that_must_wait…` used to expect that one to succeed.
 
 **What is left.** If two mounts both store to one file in that way, only one can reserve it, and the other's stores are a loud loss. The second could only be refused in a fault, and it has none.
 `open_files::two_mounts_that_store_to_pages_which_readers_have_filled_lose_nothing` is expected to fail.

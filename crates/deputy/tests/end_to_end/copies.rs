@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::fs::{copy_file_range, sendfile};
 use rustix::mm::ProtFlags;
 
-use crate::harness::{NO_TIMEOUTS, TestCluster};
+use crate::harness::{NO_TIMEOUTS, TestCluster, eventually};
 use crate::open_files::{Mapping, open_both_ways};
 
 const PAGE: usize = 4096;
@@ -117,7 +117,7 @@ fn a_mapping_shows_another_mounts_write_while_other_threads_read_and_write_an_ea
 
 /// The first page can't be written back until the other mount has had its turn, since a reader has taken the right to write.
 #[test]
-fn a_mapping_shows_another_mounts_write_behind_a_page_with_stores_that_must_wait() {
+fn stores_that_must_wait_keep_another_mount_from_writing_a_later_page_too() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
     fs::write(&there, [b'.'; 2 * PAGE]).unwrap();
@@ -128,8 +128,12 @@ fn a_mapping_shows_another_mounts_write_behind_a_page_with_stores_that_must_wait
     assert_eq!([view.load(0), view.load(PAGE)], [b'.'; 2]);
     mapping.store(0, b's');
     fs::read(&there).unwrap();
-    writer.write_all_at(b"w", PAGE as u64).unwrap();
-    assert_eq!((view.load(PAGE), mapping.load(0), mapping.sync()), (b'w', b's', Ok(())));
+    let write = || writer.write_all_at(b"w", PAGE as u64);
+    assert_eq!(write().unwrap_err().kind(), std::io::ErrorKind::ExecutableFileBusy);
+    assert_eq!((view.load(PAGE), mapping.load(0), mapping.sync()), (b'.', b's', Ok(())));
+    drop((mapping, file));
+    eventually("the file is closed", || write().is_ok());
+    assert_eq!([view.load(0), view.load(PAGE)], *b"sw");
 }
 
 #[test]
