@@ -5,6 +5,7 @@
 **Cause.** [Packs were kept](bug-packs-of-a-passed-over-disk.md) by their session, and sessions outlive such an override.
 
 **Fix.** The shard notes each session's watermark at the override. A batch that it has saved since was not given up, so its pack is collected as usual. A mount whose saved batches were given up loses its session, so those stay.
+The first version left these numbers out of the collector's light copy of the state, and so kept nothing. `overrides::the_packs_of_files_that_were_given_up_…` caught that.
 
 **Cost.** A pair of numbers for each session until the release. A batch that was never confirmed, is sent again and is then removed may be missing for a passed-over disk that had it.
 

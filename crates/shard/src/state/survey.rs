@@ -27,6 +27,8 @@ impl State {
             txns: self.txns.clone(),
             retired: self.retired.clone(),
             residents: self.residents.clone(),
+            kept_through: self.kept_through,
+            kept_batches: self.kept_batches.clone(),
             ..State::new(self.id, self.shards)
         };
         Survey { snapshot: Snapshot(claims), trail: Some(trail) }
