@@ -171,6 +171,10 @@ impl Driver {
         self.0.shared.lock().agent.core().counters()
     }
 
+    pub fn hides_directory_times(&self) -> bool {
+        self.0.shared.lock().agent.core().hides_directory_times()
+    }
+
     /// Ends every session and stops the thread. Sync first. Returns whether every shard confirmed in time.
     pub fn shut_down(&self, patience: Duration) -> bool {
         self.with_state(|state, now| {

@@ -45,6 +45,10 @@ impl Cache {
         self.unfinished.insert(dir, now);
     }
 
+    pub(crate) fn has_unfinished_dirs(&self) -> bool {
+        !self.unfinished.is_empty()
+    }
+
     /// A sync that `began` then has saved all earlier work, and speaks for `only` one inode, or for all. Returns the directories
     /// among those that others may take to be changing because of this client.
     pub(crate) fn note_synced(&mut self, only: Option<Ino>, began: Instant) -> Vec<Ino> {

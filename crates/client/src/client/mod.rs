@@ -134,6 +134,11 @@ impl Client {
         self.resume_if_woken();
     }
 
+    /// Whether others may take a directory to be changing until a shard has heard this client's goodbye.
+    pub fn hides_directory_times(&self) -> bool {
+        self.base.cache.has_unfinished_dirs()
+    }
+
     /// Says goodbye to every shard. Sync first: what is unsaved now is abandoned.
     pub fn shut_down(&mut self, now: Now) {
         self.base.rt.set_now(now);

@@ -191,6 +191,32 @@ fn a_mount_that_is_terminated_or_unmounted_saves_first() {
 }
 
 #[test]
+fn a_mount_that_ends_during_a_short_outage_leaves_a_shared_directory_its_true_times() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let dirs = crate::coherence::shared_directory(&cluster);
+    let links = |k: usize| rustix::fs::stat(&dirs[k]).unwrap().st_nlink;
+    let mut made = 0;
+    eventually("both mounts write names there", || {
+        for dir in dirs.iter().rev() {
+            made += 1;
+            fs::create_dir(dir.join(made.to_string())).unwrap();
+            fs::File::open(dir.join(made.to_string())).unwrap().sync_all().unwrap();
+        }
+        made >= 10 && links(0) == 1
+    });
+    cluster.kill(&cluster.servers());
+    cluster.layout.process(Node::Mount(0)).signal(Signal::TERM).unwrap();
+    // Longer than a sync and a goodbye wait for anything but unsaved work.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    for (id, server) in cluster.servers().into_iter().enumerate() {
+        let mut command = cluster.command(&format!("server --id {id}"));
+        command.arg("--data").arg(cluster.layout.disk(id as u32));
+        cluster.start(server, command);
+    }
+    eventually("the true link count is back", || links(1) == made + 2);
+}
+
+#[test]
 fn up_holds_none_of_its_callers_pipes_and_copes_with_blanks_in_a_path() {
     let cluster = TestCluster::empty();
     let script = format!(

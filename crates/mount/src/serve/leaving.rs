@@ -2,7 +2,7 @@
 
 use std::sync::{OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_client::{CallId, Caller, op};
 
@@ -10,7 +10,7 @@ use super::host::Mount;
 
 /// The kernel numbers its requests from 2.
 const OWN_CALL: CallId = CallId(0);
-/// Goodbye only spares others the recall timeout, so it is not worth a long wait.
+/// For a goodbye that only spares others the recall timeout. No `stat` recalls names, so one that ends those is worth more.
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -40,8 +40,10 @@ impl Departure {
     /// Runs once, however many call it. The error says what is lost.
     pub(crate) fn leave(&self) -> Result<(), String> {
         let leave = || {
+            let (driver, began) = (&self.server.host().driver, Instant::now());
+            let allowed = if driver.hides_directory_times() { self.save_timeout } else { Duration::ZERO };
             let saved = self.save();
-            if !self.server.host().driver.shut_down(GOODBYE_TIMEOUT) {
+            if !driver.shut_down(allowed.saturating_sub(began.elapsed()).max(GOODBYE_TIMEOUT)) {
                 tracing::warn!("not every shard heard goodbye; others may wait out the recall timeout");
             }
             saved
@@ -51,7 +53,7 @@ impl Departure {
 
     fn save(&self) -> Result<(), String> {
         let timeout = self.save_timeout;
-        let began = std::time::Instant::now();
+        let began = Instant::now();
         let unsaved = || {
             let counters = self.server.host().driver.counters();
             format!(
