@@ -20,7 +20,7 @@ pub struct Args {
     mountpoint: PathBuf,
     // Gains a writable mount again; nothing to measure. Off since a job that still runs would then sync with success
     // over its lost work. Turn it on once those jobs have ended. See journal/loss.md.
-    /// Let changes and syncs succeed again, without what is shown as lost; for root and the mount's owner
+    /// Let changes and syncs succeed again, without what is shown as lost; for root
     #[arg(long)]
     accept: bool,
     // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
