@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use deputy_admin::Admin;
+use deputy_cluster::Store;
 use deputy_local::{Condition, Node};
 use deputy_proto::ServerId;
 use deputy_replica::{Role, Waiting};
@@ -41,7 +42,10 @@ pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Res
             return Ok(());
         }
 
-        if !all_answer || !mounts.is_empty() || may_recover_by_itself(&health, &paused) {
+        if !all_answer
+            || !mounts.is_empty()
+            || may_recover_by_itself(&health, &paused, &launcher.cluster.store)
+        {
             last_hope = Instant::now();
         }
         let reasons = || explain(&health, &paused, &mounts);
@@ -66,7 +70,7 @@ fn paused_servers(launcher: &Launcher) -> Result<Vec<ServerId>> {
     Ok(paused)
 }
 
-fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
+fn may_recover_by_itself(health: &Health, paused: &[ServerId], store: &Store) -> bool {
     let mut processes = health.servers.iter().flat_map(|server| &server.process);
     if processes.any(|it| it.twin == Some(deputy_admin::Twin::MayRun)) {
         return true;
@@ -76,6 +80,10 @@ fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
             (None, _) => false,
             (_, Some(Waiting::Peers { silent })) => !silent.iter().any(|server| paused.contains(server)),
             (_, Some(Waiting::Notice | Waiting::Majority)) => true,
+            // A service may still be starting.
+            (_, Some(Waiting::Store | Waiting::Era(_) | Waiting::StoreLease)) => {
+                matches!(store, Store::S3 { .. })
+            }
             (Some(Role::Candidate), _) | (_, Some(Waiting::Election)) => paused.is_empty(),
             (_, Some(waiting)) => health::advice(waiting).is_none(),
             (_, None) => true,

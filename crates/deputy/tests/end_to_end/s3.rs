@@ -98,6 +98,22 @@ fn a_jobs_proxy_is_not_its_mounts() {
 }
 
 #[test]
+fn up_waits_for_a_service_that_takes_long_to_answer() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 0 --shards 1");
+    cluster.kill(&cluster.servers());
+    garage.pause();
+    thread::scope(|scope| {
+        let up = scope.spawn(|| cluster.revive());
+        // Longer than it waits for what only an operator can mend.
+        thread::sleep(std::time::Duration::from_secs(12));
+        let has_waited = !up.is_finished();
+        garage.resume();
+        assert!(has_waited);
+    });
+}
+
+#[test]
 fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
     let mut garage = Garage::of_nodes(3, 3);
     let cluster = cluster_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");

@@ -1,0 +1,15 @@
+# A quiet directory went on showing the present (half open)
+
+**Found by** the tester of every promise.
+
+**How it showed.** A job made names in a shared directory, saved them, and exited with 0 while the servers were down. Half a minute after they were back, each `stat` gave the present and one link.
+
+**Cause.** A mount waited 2 s for its goodbye to be heard. Its session then kept its names for the reconnect window, and a `stat` recalls nothing.
+
+**Fix.** A mount that others may take to be writing names waits for the rest of `--save-timeout`. **Cost:** its end, `umount` and `deputy run` can take 30 s during an outage, where they took 2 to 4.
+
+**Not taken.** A `stat` could start a recall of a silent holder. But the kernel asks the same for every path through the directory, so any walk would evict a paused mount that has unsaved names there, which today survives an hour.
+
+**Still open** after a longer outage, or if the writer is killed: a listing, or `open` and `fstat`, bring the times back.
+
+**Tests.** `lifecycle::a_mount_that_ends_during_a_short_outage…`; `true_times_come_back_after_a_writer_has_saved_all…` is expected to fail.
