@@ -6,8 +6,10 @@
 
 **Fix.** A descriptor fails for good if its `fsync` would have saved any of the lost work. For a directory that is all which fails, since no other request names its descriptor. A program that wants to go on opens it again.
 
-The oracle demands the failure: without the fix 78 of 2,300 seeds broke that. Both judges now allow `EIO` for such a sync after the acceptance, as they did for files.
+The first fix marked only the directories of lost names. A tester of every promise then lost a write to a file, and synced its directory with success. The client does not know all of a file's names, so now a loss marks every open directory.
 
-**Test.** `loss::fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too`.
+The oracle demands the failure where a name is lost: without the fix 78 of 2,300 seeds broke that. Both judges now allow `EIO` for such a sync after the acceptance, as they did for files.
+
+**Test.** `loss::fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too`, and its twin for a write.
 
 **Left.** `syncfs` through such a descriptor succeeds after the acceptance. Its request names no descriptor.

@@ -55,7 +55,7 @@ pub(crate) struct Descriptor {
     pub(crate) is_barred: bool,
     /// Whether it was opened to run a program. Its mode says so only while that keeps writers out.
     runs: bool,
-    /// It was open when its inode lost changes or locks, or its mode was violated. That is final.
+    /// A loss has [hit it](Handles::mark_lost), or its mode was violated. That is final.
     pub(crate) has_lost: bool,
 }
 
@@ -459,10 +459,11 @@ impl Handles {
         self.held_locks.on_session_end(shard, lease_end)
     }
 
-    /// Fails all further use of the descriptors that are open on these inodes. A directory's is used only to sync it.
+    /// Fails all further use of the descriptors that are open on these files, and every open directory's `fsync`.
+    /// That would have saved them, if the directory is among their names, which the client may not know.
     pub(crate) fn mark_lost(&mut self, is_lost: impl Fn(Ino) -> bool) {
         for descriptor in self.descriptors.values_mut() {
-            descriptor.has_lost |= is_lost(descriptor.ino);
+            descriptor.has_lost |= descriptor.is_dir || is_lost(descriptor.ino);
         }
     }
 }

@@ -56,10 +56,8 @@ impl LostWork {
         self.records
     }
 
-    /// All those whose `fsync` would have saved some of it.
     pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
-        let dirs = self.places.iter().map(|place| place.dir);
-        self.named.iter().chain(&self.updated).copied().chain(dirs)
+        self.named.iter().chain(&self.updated).copied()
     }
 
     /// The first few of its paths and those of `unlocked`, to show to the user.

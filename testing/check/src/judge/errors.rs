@@ -97,9 +97,17 @@ fn may_be_reserved(round: &Round, call: &Op) -> bool {
     })
 }
 
-/// Whether the call is on a descriptor of a file that may have lost changes or locks, or of a directory that may have lost names.
+/// Whether the call is on a descriptor of a file that may have lost changes or locks, or of a directory, which any loss hits.
 fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
     let Some(file) = call.call.open_file() else { return false };
+    let shows_a_directory = |op: &Op| {
+        op.call.directories().any(|dir| dir == file)
+            || matches!(op.call, Call::Create { kind: Kind::Directory, .. })
+                && op.call.subject() == Some(file)
+    };
+    if round.ops.iter().any(shows_a_directory) {
+        return true;
+    }
     let mut earlier =
         round.ops.iter().filter(|op| op.actor.worker == call.actor.worker && op.start <= call.end);
     let is_other = |op: &Op| !std::ptr::eq(op, call);
@@ -109,7 +117,6 @@ fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
         is_other(op)
             && (op.call == Call::Lock { file }
                 || op.call.subject() == Some(file)
-                || op.call.is_change() && op.call.directories().any(|dir| dir == file)
                 || matches!(op.call, Call::OpenOrCreate { ino, .. } if ino == Some(file))
                 || op.call.entries().any(is_its_name))
     })

@@ -333,6 +333,7 @@ impl Oracle {
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
                             account.losses.has_hit(open.ino, open.asked)
+                                || open.is_dir && account.losses.has_added_since(open.asked)
                                 || self.open_modes.was_violated(*client, open.ino, handle)
                         })
             }

@@ -203,7 +203,11 @@ impl Losses {
 
     /// Whether the client has declared a loss since `then`, and `ino` may be part of that.
     pub(crate) fn has_hit(&self, ino: Ino, then: Stamp) -> bool {
-        self.added > then && self.hit.get(&ino).is_some_and(|&at| at > then)
+        self.has_added_since(then) && self.hit.get(&ino).is_some_and(|&at| at > then)
+    }
+
+    pub(crate) fn has_added_since(&self, then: Stamp) -> bool {
+        self.added > then
     }
 
     /// Whether a call that `began` then has met a loss.

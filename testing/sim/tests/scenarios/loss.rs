@@ -197,24 +197,37 @@ fn a_sync_that_ends_just_before_a_loss_is_answered_before_the_loss_is_announced(
     world.audit();
 }
 
-#[test]
-fn fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too() {
+async fn open_dir(fs: &Fs, path: &str) -> FsResult<Handle> {
+    fs.call(deputy_client::op::OpenDir { dir: fs.stat(path).await?.ino }).await
+}
+
+/// `work` is lost, and returns directories that it has open.
+fn assert_syncs_fail_after_the_acceptance(work: impl AsyncFnOnce(Fs) -> FsResult<Vec<Handle>> + 'static) {
     let (mut world, a, b) = cluster();
-    let open =
-        async |fs: &Fs, path| fs.call(deputy_client::op::OpenDir { dir: fs.stat(path).await?.ino }).await;
-    let untouched = must(&mut world, a, async move |fs| {
-        fs.mkdir("untouched").await.and(fs.syncfs().await).and(open(&fs, "untouched").await)
-    });
-    let (hit, _) = lose(&mut world, (a, b), async move |fs| {
-        fs.mkdir("d/lost").await?;
-        Ok([open(&fs, "d").await?, open(&fs, "d/lost").await?])
-    });
+    let (dirs, _) = lose(&mut world, (a, b), work);
     assert_eq!(syncfs(&mut world, a), Err(FsError::Lost));
     must(&mut world, a, async |fs| fs.accept_loss().await);
 
-    for dir in hit {
+    for dir in dirs {
         assert_eq!(world.run(a, async move |fs| fs.fsync(dir).await), Err(FsError::Lost));
     }
-    must(&mut world, a, async move |fs| fs.fsync(untouched).await.and(fs.fsync(open(&fs, "d").await?).await));
+    must(&mut world, a, async move |fs| fs.fsync(open_dir(&fs, "d").await?).await);
     world.audit();
+}
+
+#[test]
+fn fsync_of_a_directory_that_was_open_when_it_lost_a_name_fails_after_the_acceptance_too() {
+    assert_syncs_fail_after_the_acceptance(async |fs| {
+        fs.mkdir("d/lost").await?;
+        Ok(vec![open_dir(&fs, "d").await?, open_dir(&fs, "d/lost").await?])
+    });
+}
+
+#[test]
+fn fsync_of_a_directory_that_was_open_when_a_file_in_it_lost_a_write_fails_after_the_acceptance_too() {
+    assert_syncs_fail_after_the_acceptance(async |fs| {
+        let file = fs.open(fs.stat("d/old").await?.ino).await?;
+        fs.append(file, "lost").await.and(fs.close(file).await)?;
+        Ok(vec![open_dir(&fs, "d").await?])
+    });
 }
