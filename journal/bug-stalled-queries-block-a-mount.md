@@ -13,3 +13,6 @@
 **Test.** `wakeups::hundreds_of_calls_that_wait_for_the_store_hold_up_no_stat_of_a_saved_file`. `limits::flushes_do_not_pile_up…` expected 256 open flushes, and now expects under 16.
 
 **Left.** Calls that wait for a shard which is down are not sent back. Eight stalled queries on each of 32 shards still fill the pool.
+
+**Behind another shard.** A tester of every promise then filled the slots with calls that waited for a change which followed one on a paused shard. A leader does not know of that outage, so it now also sends a query back that has waited 4.7 s, which is longer than two failing holders take. The test is `hundreds_of_calls_that_wait_for_another_shard…`.
+Eight for each of 32 shards were all of the slots too, so the shards now share a quarter of them.

@@ -374,7 +374,7 @@ pub enum Answer {
     Finished,
     /// What other clients had done to the directory before the query is saved, or lost.
     Flushed,
-    /// The query waits for the store, which is away. It should be sent again when that keeps no other from being sent.
+    /// The query waits out an outage of the store or of another shard. It should be sent again when that keeps no other from being sent.
     Stalled,
     /// The directory has been relocated to that shard.
     Moved(ShardId),

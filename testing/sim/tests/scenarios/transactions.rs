@@ -479,6 +479,39 @@ fn other_names_do_not_wait_for_a_participant_that_goes_down_just_before_its_vote
 }
 
 #[test]
+fn hundreds_of_calls_that_wait_for_another_shard_hold_up_no_stat_of_a_saved_file() {
+    const WAITERS: usize = deputy_proto::MAX_QUERIES + 64;
+    let (mut world, a, b) = two_trees(Settings::default().latency);
+    let files = must(&mut world, a, async |fs| {
+        let mut files = Vec::new();
+        for n in 0..=WAITERS {
+            files.push(fs.touch(&format!("d/f{n}")).await?);
+        }
+        fs.syncfs().await.and(fs.rename("d/n0", "far/n0").await).and(fs.syncfs().await).and(Ok(files))
+    });
+    SERVERS[1].into_iter().for_each(|server| world.pause(server));
+    must(&mut world, a, async |fs| {
+        fs.rename("d/n1", "far/n1").await?;
+        for n in 1..=WAITERS {
+            fs.chmod(&format!("d/f{n}"), 0o600).await?;
+        }
+        Ok(())
+    });
+    let stat = |world: &mut World, ino| {
+        world.spawn(b, async move |fs| fs.call(deputy_client::op::GetAttr { ino }).await)
+    };
+    let waiting = Vec::from_iter(files[1..].iter().map(|&ino| stat(&mut world, ino)));
+    world.run_for(secs(12));
+    assert!(waiting.iter().all(|it| !it.is_done()));
+
+    let of_saved = stat(&mut world, files[0]);
+    assert!(world.run_until(secs(5), |_| of_saved.is_done()));
+    SERVERS[1].into_iter().for_each(|server| world.resume(server));
+    waiting.into_iter().for_each(|task| assert_eq!(world.join(task).unwrap().attr.perm, 0o600));
+    assert_eq!(evictions(&mut world), 0);
+}
+
+#[test]
 fn other_names_do_not_wait_for_a_shard_that_is_down_above_a_moved_directory() {
     let (mut world, a, b) = two_trees(Settings::default().latency);
     let [near, inner] = must(&mut world, a, async |fs| {
