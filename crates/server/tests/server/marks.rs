@@ -78,14 +78,14 @@ fn marks_that_no_shard_can_have_reached_are_ignored() {
     await_leader(&cluster, ROOT_SHARD);
 }
 
-/// Puts a file that not even root may read among the marks of `server`.
+/// Puts a file that not even root may read among the marks of `server`. It is the newest, since an older one is not waited for.
 fn spoil(cluster: &TestCluster, server: u32) {
     let deputy_cluster::Store::Directory { path } = cluster.description.resolved_store() else {
         unreachable!()
     };
     let marks = path.join(cluster.description.id.to_string()).join("marks");
     symlink("/proc/sys/vm/drop_caches", marks.join("link")).unwrap();
-    fs::rename(marks.join("link"), marks.join(format!("0-{server}"))).unwrap();
+    fs::rename(marks.join("link"), marks.join(format!("2-{}", 9 << 32 | u64::from(server)))).unwrap();
 }
 
 #[test]
