@@ -1,7 +1,7 @@
 //! Telling an object that the store can't read from a store that is in trouble.
 //!
 //! A service or a disk has checksums of its own, so it answers for a bad byte with an error, as it does in an outage. An object
-//! counts as damaged only if it goes on failing, in a way that [may be its own](MaybeDamage), between *witnesses*: new objects as
+//! counts as damaged only if it goes on failing, in a way that [may be its own](MaybeDamage), between *witnesses*: new objects at least as
 //! large as the read, which the store takes and gives back whole. The marker would not do, since it is served without the disks that
 //! hold packs.
 
@@ -19,6 +19,8 @@ use crate::verdicts::Witness;
 
 /// With the pauses, that is longer than a hiccup. A service that lacks one of its nodes is likely to fail one of them.
 const WITNESSES: usize = 8;
+/// Services keep smaller objects with their metadata: Garage up to 3 KiB, and MinIO up to 128.
+const MIN_WITNESS_BYTES: u64 = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(500);
 /// For so long, one more failure is enough. A pack may have thousands of files.
 const BELIEVED_FOR: Duration = Duration::from_secs(60);
@@ -47,7 +49,7 @@ impl Objects {
             }
             let failed_at = Instant::now();
             tokio::time::sleep(PAUSE).await;
-            self.witness(failed_at, bytes).await.map_err(|why| {
+            self.witness(failed_at, bytes.max(MIN_WITNESS_BYTES)).await.map_err(|why| {
                 Failure::Store(self.error(format!("cannot read {key}: {error}; and it fails a test: {why}")))
             })?;
             witnesses += 1;

@@ -62,6 +62,19 @@ fn neither_throttling_nor_a_service_without_its_disks_is_damage_though_the_marke
 }
 
 #[test]
+fn a_short_read_that_fails_is_no_damage_while_the_store_serves_only_small_objects() {
+    let site = Site::garage();
+    site.write(pack(1), 1000);
+    let name = site.name(pack(1)) + " ";
+    let store = behind(&site, move |request, service| match request.starts_with("GET") {
+        true if request.contains(&name) => reply("500 Internal Error", ""),
+        true => service().into_iter().take(10_000).collect(),
+        false => service(),
+    });
+    assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+}
+
+#[test]
 fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let (site, shared) = (Site::garage(), PackId::shared(1, 0));
     site.write(pack(1), LEN);
