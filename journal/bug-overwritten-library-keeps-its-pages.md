@@ -9,4 +9,4 @@ To purge it at the eviction would end a program whose file is removed meanwhile.
 
 **Tests.** `open_files::a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_bytes` and `a_library_outlasts_an_eviction_but_gives_no_old_bytes_once_it_is_overwritten`.
 
-**Cost.** Such a program gets `SIGBUS` at once, though it might have finished with the pages that it had. Until its mount is back, it still has the old ones.
+**Cost.** Such a program gets `SIGBUS` at once, though it might have finished with the pages that it had. Until its mount is back, it still has the old ones: `a_read_of_an_overwritten_library_gives_no_old_bytes_before_its_mount_is_back` is expected to fail.

@@ -578,8 +578,10 @@ fn with_a_lost_file(use_it: impl FnOnce(&File)) {
 }
 
 /// It keeps its pages through an eviction, as a program does, and a read within its size sends no request.
-#[test]
-fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_bytes() {
+/// The first mount is still stopped when `then` is given a read of the byte that was 0.
+fn overwrite_an_evicted_library(
+    then: impl FnOnce(&TestCluster, &File, &(dyn Fn() -> std::io::Result<[u8; 1]> + Sync)),
+) {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("library"));
     write_library(&here, 128 << 10);
@@ -595,10 +597,35 @@ fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_byte
     eventually("it can be written", || File::options().write(true).open(&there).is_ok());
     let writer = File::options().write(true).open(&there).unwrap();
     writer.write_all_at(b"x", 100).and_then(|()| writer.sync_all()).unwrap();
-    cluster.resume(&[Node::Mount(0)]);
-    eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    eventually("its page has gone", || read().ok() != Some([0]));
-    assert_eq!(errno_of(read()), Some(Errno::IO));
+    then(&cluster, &library, &read);
+}
+
+#[test]
+fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_bytes() {
+    overwrite_an_evicted_library(|cluster, library, read| {
+        cluster.resume(&[Node::Mount(0)]);
+        // This waits until the mount has the file's right again.
+        library.metadata().unwrap();
+        assert_eq!(errno_of(read()), Some(Errno::IO));
+        eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: old bytes from a library")]
+fn a_read_of_an_overwritten_library_gives_no_old_bytes_before_its_mount_is_back() {
+    overwrite_an_evicted_library(|cluster, _, read| {
+        cluster.pause(&cluster.servers());
+        cluster.resume(&[Node::Mount(0)]);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let early = thread::scope(|scope| {
+            scope.spawn(move || sender.send(read().ok()));
+            let early = receiver.recv_timeout(Duration::from_secs(60));
+            cluster.resume(&cluster.servers());
+            early
+        });
+        assert_ne!(early, Ok(Some([0])), "known issue: old bytes from a library");
+    });
 }
 
 fn read_header(library: &File) -> Option<Errno> {
@@ -627,7 +654,7 @@ fn a_library_outlasts_an_eviction_but_gives_no_old_bytes_once_it_is_overwritten(
     let (library, writer) =
         evict_with_a_library(&cluster, |it| File::options().write(true).open(it).unwrap());
     writer.write_all_at(b"x", 100).unwrap();
-    eventually("its page has gone", || read_header(&library) == Some(Errno::IO));
+    assert_eq!(read_header(&library), Some(Errno::IO));
 }
 
 /// Otherwise each recall would take its pages, which are all that is left of a removed file after a long eviction.

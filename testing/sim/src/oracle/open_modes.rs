@@ -56,6 +56,8 @@ pub(crate) struct OpenModes {
     written: BTreeMap<Ino, BTreeMap<ClientId, Stamp>>,
     /// Until when each client's write-backs may have kept others out by waiting. One that has no effect may until the file is closed.
     write_backs: BTreeMap<(Ino, ClientId), Option<Stamp>>,
+    /// Those that a crash has cut short. The shard keeps their pins until the session ends.
+    orphaned_write_backs: BTreeSet<(Ino, ClientId)>,
 }
 
 /// Of a file that a client has opened for stores.
@@ -211,6 +213,12 @@ impl OpenModes {
     pub(crate) fn crash(&mut self, now: Stamp, client: ClientId) {
         let opens = self.files.values_mut().flatten().filter(|open| open.client == client);
         opens.for_each(|open| _ = open.closed.get_or_insert(now));
+        for (&key, ended) in
+            self.write_backs.iter_mut().filter(|(key, ended)| key.1 == client && ended.is_none())
+        {
+            *ended = Some(now);
+            self.orphaned_write_backs.insert(key);
+        }
     }
 
     pub(crate) fn end_session(&mut self, now: Stamp, client: ClientId, shard: ShardId, lost: &[Change]) {
@@ -219,6 +227,9 @@ impl OpenModes {
         for open in opens.filter(|open| open.client == client) {
             open.ended.get_or_insert(now);
         }
+        let orphans =
+            self.orphaned_write_backs.extract_if(.., |&(ino, it)| it == client && ino.origin() == shard);
+        self.write_backs.extend(orphans.map(|key| (key, Some(now))));
         for ino in lost.iter().filter_map(|change| change.print.subject) {
             self.pages
                 .entry((client, ino))
