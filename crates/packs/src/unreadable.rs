@@ -17,10 +17,12 @@ use crate::tester::filler;
 use crate::tries::Failure;
 use crate::verdicts::Witness;
 
-/// With the pauses, that is longer than a hiccup. A service that lacks one of its nodes is likely to fail one of them.
+/// With the pauses, that is longer than a hiccup.
 const WITNESSES: usize = 8;
 /// Services keep smaller objects with their metadata: Garage up to 3 KiB, and MinIO up to 128.
 const MIN_WITNESS_BYTES: u64 = 256 << 10;
+/// A bad checksum shows at once. A service that takes so long to fail is trying a node that is away, while others take the witnesses.
+const SLOW_FAILURE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(500);
 /// For so long, one more failure is enough. A pack may have thousands of files.
 const BELIEVED_FOR: Duration = Duration::from_secs(60);
@@ -31,11 +33,12 @@ impl Objects {
     pub(crate) async fn get_or_judge(&self, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
         let (verdicts, mut witnesses) = (&self.verdicts.reached, 0);
         loop {
+            let began = Instant::now();
             let error = match self.read(key, range.clone()).await {
                 Ok(slice) => return slice.ok_or(Failure::NotFound),
                 Err(error) => error,
             };
-            let Some(bytes) = MaybeDamage::bytes_of(&error) else {
+            let Some(bytes) = MaybeDamage::bytes_of(&error).filter(|_| began.elapsed() < SLOW_FAILURE) else {
                 return Err(Failure::Store(self.error(error)));
             };
             if witnesses == WITNESSES {

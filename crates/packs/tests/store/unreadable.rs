@@ -74,6 +74,22 @@ fn a_short_read_that_fails_is_no_damage_while_the_store_serves_only_small_object
     assert!(store.scrub([pack(1)], Depth::Contents).is_err());
 }
 
+/// As SeaweedFS does while the node with that object is away.
+#[test]
+fn a_read_that_takes_seconds_to_fail_is_no_damage() {
+    let site = Site::garage();
+    site.write(pack(1), LEN);
+    let name = site.name(pack(1)) + " ";
+    let store = behind(&site, move |request, service| {
+        if !(request.starts_with("GET") && request.contains(&name)) {
+            return service();
+        }
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        reply("500 Internal Error", "")
+    });
+    assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+}
+
 #[test]
 fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let (site, shared) = (Site::garage(), PackId::shared(1, 0));
