@@ -6,8 +6,9 @@
 
 **Cause.** It had the highest index, and nothing asked whose it was.
 
-**Fix.** A checkpoint of another shard counts as damaged, when it is loaded and when it is installed. One of the same shard of another cluster still passes: a checkpoint does not name its cluster.
+**Fix.** From format 8 a checkpoint names its cluster and shard. Another's counts as damaged when it is loaded, installed or read back.
+One of format 6 or 7 shows only its shard, so such a file of another cluster still passes.
 
-**Test.** `a_checkpoint_of_another_shard_is_neither_loaded_nor_installed`.
+**Test.** `a_checkpoint_of_another_shard_or_cluster_is_not_loaded_installed_or_kept`.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 
 use deputy_proto::{ServerId, ShardId};
+use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Config, Limits, Machine};
 
 use crate::disk::{self, Checkpoints, DiskError, Identity};
@@ -40,8 +41,9 @@ impl<M: Machine> Host<M> {
         let mut host = Host { handles: Vec::new(), threads };
         for (shard, inbox) in (0..identity.shards).map(ShardId).zip(inboxes) {
             let checkpoints = Checkpoints::new(dir, shard);
+            let owner = Owner { cluster: identity.cluster, shard };
             let workers =
-                Workers::start(shard, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
+                Workers::start(owner, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
             let config =
                 Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
             let (runner, machine_config) =

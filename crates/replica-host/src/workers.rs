@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use deputy_proto::ShardId;
+use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Job, LogWrite, Machine, Role};
 
 use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
@@ -26,7 +26,7 @@ pub(crate) struct Workers<M: Machine> {
 impl<M: Machine> Workers<M> {
     /// The first thing that they do is to load the shard. They end when this is dropped.
     pub(crate) fn start(
-        shard: ShardId,
+        owner @ Owner { shard, .. }: Owner,
         log: &Log,
         checkpoints: &Checkpoints,
         inbox: &Arc<Inbox<M>>,
@@ -38,15 +38,15 @@ impl<M: Machine> Workers<M> {
             let (log, checkpoints, inbox) = (log.reader(shard), checkpoints.clone(), inbox.clone());
             threads.push(spawn(format!("{name}-{shard}"), move || {
                 if loads_first {
-                    inbox.answer(Event::Loaded(Box::new(disk::load(&log, &checkpoints))));
+                    inbox.answer(Event::Loaded(Box::new(disk::load(&log, &checkpoints, owner))));
                 }
                 let mut scrub_at = Instant::now() + MIN_SCRUB_INTERVAL;
                 let next = || match loads_first {
                     true => jobs.recv().ok(),
-                    false => scrub_until_job(&jobs, &mut scrub_at, &checkpoints, &inbox),
+                    false => scrub_until_job(&jobs, &mut scrub_at, &checkpoints, owner, &inbox),
                 };
                 for job in std::iter::from_fn(next).take_while(|_| !inbox.is_closed()) {
-                    inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints))));
+                    inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints, owner))));
                 }
             }));
             sender
@@ -74,6 +74,7 @@ fn scrub_until_job<M: Machine>(
     jobs: &Receiver<Job<M>>,
     scrub_at: &mut Instant,
     checkpoints: &Checkpoints,
+    owner: Owner,
     inbox: &Inbox<M>,
 ) -> Option<Job<M>> {
     loop {
@@ -81,10 +82,17 @@ fn scrub_until_job<M: Machine>(
             Err(RecvTimeoutError::Timeout) => {}
             outcome => return outcome.ok(),
         }
-        if disk::is_checkpoint_damaged(checkpoints) {
-            inbox.answer(Event::Closure(Box::new(|replica| replica.on_checkpoint_damaged())));
-        }
         let bytes = inbox.status.lock().checkpoint_bytes;
+        if bytes > 0
+            && let Some(found) = checkpoints.verify(owner)
+        {
+            let found = found
+                .inspect_err(
+                    |error| tracing::error!(%error, "the checkpoint is damaged; another will be saved"),
+                )
+                .ok();
+            inbox.answer(Event::Closure(Box::new(move |replica| replica.on_checkpoint_verified(found))));
+        }
         *scrub_at = Instant::now() + MIN_SCRUB_INTERVAL + Duration::from_secs(bytes / SCRUB_BYTES_PER_SECOND);
     }
 }

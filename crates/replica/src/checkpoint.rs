@@ -1,7 +1,7 @@
 //! The format of a checkpoint, on disk and on its way to a follower.
 //!
 //! ```text
-//! "DEPUTYCP"  format:u16  frames(header)  frames(chunk)...  end
+//! "DEPUTYCP"  format:u16  frames(owner, from 8 on)  frames(header)  frames(chunk)...  end
 //! frame = length:u32  checksum:u32  payload          end = 0xffffffff:u32  checksum:u32
 //! ```
 //!
@@ -13,7 +13,8 @@
 use std::io::{self, Read, Write};
 
 use crc32fast::Hasher;
-use deputy_proto::{Format, decode, encode};
+use deputy_proto::{Format, ShardId, decode, encode};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
@@ -30,6 +31,13 @@ const FULL_BYTES: usize = 4 << 20;
 /// No LZ4 block expands by more.
 const MAX_EXPANSION: usize = 255;
 
+/// Whose state a checkpoint holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub cluster: u128,
+    pub shard: ShardId,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     /// The last entry applied.
@@ -41,6 +49,8 @@ pub struct Header {
 }
 
 pub struct Checkpoint<M: Machine> {
+    /// Formats 6 and 7 name none.
+    pub owner: Option<Owner>,
     pub header: Header,
     pub snapshot: M::Snapshot,
     /// Its size when written.
@@ -48,8 +58,13 @@ pub struct Checkpoint<M: Machine> {
 }
 
 /// Writes a checkpoint, and returns its size.
-pub fn write<M: Machine>(out: impl Write, header: &Header, snapshot: &M::Snapshot) -> io::Result<u64> {
-    write_chunks(out, std::iter::once(encode(header)).chain(M::to_chunks(snapshot)))
+pub fn write<M: Machine>(
+    out: impl Write,
+    owner: Owner,
+    header: &Header,
+    snapshot: &M::Snapshot,
+) -> io::Result<u64> {
+    write_chunks(out, [encode(&owner), encode(header)].into_iter().chain(M::to_chunks(snapshot)))
 }
 
 fn write_chunks(mut out: impl Write, chunks: impl Iterator<Item = Vec<u8>>) -> io::Result<u64> {
@@ -77,11 +92,7 @@ fn write_chunks(mut out: impl Write, chunks: impl Iterator<Item = Vec<u8>>) -> i
 
 /// Reads a checkpoint. Damage gives [`io::ErrorKind::InvalidData`] or [`io::ErrorKind::UnexpectedEof`].
 pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
-    let mut frames = Frames::open(input)?;
-    let header: Header = decode(&frames.next()?.unwrap_or_default()).map_err(invalid)?;
-    if !header.members.is_valid() {
-        return Err(invalid("its membership is impossible"));
-    }
+    let (owner, header, mut frames) = open(input)?;
     let mut outcome = Ok(());
     let chunks = std::iter::from_fn(|| frames.next().map_err(|error| outcome = Err(error)).ok()?);
     let snapshot = M::from_chunks(chunks.fuse());
@@ -90,14 +101,31 @@ pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
     if frames.next()?.is_some() {
         return Err(invalid("it has chunks to spare"));
     }
-    Ok(Checkpoint { header, snapshot, bytes: frames.bytes })
+    Ok(Checkpoint { owner, header, snapshot, bytes: frames.bytes })
 }
 
-/// Reads a checkpoint for its checksums alone.
-pub fn verify(input: impl Read) -> io::Result<()> {
-    let mut frames = Frames::open(input)?;
+/// Checks all of a checkpoint's checksums, without building its state.
+pub fn verify(input: impl Read) -> io::Result<(Option<Owner>, Header)> {
+    let (owner, header, mut frames) = open(input)?;
     while frames.frame()?.is_some() {}
-    Ok(())
+    Ok((owner, header))
+}
+
+/// Reads all that precedes the state.
+fn open<R: Read>(input: R) -> io::Result<(Option<Owner>, Header, Frames<R>)> {
+    let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
+    if frames.array()? != MAGIC {
+        return Err(invalid("it is not a checkpoint"));
+    }
+    let format = Format::try_from(u16::from_le_bytes(frames.array()?))
+        .map_err(|unknown| invalid(format!("it is in {unknown}")))?;
+    frames.hasher = first_hasher(format);
+    let owner = if format >= Format::V8 { Some(frames.value()?) } else { None };
+    let header: Header = frames.value()?;
+    if !header.members.is_valid() {
+        return Err(invalid("its membership is impossible"));
+    }
+    Ok((owner, header, frames))
 }
 
 fn first_hasher(format: Format) -> Hasher {
@@ -116,22 +144,15 @@ struct Frames<R> {
 }
 
 impl<R: Read> Frames<R> {
-    fn open(input: R) -> io::Result<Frames<R>> {
-        let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
-        if frames.array()? != MAGIC {
-            return Err(invalid("it is not a checkpoint"));
-        }
-        let format = Format::try_from(u16::from_le_bytes(frames.array()?))
-            .map_err(|unknown| invalid(format!("it is in {unknown}")))?;
-        frames.hasher = first_hasher(format);
-        Ok(frames)
-    }
-
     fn array<const N: usize>(&mut self) -> io::Result<[u8; N]> {
         let mut array = [0; N];
         self.input.read_exact(&mut array)?;
         self.bytes += N as u64;
         Ok(array)
+    }
+
+    fn value<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode(&self.next()?.unwrap_or_default()).map_err(invalid)
     }
 
     /// The next chunk.

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use deputy_proto::ServerId;
 
-use crate::checkpoint;
+use crate::checkpoint::{self, Owner};
 use crate::entry::Entry;
 use crate::machine::Machine;
 use crate::storage::{Finished, HardState, Job, LogWrite, Stored};
@@ -69,7 +69,7 @@ impl<M: Machine> MemoryDisk<M> {
         match job {
             Job::Save { header, snapshot } => {
                 let mut file = Vec::new();
-                let bytes = checkpoint::write::<M>(&mut file, &header, &snapshot).ok();
+                let bytes = checkpoint::write::<M>(&mut file, Owner::default(), &header, &snapshot).ok();
                 *checkpoint = file.into();
                 Finished::Saved { position: header.position, bytes }
             }

@@ -75,7 +75,7 @@ pub(crate) enum Replication {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub term: u64,
-    /// The end of its log, synced or not.
+    /// The end of its log. A follower whose disk has stalled leaves out what it has not synced.
     pub last: Position,
     /// The latest entry that it knows was committed, whether it holds it or not.
     pub commit: Position,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deputy_fsck::Summary;
 use deputy_proto::ServerId;
-use deputy_replica::checkpoint::{self, Header};
+use deputy_replica::checkpoint::{self, Header, Owner};
 use deputy_replica::{Membership, Position};
 use deputy_shard::{Shard, Snapshot};
 
@@ -27,7 +27,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let header = Header { position: Position { term: 1, index: 1 }, members, cuts: Vec::new() };
     let both_forms = |snapshot: Snapshot| {
         let mut file = Vec::new();
-        checkpoint::write::<Shard>(&mut file, &header, &snapshot).unwrap();
+        checkpoint::write::<Shard>(&mut file, Owner::default(), &header, &snapshot).unwrap();
         snapshot.chunks().chain([file]).collect::<Vec<_>>()
     };
     Arena::samples().flat_map(|arena| arena.snapshots()).flat_map(both_forms).collect()

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use deputy_proto::ShardId;
-use deputy_replica::checkpoint::{self, Checkpoint, Header};
+use deputy_replica::checkpoint::{self, Checkpoint, Header, Owner};
 use deputy_replica::{Machine, Position};
 use rustix::fs::FallocateFlags;
 
@@ -50,9 +50,20 @@ fn rename_if_there(from: &Path, to: &Path) -> Result<(), DiskError> {
     }
 }
 
+fn read<M: Machine>(file: &File, owner: Owner) -> io::Result<Checkpoint<M>> {
+    let found = checkpoint::read::<M>(BufReader::new(file))?;
+    let implied = M::shard_of(&found.snapshot).map(|shard| Owner { shard, ..owner });
+    check_owner(found.owner.or(implied), owner)?;
+    Ok(found)
+}
+
+fn check_owner(found: Option<Owner>, expected: Owner) -> io::Result<()> {
+    let Some(Owner { cluster, shard }) = found.filter(|found| *found != expected) else { return Ok(()) };
+    Err(io::Error::other(format!("it is a checkpoint of shard {shard} of cluster {cluster:032x}")))
+}
+
 #[derive(Clone)]
 pub(crate) struct Checkpoints {
-    shard: ShardId,
     path: PathBuf,
     incoming: PathBuf,
 }
@@ -60,7 +71,7 @@ pub(crate) struct Checkpoints {
 impl Checkpoints {
     pub(crate) fn new(disk: &Path, shard: ShardId) -> Checkpoints {
         let path = disk.join(DIR).join(shard.to_string());
-        Checkpoints { shard, incoming: path.with_extension("incoming"), path }
+        Checkpoints { incoming: path.with_extension("incoming"), path }
     }
 
     pub(super) fn exists(&self) -> bool {
@@ -100,36 +111,38 @@ impl Checkpoints {
         File::open(dir).and_then(|file| file.lock().map(|()| file)).at(dir)
     }
 
-    pub(super) fn load<M: Machine>(&self) -> Result<Option<Checkpoint<M>>, DiskError> {
+    pub(super) fn load<M: Machine>(&self, owner: Owner) -> Result<Option<Checkpoint<M>>, DiskError> {
         match File::open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => file.and_then(|file| self.read(&file)).map(Some).at(&self.path),
+            file => file.and_then(|file| read(&file, owner)).map(Some).at(&self.path),
         }
     }
 
-    fn read<M: Machine>(&self, file: &File) -> io::Result<Checkpoint<M>> {
-        let found = checkpoint::read::<M>(BufReader::new(file))?;
-        match M::shard_of(&found.snapshot) {
-            Some(other) if other != self.shard => {
-                Err(io::Error::other(format!("it is a checkpoint of shard {other}")))
-            }
-            _ => Ok(found),
-        }
+    /// Reads the checkpoint from the disk itself. `None` if it could not be opened, which says nothing of its bytes.
+    pub(crate) fn verify(&self, owner: Owner) -> Option<Result<Position, DiskError>> {
+        let file = match File::open(&self.path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return None,
+            file => file,
+        };
+        let position = file.and_then(|file| {
+            files::drop_clean_pages(&file)?;
+            let (found, header) = checkpoint::verify(BufReader::new(file))?;
+            check_owner(found, owner).map(|()| header.position)
+        });
+        Some(position.at(&self.path))
     }
 
-    /// Reads the checkpoint from the disk itself, if there is one.
-    pub(super) fn verify(&self) -> Result<(), DiskError> {
-        // Failing to open it says nothing of its bytes.
-        let Ok(file) = File::open(&self.path) else { return Ok(()) };
-        files::drop_clean_pages(&file).and_then(|()| checkpoint::verify(BufReader::new(file))).at(&self.path)
-    }
-
-    pub(super) fn save<M: Machine>(&self, header: &Header, snapshot: &M::Snapshot) -> Result<u64, DiskError> {
+    pub(super) fn save<M: Machine>(
+        &self,
+        owner: Owner,
+        header: &Header,
+        snapshot: &M::Snapshot,
+    ) -> Result<u64, DiskError> {
         let new = self.path.with_extension("new");
         let file = self.open_in_room(&new)?;
         let mut out = BufWriter::new(Paced::new(&file, &new, 0)?);
-        let written =
-            checkpoint::write::<M>(&mut out, header, snapshot).and_then(|bytes| out.flush().map(|()| bytes));
+        let written = checkpoint::write::<M>(&mut out, owner, header, snapshot)
+            .and_then(|bytes| out.flush().map(|()| bytes));
         let cut = written.and_then(|bytes| file.set_len(bytes).map(|()| bytes));
         let saved = cut.at(&new).and_then(|bytes| files::publish(&file, &new, &self.path).map(|()| bytes));
         if saved.is_err() {
@@ -147,13 +160,14 @@ impl Checkpoints {
 
     pub(super) fn install<M: Machine>(
         &self,
+        owner: Owner,
         position: Position,
         bytes: u64,
     ) -> Result<Checkpoint<M>, DiskError> {
         let path = &self.incoming;
         let file = File::options().read(true).write(true).open(path).at(path)?;
         file.set_len(bytes).at(path)?;
-        let found = self.read::<M>(&file).at(path)?;
+        let found = read::<M>(&file, owner).at(path)?;
         if found.header.position != position {
             return Err(io::Error::other("it is not the checkpoint that was offered")).at(path);
         }
@@ -222,6 +236,8 @@ mod tests {
     use super::*;
     use crate::disk::tmpfs::Tmpfs;
 
+    const OWNER: Owner = Owner { cluster: 7, shard: ShardId(0) };
+
     #[test]
     fn a_checkpoint_is_saved_in_its_room_though_the_disk_has_filled_up_and_the_server_has_restarted() {
         let root = tempfile::tempdir().unwrap();
@@ -234,21 +250,24 @@ mod tests {
 
         let bytes = save_shard_0(&checkpoints);
         assert_eq!(fs::metadata(&checkpoints.path).unwrap().len(), bytes);
-        assert!(checkpoints.load::<Shard>().unwrap().is_some());
+        assert!(checkpoints.load::<Shard>(OWNER).unwrap().is_some());
     }
 
     #[test]
-    fn a_checkpoint_of_another_shard_is_neither_loaded_nor_installed() {
+    fn a_checkpoint_of_another_shard_or_cluster_is_not_loaded_installed_or_kept() {
         let disk = tempfile::tempdir().unwrap();
         prepare(disk.path()).unwrap();
-        let checkpoints = Checkpoints::new(disk.path(), ShardId(1));
+        let checkpoints = Checkpoints::new(disk.path(), ShardId(0));
         let bytes = save_shard_0(&checkpoints);
         fs::copy(&checkpoints.path, &checkpoints.incoming).unwrap();
-        let errors = [
-            checkpoints.load::<Shard>().err(),
-            checkpoints.install::<Shard>(Position::default(), bytes).err(),
-        ];
-        assert!(errors.into_iter().all(|error| error.unwrap().to_string().contains("of shard 0")));
+        for other in [Owner { shard: ShardId(1), ..OWNER }, Owner { cluster: 8, ..OWNER }] {
+            let errors = [
+                checkpoints.load::<Shard>(other).err(),
+                checkpoints.install::<Shard>(other, Position::default(), bytes).err(),
+                checkpoints.verify(other).unwrap().err(),
+            ];
+            assert!(errors.into_iter().all(|error| error.unwrap().to_string().contains("of shard 0")));
+        }
     }
 
     fn save_shard_0(checkpoints: &Checkpoints) -> u64 {
@@ -270,6 +289,6 @@ mod tests {
             },
             cuts: Vec::new(),
         };
-        checkpoints.save::<Shard>(&header, &Shard::new(config).snapshot()).unwrap()
+        checkpoints.save::<Shard>(OWNER, &header, &Shard::new(config).snapshot()).unwrap()
     }
 }

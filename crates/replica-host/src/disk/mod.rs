@@ -33,6 +33,7 @@ mod tmpfs;
 use std::path::Path;
 
 use deputy_proto::{ServerId, ShardId};
+use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Finished, Job, LogWrite, Machine, Stored, initial_placement};
 
 pub(crate) use self::checkpoints::Checkpoints;
@@ -92,8 +93,8 @@ pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
     Log::open(dir, lock, log::FILE_BYTES)
 }
 
-pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints) -> Stored<M> {
-    let checkpoint = checkpoints.load().unwrap_or_else(|error| {
+pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints, owner: Owner) -> Stored<M> {
+    let checkpoint = checkpoints.load(owner).unwrap_or_else(|error| {
         tracing::error!(%error, "the checkpoint is damaged; the shard must be fetched from another server");
         None
     });
@@ -101,16 +102,23 @@ pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints) -> St
     Stored { state, checkpoint, entries }
 }
 
-pub(crate) fn run<M: Machine>(job: Job<M>, log: &LogReader, checkpoints: &Checkpoints) -> Finished<M> {
+pub(crate) fn run<M: Machine>(
+    job: Job<M>,
+    log: &LogReader,
+    checkpoints: &Checkpoints,
+    owner: Owner,
+) -> Finished<M> {
     match job {
         Job::Save { header, snapshot } => {
-            let bytes = noted(checkpoints.save::<M>(&header, &snapshot));
+            let bytes = noted(checkpoints.save::<M>(owner, &header, &snapshot));
             Finished::Saved { position: header.position, bytes }
         }
         Job::Receive { offset, bytes } => {
             Finished::Received { is_written: noted(checkpoints.receive(offset, &bytes)).is_some() }
         }
-        Job::Install { position, bytes } => Finished::Installed(noted(checkpoints.install(position, bytes))),
+        Job::Install { position, bytes } => {
+            Finished::Installed(noted(checkpoints.install(owner, position, bytes)))
+        }
         Job::DiscardIncoming => {
             noted(checkpoints.discard_incoming());
             Finished::Discarded
@@ -126,13 +134,6 @@ pub(crate) fn run<M: Machine>(job: Job<M>, log: &LogReader, checkpoints: &Checkp
             Finished::Entries { to, first, entries: noted(log.read(first, last)) }
         }
     }
-}
-
-pub(crate) fn is_checkpoint_damaged(checkpoints: &Checkpoints) -> bool {
-    checkpoints
-        .verify()
-        .inspect_err(|error| tracing::error!(%error, "the checkpoint is damaged; another will be saved"))
-        .is_err()
 }
 
 /// The replica makes do when a job fails. The operator should still hear of it.

@@ -259,19 +259,20 @@ fn servers_that_were_started_blank_can_be_formed_in_turn() {
 }
 
 #[test]
-fn checkpoints_that_are_all_damaged_at_rest_are_replaced_while_the_servers_run() {
+fn checkpoints_that_are_damaged_removed_or_mixed_up_at_rest_are_replaced_while_the_servers_run() {
     let mut hosts = Hosts::new();
     hosts.form();
-    hosts.save(0, 1000);
-    hosts.until("each has a checkpoint", |hosts| (0..3).all(|it| hosts.status(it, 0).checkpoint_index > 0));
+    save_everywhere(&mut hosts, 1000);
+    hosts.until("each has its checkpoints", |hosts| {
+        (0..3).all(|it| (0..2).all(|shard| hosts.status(it, shard).checkpoint_index > 0))
+    });
     hosts.settle();
     let paths = [0, 1, 2].map(|number| hosts.dir(number).join("checkpoints/0"));
-    for path in &paths {
-        fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 30).unwrap();
-    }
-    hosts.until("each is whole again", |_| {
-        paths.iter().all(|path| verify(&fs::read(path).unwrap()[..]).is_ok())
-    });
+    fs::File::options().write(true).open(&paths[0]).unwrap().write_all_at(b"rot", 30).unwrap();
+    fs::remove_file(&paths[1]).unwrap();
+    fs::copy(paths[2].with_file_name("1"), &paths[2]).unwrap();
+    let shard_in = |path| Some(verify(&fs::read(path).ok()?[..]).ok()?.0?.shard.0);
+    hosts.until("each is whole again", |_| paths.iter().all(|path| shard_in(path) == Some(0)));
     (0..3).for_each(|number| hosts.stop(number));
     (0..3).for_each(|number| hosts.start(number));
     hosts.settle();

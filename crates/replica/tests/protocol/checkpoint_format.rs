@@ -1,7 +1,7 @@
 //! No damage to a checkpoint goes unnoticed.
 
 use deputy_proto::ServerId;
-use deputy_replica::checkpoint::{Header, read, write};
+use deputy_replica::checkpoint::{Header, Owner, read, write};
 use deputy_replica::{Membership, Position};
 
 use crate::ledger::Ledger;
@@ -11,7 +11,7 @@ fn sample() -> (Header, Vec<u64>, Vec<u8>) {
     let members = Membership { era: 0, version: 3, placement: voters.clone(), voters, learners: Vec::new() };
     let header = Header { position: Position { term: 2, index: 9 }, members, cuts: Vec::new() };
     let (numbers, mut file) = ((0..120).collect(), Vec::new());
-    let bytes = write::<Ledger>(&mut file, &header, &numbers).unwrap();
+    let bytes = write::<Ledger>(&mut file, Owner::default(), &header, &numbers).unwrap();
     assert_eq!(bytes, file.len() as u64);
     (header, numbers, file)
 }
