@@ -13,6 +13,6 @@ Names, extents and extended attributes are left out, since hashing them would co
 The pause is ten minutes, and 30 µs more for each inode, so that digests take about a hundredth of a core for each shard at most. That rests on 0.3 µs an inode, which is a guess from the speed of checkpoints.
 A server takes one digest at a time. It is a mark of its own, because an audit's would end the warning about dropped commits.
 
-No replica stops for such a difference. Digests don't say which is right, and all three may have served.
+At first no replica stopped for such a difference, since digests don't say which is right. [Now they do](bug-replicas-that-differ-serve.md).
 
 **Tests.** `shard: builds::a_replica_whose_changes_leave_other_attributes_stops`, `server: audit::replicas_are_compared_by_themselves…`.

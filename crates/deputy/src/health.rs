@@ -343,7 +343,7 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
         Waiting::Unformed => {
             "Check that the disks are mounted, and start the other servers. Only a new cluster takes --form"
         }
-        Waiting::Diverged | Waiting::Stopped { .. } => {
+        Waiting::Diverged | Waiting::Differs | Waiting::Stopped { .. } => {
             "Keep its disk, which may have the only right copy. See \"When replicas disagree\" in OPERATIONS.md"
         }
         Waiting::Doubt => {

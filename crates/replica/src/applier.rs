@@ -27,7 +27,7 @@ pub(crate) struct Applier<M: Machine> {
     /// The membership as of `applied`, which is the one that Raft goes by.
     members: Membership,
     cuts: Vec<Cut>,
-    /// The entry after `applied` could not be applied, so no later one may be.
+    /// The entry after `applied` could not or must not be applied, so no later one may be.
     has_failed: bool,
     has_panicked: bool,
     /// The operator has accepted whatever the machine's present doubt may cost.
@@ -206,6 +206,12 @@ impl<M: Machine> Applier<M> {
         if !self.has_failed {
             self.committed.extend(entries);
         }
+    }
+
+    /// Nothing more is applied or saved.
+    pub(crate) fn halt(&mut self) {
+        self.has_failed = true;
+        self.committed.clear();
     }
 
     pub(crate) fn has_failed(&self) -> bool {

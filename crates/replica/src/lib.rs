@@ -17,6 +17,7 @@
 //! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
 //! | `applier` | The state machine, and how far it has applied the log |
+//! | `comparisons` | Whether its state differs from the others' |
 //! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
 //! | `congestion` | Whether a slow link excuses a peer's silence |
 //! | `checkpointing` | When to save a checkpoint and trim the log |
@@ -27,6 +28,7 @@ mod applier;
 mod catch_up;
 pub mod checkpoint;
 mod checkpointing;
+mod comparisons;
 mod config;
 mod congestion;
 mod election;

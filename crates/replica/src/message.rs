@@ -102,6 +102,8 @@ pub(crate) struct Report {
     pub is_out_of_reach: bool,
     /// See [`Machine::unchecked_refusal`](crate::Machine::unchecked_refusal).
     pub refusal: Option<u64>,
+    /// See [`Replica::digests`](crate::Replica::digests).
+    pub digests: Vec<(u64, u64)>,
 }
 
 impl Report {

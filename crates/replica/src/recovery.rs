@@ -41,7 +41,7 @@ pub(crate) enum Phase {
     Spare,
     /// It has committed entries that contradict the leader's, and only answers requests for reports.
     Diverged,
-    /// It could not apply a committed entry, and only exchanges reports.
+    /// Its machine is of no more use, and it only exchanges reports.
     Stopped,
 }
 
@@ -152,9 +152,9 @@ impl Recovery {
         }
     }
 
-    pub(crate) fn on_apply_failed(&mut self, index: u64, why: String) {
-        self.failure = Some(Waiting::Stopped { index, why });
-        // A spare is about to discard the entry anyway.
+    pub(crate) fn on_failed(&mut self, failure: Waiting) {
+        self.failure = Some(failure);
+        // A spare is about to discard its data anyway.
         if self.phase != Phase::Spare {
             self.phase = Phase::Stopped;
         }

@@ -1,5 +1,5 @@
 //! Now and then each shard's leader puts a mark in its log, and every replica takes a digest of its whole state there.
-//! `deputy status` compares the latest. That finds what the log's own digests leave out, such as names, extents and damaged memory.
+//! Replicas compare the latest, and one that differs stops. That finds what the log's own digests leave out, such as names, extents and damaged memory.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::mpsc;
@@ -12,6 +12,8 @@ use deputy_shard::{AuditId, Mark, Shard};
 use crate::shared::Shared;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica that has differed, and has been started again, is judged this soon.
+const URGENT_INTERVAL: Duration = Duration::from_secs(5);
 /// The time between two marks grows by a hundred times what a digest takes, which is up to 0.3 µs for each inode.
 const PAUSE_PER_INODE: Duration = Duration::from_micros(30);
 
@@ -27,6 +29,8 @@ pub(crate) fn run(shared: &Shared, interval: Duration) {
             let (waited, id, (sender, taken)) =
                 (turn.0.elapsed().div_f64(turn.1), AuditId(random()), mpsc::channel());
             handle.with(move |replica: &mut Replica<Shard>| {
+                let interval =
+                    if replica.is_comparison_urgent() { interval.min(URGENT_INTERVAL) } else { interval };
                 let core = replica.machine_mut();
                 let inodes = u32::try_from(core.namespace().usage().inodes).unwrap_or(u32::MAX);
                 let comparison = core.take_comparison();
@@ -41,7 +45,8 @@ pub(crate) fn run(shared: &Shared, interval: Duration) {
                 *turn = next_turn();
             }
             if let Some((id, snapshot)) = comparison {
-                shared.digests.add(handle.status().shard, id, snapshot.digest());
+                let digest = snapshot.digest();
+                handle.with(move |replica| replica.on_digest(id.0, digest));
             }
         }
     }

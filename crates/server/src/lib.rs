@@ -24,7 +24,6 @@ mod collection;
 pub mod command;
 mod comparison;
 mod counters;
-mod digests;
 mod mailboxes;
 mod marks;
 mod membership;

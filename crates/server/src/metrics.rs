@@ -51,7 +51,7 @@ const OF_REPLICA: &[Metric<ShardStatus>] = &[
     (Gauge, "deputy_shard_is_leader", "Whether this replica leads", |s| (s.replica.role == Role::Leader).into()),
     (Gauge, "deputy_shard_is_member", "Whether this server keeps the shard", |s| (s.replica.role != Role::Spare).into()),
     (Gauge, "deputy_shard_is_waiting", "Whether it waits; `deputy status` says why", |s| s.replica.waiting.is_some().into()),
-    (Gauge, "deputy_shard_is_stopped", "Whether it has met an entry that it cannot apply", |s| (s.replica.role == Role::Stopped).into()),
+    (Gauge, "deputy_shard_is_stopped", "Whether it has met an entry that it cannot apply, or differs from the other replicas", |s| (s.replica.role == Role::Stopped).into()),
     (Gauge, "deputy_shard_voters", "Replicas that have a vote", |s| s.replica.membership.voters.len() as u64),
     (Gauge, "deputy_shard_unreachable_servers", "Servers that its clients cannot reach", |s| s.replica.out_of_reach.len() as u64),
     (Gauge, "deputy_shard_is_full", "Whether it is holding clients back", |s| s.full.into()),

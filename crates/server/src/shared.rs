@@ -15,7 +15,6 @@ use deputy_shard::Shard;
 use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
-use crate::digests::Digests;
 use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
@@ -45,7 +44,6 @@ pub(crate) struct Shared {
     pub(crate) thread_limit: ThreadLimit,
     pub(crate) membership: Membership,
     pub(crate) counters: Arc<Counters>,
-    pub(crate) digests: Digests,
     pub(crate) stopping: AtomicBool,
 }
 

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{ServerStatus, ShardStatus};
+use deputy_shard::AuditId;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::capacity::resident_bytes;
@@ -19,21 +20,17 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         let (answer, answered) = mpsc::channel();
         shard.with(move |replica| {
             let core = replica.machine();
-            drop(answer.send((replica.status(), Some(core.status()), core.obstacles())))
+            drop(answer.send((replica.status(), Some(core.status()), core.obstacles(), replica.digests())))
         });
         answered
     };
     let pending: Vec<_> = shared.shards.iter().map(ask).collect();
     let shards = shared.shards.iter().zip(pending).map(|(shard, answered)| {
         let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (replica, core, obstacles) = answer.unwrap_or_else(|_| (shard.status(), None, Vec::new()));
-        ShardStatus {
-            digests: shared.digests.of(replica.shard),
-            replica,
-            core,
-            obstacles,
-            full: shard.is_full(),
-        }
+        let (replica, core, obstacles, digests) =
+            answer.unwrap_or_else(|_| (shard.status(), None, Vec::new(), Vec::new()));
+        let digests = digests.into_iter().map(|(mark, digest)| (AuditId(mark), digest)).collect();
+        ShardStatus { digests, replica, core, obstacles, full: shard.is_full() }
     });
     let counters = &shared.counters;
     ServerStatus {

@@ -5,6 +5,7 @@ mod catching_up;
 mod chaos;
 mod checkpoint_format;
 mod cluster;
+mod differences;
 mod doubt;
 mod elections;
 mod eras;

@@ -9,6 +9,7 @@ use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
 use deputy_packs::{Packs, Store};
 use deputy_proto::{Ino, Instant, PackId, Seq, ServerId, SessionId};
+use deputy_replica::Waiting;
 use deputy_server::Server;
 use deputy_shard::{Config, Shard};
 
@@ -149,7 +150,7 @@ fn a_server_that_was_added_later_is_never_formed() {
 }
 
 #[test]
-fn replicas_are_compared_by_themselves_and_status_names_the_one_that_differs() {
+fn replicas_are_compared_by_themselves_and_the_one_that_differs_is_named_and_stops() {
     let cluster = TestCluster::start_with(3, 1, |settings| settings.compare_interval = PATIENCE / 200);
     let dir = Writer::open(&cluster).mkdir(Ino::ROOT, "dir");
     let status = || cluster.admin().cluster_status();
@@ -161,4 +162,8 @@ fn replicas_are_compared_by_themselves_and_status_names_the_one_that_differs() {
     damage(&cluster, ServerId(2), move |tree| tree.postdate(dir));
     let pairs = [[FIRST, ServerId(2)], [ServerId(1), ServerId(2)]];
     eventually("the difference shows", || (status().differences(ROOT_SHARD) == pairs).then_some(()));
+    let has_stopped =
+        |server| cluster.running[&server].shards()[0].status().waiting == Some(Waiting::Differs);
+    eventually("it stops", || has_stopped(ServerId(2)).then_some(()));
+    assert!(!has_stopped(FIRST) && !has_stopped(ServerId(1)));
 }
