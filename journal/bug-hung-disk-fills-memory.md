@@ -8,6 +8,6 @@
 
 **Fix.** Together they keep a tenth of the limit at most.
 
-**Test.** `the_backlogs_of_all_shards_fit_beside_full_trees`.
+**Test.** `the_backlogs_and_logs_of_all_shards_fit_beside_full_trees`.
 
 **Cost.** A small server refuses entries sooner while it catches up.

@@ -214,6 +214,13 @@ impl<M: Machine> Applier<M> {
         self.committed.clear();
     }
 
+    /// The same, and an empty machine takes this one's place.
+    pub(crate) fn drop_machine(&mut self) {
+        self.halt();
+        (self.machine, self.unchecked) = (M::new(self.config.clone()), None);
+        self.role = MachineRole::Follower { leader: None };
+    }
+
     pub(crate) fn has_failed(&self) -> bool {
         self.has_failed
     }
@@ -265,8 +272,8 @@ impl<M: Machine> Applier<M> {
     fn apply_data(&mut self, now: Instant, data: &[u8]) -> Result<(), String> {
         let outcome = contain(|| self.machine.apply(now, data)).inspect_err(|_| {
             // It may be half changed, so nobody must see it again.
-            (self.machine, self.has_panicked) = (M::new(self.config.clone()), true);
-            self.role = MachineRole::Follower { leader: None };
+            self.drop_machine();
+            self.has_panicked = true;
         });
         outcome?.map_err(|error| error.to_string())
     }

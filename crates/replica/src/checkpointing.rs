@@ -17,6 +17,7 @@ const SHORTAGE_TICKS: u64 = 10;
 pub(crate) const PATIENCE_TICKS: u64 = 100;
 /// The pause after a checkpoint that could not be written.
 const RETRY_TICKS: u64 = 100;
+const MAX_DELAY_PERCENT: u64 = 50;
 
 pub(crate) struct Checkpoints {
     /// The checkpoint on disk. The log's base is never past it.
@@ -27,6 +28,8 @@ pub(crate) struct Checkpoints {
     size: u64,
     /// However small the state is, the log may grow to this size.
     min_log_bytes: u64,
+    /// However large it is, the log should not pass this.
+    max_log_bytes: u64,
     /// For how long on end, since the last checkpoint, the disk has had little more room than the next ones need.
     short_ticks: u64,
     /// The next one comes this many percent late, so that replicas don't all write theirs at once.
@@ -47,8 +50,9 @@ impl Checkpoints {
             saved_size: size,
             size,
             min_log_bytes: 0,
+            max_log_bytes: u64::MAX,
             short_ticks: 0,
-            delay_percent: rng.u64(..50),
+            delay_percent: rng.u64(..MAX_DELAY_PERCENT),
             saving: None,
             is_unreadable: false,
             not_before: 0,
@@ -56,8 +60,8 @@ impl Checkpoints {
     }
 
     /// Call before asking whether to save or to trim.
-    pub(crate) fn set_sizes(&mut self, size: u64, min_log_bytes: u64) {
-        (self.size, self.min_log_bytes) = (size, min_log_bytes);
+    pub(crate) fn set_sizes(&mut self, size: u64, min_log_bytes: u64, max_log_bytes: u64) {
+        (self.size, self.min_log_bytes, self.max_log_bytes) = (size, min_log_bytes, max_log_bytes);
     }
 
     pub(crate) fn tick(&mut self, is_disk_short: bool) {
@@ -97,6 +101,7 @@ impl Checkpoints {
     fn usual_log_bytes(&self) -> u64 {
         // The log is counted before it is compressed, and so is the checkpoint: about two thirds of the state.
         let bytes = self.live_bytes().max(self.size.min(self.saved_size) / 3 * 2).max(self.min_log_bytes);
+        let bytes = bytes.min(self.max_log_bytes / (100 + MAX_DELAY_PERCENT) * 100);
         bytes.saturating_add(bytes / 100 * self.delay_percent)
     }
 
@@ -164,7 +169,7 @@ mod tests {
 
     fn checkpoints(bytes: u64) -> Checkpoints {
         let mut checkpoints = Checkpoints::new(BASE, bytes, 100, &mut fastrand::Rng::with_seed(0));
-        checkpoints.set_sizes(100, 1000);
+        checkpoints.set_sizes(100, 1000, u64::MAX);
         checkpoints
     }
 
@@ -181,11 +186,18 @@ mod tests {
     fn or_once_most_of_the_last_has_been_removed() {
         let is_due_at = |size, min_log_bytes| {
             let mut checkpoints = checkpoints(1 << 20);
-            checkpoints.set_sizes(size, min_log_bytes);
+            checkpoints.set_sizes(size, min_log_bytes, u64::MAX);
             checkpoints.is_due(0, 2, &raft_with_entries(1))
         };
         assert!(!is_due_at(60, 1000) && is_due_at(39, 1000));
         assert!(!is_due_at(0, 2 << 20));
+    }
+
+    #[test]
+    fn a_checkpoint_of_any_size_is_due_before_the_log_outgrows_its_memory() {
+        let (raft, mut checkpoints) = (raft_with_entries(100), checkpoints(1 << 30));
+        checkpoints.set_sizes(100, 1000, raft.log().bytes_after(0));
+        assert!(checkpoints.is_due(0, 101, &raft) && !checkpoints.is_due(0, 50, &raft));
     }
 
     #[test]

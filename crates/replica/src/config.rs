@@ -22,6 +22,9 @@ pub struct Limits {
     pub tick: Duration,
     /// No checkpoint is due until it would free this much of the disk.
     pub checkpoint_after_bytes: u64,
+    /// However large the state is, one is due before the log is larger than this. A start reads all of it into memory.
+    /// Nor is a larger state kept while a fetched one is read.
+    pub max_log_bytes: u64,
     /// Applied entries stay in memory up to this size. Older ones are read back for a follower that needs them.
     pub cached_log_bytes: u64,
     /// A follower refuses entries while it has this much left to write or apply.
@@ -41,6 +44,7 @@ impl Default for Limits {
         Limits {
             tick: Duration::from_millis(50),
             checkpoint_after_bytes: 64 << 20,
+            max_log_bytes: u64::MAX,
             cached_log_bytes: 16 << 20,
             backlog_bytes: 128 << 20,
             append_bytes: 1 << 20,

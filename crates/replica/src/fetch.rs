@@ -130,11 +130,16 @@ impl Fetch {
         }
     }
 
-    /// Installs the checkpoint if every chunk is on the disk.
-    pub(crate) fn install_if_whole<M: Machine>(&mut self, jobs: &mut Jobs<M>) {
+    /// Installs the checkpoint if every chunk is on the disk. If the old state `must_go_first`, it only has it verified.
+    pub(crate) fn install_if_whole<M: Machine>(&mut self, must_go_first: bool, jobs: &mut Jobs<M>) {
         if self.missing.is_empty() && self.next_offset == self.offer.bytes && jobs.unfinished() == 0 {
             self.is_installing = true;
-            jobs.start(Job::Install { position: self.offer.checkpoint, bytes: self.offer.bytes });
+            let Offer { checkpoint: position, bytes, .. } = self.offer;
+            jobs.start(if must_go_first {
+                Job::Verify { position, bytes }
+            } else {
+                Job::Install { position, bytes }
+            });
         }
     }
 }
@@ -158,10 +163,10 @@ mod tests {
         fetch.request_chunks(RETRY_TICKS, &mut peers, &jobs);
         assert!(matches!(sent(&mut peers)[..], [Replication::FetchChunk { offset: 10, len: 5, .. }]));
         fetch.on_chunk(from, BASE, 10, vec![0; 5].into(), &mut jobs);
-        fetch.install_if_whole(&mut jobs);
+        fetch.install_if_whole(false, &mut jobs);
         assert!(!fetch.is_installing());
         jobs.on_finished();
-        fetch.install_if_whole(&mut jobs);
+        fetch.install_if_whole(false, &mut jobs);
         assert!(fetch.is_installing());
     }
 
@@ -182,7 +187,7 @@ mod tests {
                     (0..jobs.unfinished()).for_each(|_| jobs.on_finished());
                 }
             }
-            fetch.install_if_whole(&mut jobs);
+            fetch.install_if_whole(false, &mut jobs);
             assert!(fetch.is_installing(), "{ticks_per_chunk}: {:?}", fetch.progress());
         }
     }

@@ -79,6 +79,13 @@ impl<M: Machine> MemoryDisk<M> {
                 incoming[range].copy_from_slice(&bytes);
                 Finished::Received { is_written: true }
             }
+            Job::Verify { position, bytes } => {
+                incoming.truncate(bytes as usize);
+                Finished::Verified {
+                    is_sound: checkpoint::verify(&incoming[..])
+                        .is_ok_and(|(_, header)| header.position == position),
+                }
+            }
             Job::Install { position, bytes } => {
                 let mut file = std::mem::take(incoming);
                 file.truncate(bytes as usize);

@@ -108,6 +108,11 @@ pub enum Job<M: Machine> {
         offset: u64,
         bytes: Bytes,
     },
+    /// Check that the incoming checkpoint is whole and is the one named, without building its state.
+    Verify {
+        position: Position,
+        bytes: u64,
+    },
     /// Read the incoming checkpoint and, if it is whole and is the one named, make it the checkpoint.
     Install {
         position: Position,
@@ -140,6 +145,7 @@ impl<M: Machine> Job<M> {
 pub enum Finished<M: Machine> {
     Saved { position: Position, bytes: Option<u64> },
     Received { is_written: bool },
+    Verified { is_sound: bool },
     Installed(Option<Checkpoint<M>>),
     Discarded,
     Chunk { to: ServerId, checkpoint: Position, offset: u64, bytes: Option<Bytes> },

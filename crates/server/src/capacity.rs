@@ -45,10 +45,8 @@ pub(crate) struct Capacity {
     sizes: Arc<[Mutex<Option<Size>>]>,
     /// What is allocated for the next checkpoints.
     reserved_bytes: AtomicU64,
-    /// Shards write checkpoints sooner while their logs would crowd the disk.
-    checkpoint_after_bytes: AtomicU64,
-    /// Each shard's part of the memory for entries that wait for the disk.
-    backlog_bytes: AtomicU64,
+    /// The sizes of each shard's log, from the last assessment.
+    log_sizes: Mutex<Vec<Limits>>,
     is_disk_short: AtomicBool,
     room: Mutex<Option<Room>>,
 }
@@ -59,9 +57,8 @@ impl Capacity {
             measured: Mutex::new((Memory::measure(), DiskHistory::new(Disk::measure(data)?))),
             reports: Mutex::default(),
             sizes: (0..shards).map(|_| Mutex::default()).collect(),
-            checkpoint_after_bytes: AtomicU64::new(u64::MAX),
             reserved_bytes: AtomicU64::new(0),
-            backlog_bytes: AtomicU64::new(Limits::default().backlog_bytes),
+            log_sizes: Mutex::default(),
             is_disk_short: AtomicBool::new(false),
             room: Mutex::default(),
         })
@@ -124,10 +121,10 @@ impl Capacity {
         let resident_bytes = trimmer.trim(shards.iter().map(Size::bytes).sum(), memory_limit);
         let checkpoint_after_bytes =
             room::checkpoint_threshold(settings.limits.checkpoint_after_bytes, disk_limit, shards.len());
-        self.checkpoint_after_bytes.store(checkpoint_after_bytes, Relaxed);
-        self.backlog_bytes
-            .store(room::backlog(settings.limits.backlog_bytes, memory_limit, shards.len()), Relaxed);
         let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
+        let sizes = self.sizes.iter().map(|size| size.lock().unwrap().unwrap_or_default());
+        let log_sizes = sizes.map(|size| footprint.log_sizes(settings.limits, memory_limit, size)).collect();
+        *self.log_sizes.lock().unwrap() = log_sizes;
         let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
         let unused_bytes = disk.unused_bytes(disk_limit) + self.reserved_bytes.load(Relaxed);
         self.is_disk_short.store(footprint.is_disk_short(disk_limit, unused_bytes), Relaxed);
@@ -152,13 +149,11 @@ impl Capacity {
             fresh.map(|(_, (report, _))| report.headroom).fold(Headroom::UNLIMITED, Headroom::least);
         drop(reports);
         let (index, sizes) = (usize::from(replica.shard.0), self.sizes.clone());
-        let checkpoint_after_bytes = self.checkpoint_after_bytes.load(Relaxed);
-        let (is_disk_short, backlog_bytes) =
-            (self.is_disk_short.load(Relaxed), self.backlog_bytes.load(Relaxed));
+        let log_sizes = self.log_sizes.lock().unwrap().get(index).copied();
+        let is_disk_short = self.is_disk_short.load(Relaxed);
         handle.with(move |replica| {
             replica.set_disk_short(is_disk_short);
-            replica.set_backlog_bytes(backlog_bytes);
-            replica.set_checkpoint_after_bytes(checkpoint_after_bytes);
+            log_sizes.into_iter().for_each(|limits| replica.set_log_sizes(limits));
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();
             *sizes[index].lock().unwrap() =

@@ -3,7 +3,7 @@
 //! Only a checkpoint frees the log. So the next one's *room* is allocated ahead of time, as a file that it is then written into.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -55,6 +55,15 @@ fn read<M: Machine>(file: &File, owner: Owner) -> io::Result<Checkpoint<M>> {
     let implied = M::shard_of(&found.snapshot).map(|shard| Owner { shard, ..owner });
     check_owner(found.owner.or(implied), owner)?;
     Ok(found)
+}
+
+fn verify(file: impl Read, owner: Owner) -> io::Result<Position> {
+    let (found, header) = checkpoint::verify(BufReader::new(file))?;
+    check_owner(found, owner).map(|()| header.position)
+}
+
+fn check_position(found: Position, offered: Position) -> io::Result<()> {
+    if found == offered { Ok(()) } else { Err(io::Error::other("it is not the checkpoint that was offered")) }
 }
 
 fn check_owner(found: Option<Owner>, expected: Owner) -> io::Result<()> {
@@ -126,8 +135,7 @@ impl Checkpoints {
         };
         let position = file.and_then(|file| {
             files::drop_clean_pages(&file)?;
-            let (found, header) = checkpoint::verify(BufReader::new(file))?;
-            check_owner(found, owner).map(|()| header.position)
+            verify(file, owner)
         });
         Some(position.at(&self.path))
     }
@@ -158,6 +166,16 @@ impl Checkpoints {
         Paced::new(&self.open_in_room(path)?, path, offset)?.write_all(bytes).at(path)
     }
 
+    pub(super) fn verify_incoming(
+        &self,
+        owner: Owner,
+        position: Position,
+        bytes: u64,
+    ) -> Result<(), DiskError> {
+        let file = File::open(&self.incoming).at(&self.incoming)?;
+        verify(file.take(bytes), owner).and_then(|found| check_position(found, position)).at(&self.incoming)
+    }
+
     pub(super) fn install<M: Machine>(
         &self,
         owner: Owner,
@@ -168,9 +186,7 @@ impl Checkpoints {
         let file = File::options().read(true).write(true).open(path).at(path)?;
         file.set_len(bytes).at(path)?;
         let found = read::<M>(&file, owner).at(path)?;
-        if found.header.position != position {
-            return Err(io::Error::other("it is not the checkpoint that was offered")).at(path);
-        }
+        check_position(found.header.position, position).at(path)?;
         files::publish(&file, path, &self.path)?;
         Ok(found)
     }

@@ -116,6 +116,9 @@ pub(crate) fn run<M: Machine>(
         Job::Receive { offset, bytes } => {
             Finished::Received { is_written: noted(checkpoints.receive(offset, &bytes)).is_some() }
         }
+        Job::Verify { position, bytes } => Finished::Verified {
+            is_sound: noted(checkpoints.verify_incoming(owner, position, bytes)).is_some(),
+        },
         Job::Install { position, bytes } => {
             Finished::Installed(noted(checkpoints.install(owner, position, bytes)))
         }

@@ -132,3 +132,24 @@ fn a_leader_that_is_short_of_disk_keeps_no_longer_log_for_a_follower_that_fetche
     assert!(longest_log(false) >= 4);
     assert!(longest_log(true) <= 2);
 }
+
+#[test]
+fn a_large_state_is_dropped_before_a_fetched_one_is_read_unless_that_is_damaged() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    cluster.settle();
+    cluster.isolate(2);
+    cluster.save(3000);
+    let limits = deputy_replica::Limits { max_log_bytes: 1 << 20, ..cluster.limits };
+    cluster.replica(2).set_log_sizes(limits);
+    cluster.replica(2).machine_mut().size = 2 << 20;
+    cluster.run_ms(6000);
+    cluster.servers[0].disk.damage_checkpoint();
+    let saved = cluster.status(0).counters.checkpoints_saved;
+    cluster.cut.clear();
+    cluster.until("it holds nothing", |it| {
+        it.running().any(|(_, replica)| replica.machine().numbers.is_empty())
+    });
+    assert_eq!(cluster.status(0).counters.checkpoints_saved, saved + 1, "the damaged one is still offered");
+    cluster.settle();
+}

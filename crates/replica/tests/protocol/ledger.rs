@@ -24,6 +24,7 @@ pub(crate) struct Ledger {
     pub refusal: Option<u64>,
     /// It has a new one after every number.
     pub keeps_refusing: bool,
+    pub size: u64,
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
@@ -48,6 +49,10 @@ impl Machine for Ledger {
 
     fn snapshot(&self) -> Vec<u64> {
         self.numbers.clone()
+    }
+
+    fn size(&self) -> u64 {
+        self.size
     }
 
     fn to_chunks(numbers: &Vec<u64>) -> impl Iterator<Item = Vec<u8>> {

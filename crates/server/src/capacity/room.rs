@@ -6,6 +6,7 @@
 //! Resident packs take room as trees do. They may have half of what the trees leave, so that they never are the cause of a shortage.
 
 use deputy_admin::{Resource, Room};
+use deputy_replica::Limits;
 use deputy_shard::Headroom;
 
 /// The part of memory that trees may take. The rest is for the reserve, for what is copied while a checkpoint is
@@ -17,6 +18,8 @@ const RESIDENT_PERCENT: u64 = 90;
 const RESERVE_PERCENT: u64 = 10;
 /// The part of memory that all shards together may fill with entries that they have yet to write or apply.
 const BACKLOG_PERCENT: u64 = 10;
+/// The part that trees and whole logs may take together, as they do at a start.
+const START_PERCENT: u64 = 80;
 
 /// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large again as one.
 const DISK_PERCENT_OF_TREE: u64 = 350;
@@ -83,6 +86,23 @@ impl Footprint {
         unused_bytes < checkpoints + 2 * MIN_FREE_DISK_BYTES + percent(disk_limit, RESERVE_PERCENT)
     }
 
+    /// `wanted`, or less if the logs would not fit in `memory_limit`, for a shard of `size`.
+    pub(super) fn log_sizes(&self, wanted: Limits, memory_limit: u64, size: Size) -> Limits {
+        let (shards, trees) =
+            (self.shards.len().max(1) as u64, self.shards.iter().map(Size::bytes).sum::<u64>());
+        let backlog = (percent(memory_limit, BACKLOG_PERCENT) / shards).max(2 * wanted.append_bytes);
+        let for_logs = percent(memory_limit, START_PERCENT) - trees.min(percent(memory_limit, TREE_PERCENT));
+        // A quarter of that is shared evenly, and the rest by size.
+        let by_size = percent(for_logs / 4 * 3, (100 * size.bytes() / trees.max(1)).min(100));
+        Limits {
+            checkpoint_after_bytes: self.checkpoint_after_bytes,
+            max_log_bytes: (for_logs / 4 / shards + by_size).max(MIN_LOG_BYTES),
+            cached_log_bytes: wanted.cached_log_bytes.min(backlog / 2),
+            backlog_bytes: wanted.backlog_bytes.min(backlog),
+            ..wanted
+        }
+    }
+
     /// Each shard's part of `room`.
     pub(super) fn headroom(&self, room: Room) -> Headroom {
         let shards = self.shards.len().max(1) as u64;
@@ -103,11 +123,6 @@ impl Footprint {
 /// `wanted`, or less if the logs of that many `shards` would take much of a disk with `disk_limit`.
 pub(super) fn checkpoint_threshold(wanted: u64, disk_limit: u64, shards: usize) -> u64 {
     wanted.min(MIN_LOG_BYTES.max(disk_limit / LOG_PARTS / shards.max(1) as u64))
-}
-
-/// `wanted`, or less if the backlogs of that many `shards` would take much of `memory_limit`.
-pub(super) fn backlog(wanted: u64, memory_limit: u64, shards: usize) -> u64 {
-    wanted.min(percent(memory_limit, BACKLOG_PERCENT) / shards.max(1) as u64)
 }
 
 fn tree_that_fits(disk_bytes: u64) -> u64 {
@@ -133,9 +148,13 @@ mod tests {
     }
 
     #[test]
-    fn the_backlogs_of_all_shards_fit_beside_full_trees() {
-        assert!(8 * backlog(128 << 20, 1 << 30, 8) < percent(1 << 30, RESIDENT_PERCENT - TREE_PERCENT) / 2);
-        assert_eq!(backlog(128 << 20, 64 << 30, 8), 128 << 20);
+    fn the_backlogs_and_logs_of_all_shards_fit_beside_full_trees() {
+        let shards = [600 << 20, 0, 0, 0, 0, 0, 0, 0].map(|tree| Size { tree, packs: 0 });
+        let footprint = Footprint { shards: shards.into(), resident_bytes: 0, checkpoint_after_bytes: 0 };
+        let sizes = |limit| shards.map(|size| footprint.log_sizes(Limits::default(), limit, size));
+        assert!(sizes(GIB).iter().map(|it| it.backlog_bytes + it.cached_log_bytes).sum::<u64>() < GIB / 6);
+        assert!(sizes(GIB).iter().map(|it| it.max_log_bytes).sum::<u64>() < GIB / 4);
+        assert_eq!(sizes(64 * GIB)[1].backlog_bytes, Limits::default().backlog_bytes);
     }
 
     #[test]
