@@ -19,6 +19,7 @@
 //! | `applier` | The state machine, and how far it has applied the log |
 //! | `comparisons` | Whether its state differs from the others' |
 //! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
+//! | `referral` | Where a spare sends clients that can't reach the leader |
 //! | `congestion` | Whether a slow link excuses a peer's silence |
 //! | `checkpointing` | When to save a checkpoint and trim the log |
 //! | `catch_up`, `fetch` | The leader's and the follower's end of catching up from the disk |
@@ -50,6 +51,7 @@ mod placement;
 mod raft_adapter;
 mod raft_message;
 mod recovery;
+mod referral;
 mod replica;
 mod shard;
 mod start_up_rule;

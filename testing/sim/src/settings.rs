@@ -126,6 +126,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         tick: usual.tick,
         notice_ticks: usual.notice_ticks,
         store_lease: usual.store_lease,
+        max_log_bytes: usual.max_log_bytes,
         checkpoint_after_bytes: pick(rng, &[1, 4096, usual.checkpoint_after_bytes]),
         cached_log_bytes: pick(rng, &[0, 2048, usual.cached_log_bytes]),
         backlog_bytes: pick(rng, &[16 << 10, usual.backlog_bytes, usual.backlog_bytes]),

@@ -164,6 +164,27 @@ fn a_few_stranded_clients_are_served_by_a_server_that_the_others_reach_too() {
     }
 }
 
+/// The servers that a client tries first after this leader hold no replica.
+#[test]
+fn a_leader_among_five_servers_gives_way_for_stranded_clients() {
+    for (others, placement) in [0, 1, 4].into_iter().flat_map(|it| [(it, [2, 1, 0]), (it, [1, 3, 0])]) {
+        let (mut world, a, b) = cluster_with(Settings { servers: 5, ..Settings::default() }, |_| ());
+        let placement = placement.map(ServerId);
+        world.place(SHARD, placement.into());
+        world.run_for(secs(30));
+        assert_eq!(world.leader(SHARD), Some(placement[0]));
+        let bystanders = Vec::from_iter((0..others).map(|_| world.add_client()));
+        bystanders.into_iter().chain([a, b]).for_each(|client| drop(ls(&mut world, client, "d")));
+        cut_both_ways(&mut world, a, placement[0]);
+        let took = time_to_save(&mut world, a, "d/f");
+        assert!(took < secs(4), "{took:?} with {others} others on {placement:?}");
+        // The placement may prefer the third voter.
+        world.run_for(secs(15));
+        assert_keeps_its_leader(&mut world, secs(60));
+        assert_eq!(evictions(&mut world), 0);
+    }
+}
+
 #[test]
 fn one_stranded_client_among_many_moves_no_leader() {
     let (mut world, a, _) = cluster();
