@@ -175,4 +175,5 @@ fn a_backlog_is_held_however_small_the_windows_are() {
     cluster.set_environment_of_servers(&format!("DEPUTY_MEMORY_BYTES={}\n", 1 << 30));
     cluster.revive();
     assert_eq!(bench(&cluster, "replay --sessions 400 --pending 1000")["pending_ops"], 400 * 1000);
+    assert_eq!(bench(&cluster, "recall --rounds 1")["rounds"], 1);
 }

@@ -53,7 +53,11 @@ pub(super) fn measure(
     rounds: u32,
 ) -> anyhow::Result<Listings> {
     let parent = workspace.dir(name(format_args!("listed")))?;
-    let config = Config { min_backlog_records: 4 * unflushed + 10_000, ..testbed.config("holder") };
+    let config = Config {
+        min_backlog_records: 4 * unflushed + 10_000,
+        min_window_bytes: u32::MAX,
+        ..testbed.config("holder")
+    };
     let (holder, reader) = (executor.add_worker(config)?, executor.add_worker(testbed.config("reader"))?);
     let (mut latencies, mut backlogs) = (Latencies::default(), Vec::new());
     let mut round = 0;
