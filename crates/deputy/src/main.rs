@@ -144,7 +144,7 @@ impl Command {
             Command::Init(args) => init::run(args),
             Command::Issue(args) => issue::run(args),
             Command::Server(args) => {
-                memory::keep_for_reuse();
+                memory::suit_a_server(args.memory_bytes());
                 deputy_server::command::run(args, memory::release_free_pages)
             }
             Command::Mount(args) => {

@@ -6,6 +6,8 @@ use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 /// How many milliseconds the allocator keeps free pages. Its bindings have no name for this option.
 const PURGE_DELAY: mi_option_t = 15;
+/// Huge pages and kept ones can add a gigabyte to a server, whatever its limit.
+const ROOMY_BYTES: u64 = 8 << 30;
 
 /// For a mount, which shares its machine with the real work. Contents pass through in buffers of every size, and
 /// leave gaps between what stays.
@@ -17,7 +19,11 @@ pub(crate) fn release_promptly() {
     keep_free_pages(0);
 }
 
-/// For a server or a load generator. What it frees it soon needs again, and the kernel would zero it each time.
+pub(crate) fn suit_a_server(limit_bytes: u64) {
+    if limit_bytes < ROOMY_BYTES { release_promptly() } else { keep_for_reuse() }
+}
+
+/// For a large server or a load generator. What it frees it soon needs again, and the kernel would zero it each time.
 pub(crate) fn keep_for_reuse() {
     keep_free_pages(30_000);
 }

@@ -69,8 +69,8 @@ impl Capacity {
     }
 
     /// All the RAM, or its cgroup's limit, whoever shares that.
-    pub(crate) fn machine_memory_bytes(&self) -> u64 {
-        self.measured.lock().unwrap().0.share(&[])
+    pub(crate) fn machine_memory_bytes() -> u64 {
+        Memory::measure().share(&[])
     }
 
     /// `None` in the server's first moment.

@@ -14,6 +14,7 @@ use signal_hook::flag;
 use signal_hook::iterator::Signals;
 use tracing::{info, warn};
 
+use crate::capacity::Capacity;
 use crate::{Server, Settings};
 
 const STOP_SIGNALS: [i32; 2] = [SIGTERM, SIGINT];
@@ -61,6 +62,13 @@ pub struct Args {
     /// Checkpoint a shard no sooner than its log has grown by this much
     #[arg(long, value_name = "BYTES", env = "DEPUTY_CHECKPOINT_BYTES")]
     checkpoint_bytes: Option<u64>,
+}
+
+impl Args {
+    /// The most that the server's limit can be.
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes.unwrap_or_else(Capacity::machine_memory_bytes)
+    }
 }
 
 pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {

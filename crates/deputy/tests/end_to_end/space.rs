@@ -120,6 +120,16 @@ fn a_follower_that_is_short_of_memory_stops_creates_and_stays_within_its_limit()
     assert!(peak_kib < LIMIT_KIB, "{peak_kib}");
 }
 
+/// With them, the buffers of a light farm take three times as much, and fill it.
+#[test]
+fn a_server_with_little_memory_does_without_huge_pages() {
+    let cluster = TestCluster::up("--mounts 0 --shards 1 --no-start");
+    cluster.set_environment_of_servers(&format!("DEPUTY_MEMORY_BYTES={}\n", 1 << 30));
+    cluster.revive();
+    let script = "awk '/THP_enabled/ {print $2}' /proc/$(<run/server-0.pid)/status";
+    assert_eq!(bash(cluster.layout.root(), script).trim(), "0");
+}
+
 #[test]
 fn a_server_refuses_a_memory_limit_under_one_gibibyte() {
     let cluster = TestCluster::up("--mounts 0 --shards 1");
