@@ -294,6 +294,25 @@ fn a_dead_link_between_two_leaders_leaves_no_transaction_in_doubt() {
     }
 }
 
+/// Each leader reaches only its own followers, and those reach each other.
+#[test]
+#[should_panic(expected = "known issue: a note gets only two hops")]
+fn leaders_that_no_one_server_links_commit_a_move_between_them() {
+    let (mut world, a, _) = two_trees(Settings::default().latency);
+    for shard in 0..2 {
+        let leader = world.leader(ShardId(shard)).unwrap();
+        for other in SERVERS[usize::from(1 - shard)] {
+            world.cut(leader, other);
+            world.cut(other, leader);
+        }
+    }
+    let sync = world.spawn(a, async |fs| fs.rename("d/n0", "far/n0").await.and(fs.syncfs().await));
+    let is_in_time = world.run_until(secs(10), |_| sync.is_done());
+    world.heal();
+    world.join(sync).unwrap();
+    assert!(is_in_time, "known issue: a note gets only two hops");
+}
+
 /// The session with the lost change ends only once it has saved the upload before that.
 #[test]
 fn a_mount_that_has_lost_a_transaction_finds_saved_names_while_the_store_is_away() {
