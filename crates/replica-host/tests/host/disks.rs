@@ -225,6 +225,8 @@ fn a_dead_log_does_not_fill_disks_that_have_little_more_than_their_reserve() {
         hosts.until("the logs are short", |hosts| (0..3).all(|it| hosts.status(it, 0).log_bytes < 2 << 20));
     }
     hosts.settle();
+    // No disk may be unmounted while its log is being compacted.
+    (0..3).for_each(|number| hosts.stop(number));
 }
 
 #[test]
