@@ -497,6 +497,17 @@ fn a_directory_can_be_replaced_from_below_a_former_child_that_another_mount_has_
 }
 
 #[test]
+fn a_directory_can_be_renamed_into_a_former_grandchild_whose_old_parent_has_been_removed() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir -p a/b/c");
+    let [removed, grandchild] = ["a/b", "a/b/c"].map(|path| File::open(cluster.mount(0).join(path)).unwrap());
+    bash(&cluster.mount(1), "mv a/b/c c; rmdir a/b; sync -f .");
+    fs::rename(cluster.mount(0).join("a"), through(&grandchild).join("a")).unwrap();
+    assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("c"))), [["a"]; 2]);
+    drop(removed);
+}
+
+#[test]
 fn a_rename_that_would_make_a_true_cycle_is_refused_and_drops_no_dentry() {
     let cluster = TestCluster::up("--mounts 1");
     bash(&cluster.mount(0), "mkdir -p a/b/c/d");
