@@ -196,7 +196,6 @@ fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
     succeed(&mut job(&dir, "[[ ! -e part ]]; touch again"));
 }
 
-/// Its supervisor is stopped, and so can't end it first.
 #[test]
 fn of_two_jobs_below_a_very_long_path_one_can_be_evicted_by_its_label() {
     let long = "x".repeat(255);
@@ -212,6 +211,7 @@ fn of_two_jobs_below_a_very_long_path_one_can_be_evicted_by_its_label() {
     assert_eq!(other.end().0, Some(0));
 }
 
+/// Its supervisor is stopped, and so can't end it first.
 #[test]
 fn a_job_cannot_accept_its_own_loss() {
     let cluster = cluster_with("mkdir job");

@@ -592,9 +592,16 @@ fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the
         cluster.until("they go on", |it| {
             it.running().any(|(number, it)| far.contains(&number) && it.is_leading())
         });
+        let has_lapsed = |number| cluster.status(number).waiting == Some(Waiting::StoreLease);
+        assert_eq!(
+            cluster.running().filter(|&(number, it)| it.is_leading() && !has_lapsed(number)).count(),
+            1
+        );
         // Numbers go to every server, and the cluster fails by itself if two leaders save different ones.
         cluster.checks_only_leaders = true;
         cluster.save(100);
+        cluster.cut.clear();
+        cluster.save(10);
     }
 }
 

@@ -105,7 +105,7 @@ fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
             || matches!(op.call, Call::Create { kind: Kind::Directory, .. })
                 && op.call.subject() == Some(file)
     };
-    if round.ops.iter().any(shows_a_directory) {
+    if matches!(call.call, Call::Fsync { .. }) && round.ops.iter().any(shows_a_directory) {
         return true;
     }
     let mut earlier =

@@ -333,7 +333,9 @@ impl Oracle {
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
                             account.losses.has_hit(open.ino, open.asked)
-                                || open.is_dir && account.losses.has_added_since(open.asked)
+                                || open.is_dir
+                                    && matches!(call, Call::Fsync { .. } | Call::Flush { .. })
+                                    && account.losses.has_added_since(open.asked)
                                 || self.open_modes.was_violated(*client, open.ino, handle)
                         })
             }
