@@ -70,6 +70,7 @@ lint:
 	cargo-machete crates testing
 	scripts/check-dependencies
 	scripts/check-module-cycles
+	scripts/check-known-issues
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep 'deputy-proto.*probes' \
 		|| { echo 'The program would be built with the planted bugs of the probes feature.'; exit 1; }

@@ -639,7 +639,7 @@ ctypes.memset(at, 0, 1)";
 /// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.
 #[test]
 fn munmap_returns_before_an_old_kernel_has_written_its_stores_back() {
-    fail_on_old_kernels(read_after_munmap, "limit: munmap does not wait");
+    fail_on_old_kernels(read_after_munmap, "known issue: munmap does not wait");
 }
 
 fn read_after_munmap() {
@@ -656,7 +656,7 @@ fn read_after_munmap() {
     let byte = fs::read(cluster.mount(1).join("f")).unwrap()[0];
     limit.write_all(b"1024").unwrap();
     read_ahead(&cluster.mount(0).join("other"));
-    assert_eq!(byte, 1, "limit: munmap does not wait");
+    assert_eq!(byte, 1, "known issue: munmap does not wait");
 }
 
 /// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.

@@ -71,14 +71,14 @@ fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
 }
 
 #[test]
-#[should_panic(expected = "limit: short offset")]
+#[should_panic(expected = "known issue: short offset")]
 fn the_offset_after_an_append_is_where_that_ended() {
     let cluster = TestCluster::up("--mounts 2");
     let append = |dir: PathBuf| File::options().create(true).append(true).open(dir.join("log"));
     let [mut here, mut there] = shared_directory(&cluster).map(|dir| append(dir).unwrap());
     there.write_all(b"B;").unwrap();
     here.write_all(b"A;").unwrap();
-    assert_eq!(here.stream_position().unwrap(), 4, "limit: short offset");
+    assert_eq!(here.stream_position().unwrap(), 4, "known issue: short offset");
 }
 
 #[test]

@@ -70,14 +70,14 @@ fn old_disks_say_what_is_lost_even_if_some_marks_cannot_be_read() {
 
 /// The disks and the store are just what a power cut at the time of the backup would have left.
 #[test]
-#[should_panic(expected = "limit: a backup that is newer than the last mark")]
+#[should_panic(expected = "known issue: a backup that is newer than the last mark")]
 fn disks_that_are_all_old_wait_for_what_the_store_does_not_know_of_yet() {
     let mut cluster = Cluster::of(3);
     let old = back_up(&mut cluster, &[0, 1, 2]);
     cluster.write_marks();
     cluster.save(10);
     restore(&mut cluster, &old);
-    assert!(cluster.leader().is_none(), "limit: a backup that is newer than the last mark");
+    assert!(cluster.leader().is_none(), "known issue: a backup that is newer than the last mark");
 }
 
 #[test]

@@ -84,9 +84,9 @@ fn no_session_outlives_entries_that_were_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "limit: a loss that no mark shows revives a session")]
+#[should_panic(expected = "known issue: a loss that no mark shows revives a session")]
 fn no_session_outlives_entries_that_were_lost_unnoticed() {
-    assert!(!is_revived(false), "limit: a loss that no mark shows revives a session");
+    assert!(!is_revived(false), "known issue: a loss that no mark shows revives a session");
 }
 
 fn moment(rig: &mut Rig, client: usize) -> Moment {
