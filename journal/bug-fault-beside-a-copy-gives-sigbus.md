@@ -4,11 +4,13 @@
 
 **Cause.** After the daemon's copy the kernel discards the target's pages, with any stores. So a fill that began meanwhile must be refused, and the fault's next tries mostly lock the page before the copier does.
 
-**Fix.** The copy is left to the kernel, which makes plain writes of it, if the target has a descriptor that can be mapped (`may_meet_faults` in `serve/src/server/copies.rs`). `cp` has none.
+**Fix.** The copy is left to the kernel, which makes plain writes of it, if the target has been mapped, and has a descriptor that can be (`may_meet_faults` in `serve/src/server/copies.rs`). `cp` has none.
 
-**Tests.** `doubts::a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before` and `a_files_first_fault_outlasts_a_copy_from_a_source_that_is_only_read`.
+**Tests.** `doubts::a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before` and `copies_between_files_that_were_never_mapped_reserve_nothing`.
 
 **Cost.** Such a copy goes through the source's pages, and reserves a source that is open with `O_RDWR`.
 
-**What is left.** For that reason the daemon still copies from such a source to a target that has never been mapped, or any copy between two `O_RDWR` descriptors would keep other mounts from writing its source.
-`doubts::a_files_first_fault_outlasts_a_copy_from_a_source_that_is_open_for_writing_too` is expected to fail. Not tried: have the kernel make the copy again if a fill has come meanwhile. That would leave only the time that the copier takes to wake.
+**Undone.** At first the kernel also made copies from `O_RDONLY` sources into files that had never been mapped. A tester of that fix got zeros in 21 of 1,633 copies beside a rewrite of the source, as `sendfile` always has. A wrong byte is worse than `SIGBUS`.
+
+**What is left.** The daemon still copies into a file that has never been mapped.
+`doubts::a_files_first_fault_outlasts_a_copy_into_it` is expected to fail. Not tried: have the kernel make the copy again if a fill has come meanwhile. That would leave only the time that the copier takes to wake.

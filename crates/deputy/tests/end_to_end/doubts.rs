@@ -254,10 +254,10 @@ fn the_end_of_a_log_that_three_mounts_append_to_can_be_sent_from_each() {
 }
 
 /// Whether a fault succeeds in each of so many new files, during a copy into it. That waits for mount 1, which has the file open.
-fn faults_outlast_copies(rounds: u32, open_source: fn(&Path) -> File, was_mapped: bool) -> bool {
+fn faults_outlast_copies(rounds: u32, was_mapped: bool) -> bool {
     let cluster = three_mounts();
     bash(&cluster.mount(0), "head -c 8192 /dev/zero >source; sync -f .");
-    let source = open_source(&cluster.mount(0).join("source"));
+    let source = open_both_ways(&cluster.mount(0).join("source"));
     (0..rounds).all(|round| {
         let [here, watched, seen] = [0, 1, 2].map(|k| cluster.mount(k).join(round.to_string()));
         fs::write(&here, [0; 4096]).unwrap();
@@ -290,20 +290,26 @@ fn faults_outlast_copies(rounds: u32, open_source: fn(&Path) -> File, was_mapped
 
 #[test]
 fn a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before() {
-    assert!(faults_outlast_copies(10, open_both_ways, true));
+    assert!(faults_outlast_copies(10, true));
 }
 
+/// Through the source's pages it could copy zeros beside a truncation, and would leave that source counting as mapped.
 #[test]
-fn a_files_first_fault_outlasts_a_copy_from_a_source_that_is_only_read() {
-    assert!(faults_outlast_copies(10, |path| File::open(path).unwrap(), false));
+fn copies_between_files_that_were_never_mapped_reserve_nothing() {
+    let cluster = three_mounts();
+    bash(&cluster.mount(0), "echo x >x; echo y >y; touch z; sync -f .");
+    let [x, y, z] = ["x", "y", "z"].map(|name| cluster.mount(0).join(name));
+    let copy =
+        |from: &File, to: &File| assert_eq!(rustix::fs::copy_file_range(from, None, to, None, 2), Ok(2));
+    let (x_to_read, y) = (File::open(&x).unwrap(), open_both_ways(&y));
+    copy(&x_to_read, &open_both_ways(&z));
+    copy(&y, &open_both_ways(&x));
+    fs::write(cluster.mount(1).join("y"), "another's").unwrap();
 }
 
 /// The page is refused, and the fault's next tries mostly lock it before the copier does.
 #[test]
 #[should_panic(expected = "known issue: a fault beside a copy gives SIGBUS")]
-fn a_files_first_fault_outlasts_a_copy_from_a_source_that_is_open_for_writing_too() {
-    assert!(
-        faults_outlast_copies(200, open_both_ways, false),
-        "known issue: a fault beside a copy gives SIGBUS"
-    );
+fn a_files_first_fault_outlasts_a_copy_into_it() {
+    assert!(faults_outlast_copies(200, false), "known issue: a fault beside a copy gives SIGBUS");
 }

@@ -22,7 +22,7 @@ impl<H: Host> Server<H> {
         if let Err(errno) = self.prepare_copy(origin, source, read.handle, ino).await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
         }
-        if self.may_meet_faults(source, ino) {
+        if self.may_meet_faults(ino) {
             return Cacheable { reply: Err(Errno::OPNOTSUPP), receipt: Receipt::default() };
         }
         if self.inspect_cache(|cache| cache.has_only_idle_pages(ino)) {
@@ -48,12 +48,10 @@ impl<H: Host> Server<H> {
         reply
     }
 
-    /// A fault during the daemon's copy may have to be refused. But the kernel's copy reserves a source that can take stores,
-    /// and a target that has never been mapped is not worth that.
-    fn may_meet_faults(&self, source: Ino, target: Ino) -> bool {
-        let (can_be_mapped, was_mapped) =
-            self.inspect_cache(|cache| (cache.can_be_mapped(target), cache.has_read_pages(target)));
-        can_be_mapped && (was_mapped || !self.storers.has(source))
+    /// A fault during the daemon's copy may have to be refused. But the kernel's copy goes through the source's pages, which
+    /// reserves it, and can give zeros beside a truncation. A target that has never been mapped is not worth that.
+    fn may_meet_faults(&self, target: Ino) -> bool {
+        self.inspect_cache(|cache| cache.can_be_mapped(target) && cache.has_read_pages(target))
     }
 
     async fn copy_past_pages(
