@@ -30,7 +30,7 @@ pub enum Bug {
     SyncKeepsNames,
     /// Fresh: a client ignores how others have a file open.
     IgnoreOpenModes,
-    /// Fresh: a client lets another write beside its waiting stores, and then writes the page back over that.
+    /// Fresh: a client writes a mapped page back over what another has written since it was read.
     WriteBackStalePage,
     /// A write-back undoes what its own client has written since the page was filled.
     WriteBackOverWrite,
