@@ -273,6 +273,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
 - [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
+- [Five seeds beyond the usual range fail (open)](bug-oracle-false-alarms.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
 - [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)
 - [`deputy override` gave up on a slow store](bug-override-gives-up-on-a-slow-store.md)
