@@ -29,9 +29,24 @@ fn a_saved_file_that_waits_for_the_store_is_caught() {
     assert!(story.starts_with("Progress: ClientId(1) has waited"), "{story}");
 }
 
-/// Random seeds come upon this less than once in a thousand.
 #[test]
 fn the_write_back_of_a_stale_page_is_caught() {
+    assert_a_stale_page_is_caught(|_, _, _| ());
+}
+
+#[test]
+fn the_write_back_of_a_page_that_has_lost_its_reservation_in_an_eviction_is_caught() {
+    assert_a_stale_page_is_caught(|world, mapper, handle| {
+        let fill = op::Read { handle, offset: 0, len: 64, fills_pages: true };
+        must(world, mapper, async move |fs| fs.call(fill).await);
+        world.isolate(mapper);
+        world.evict(mapper, ShardId(0));
+        world.run_for(secs(10));
+    });
+}
+
+/// Random seeds come upon this less than once in 20,000.
+fn assert_a_stale_page_is_caught(after_the_fill: impl Fn(&mut World, ClientId, deputy_client::Handle)) {
     let store_over_anothers_write = || {
         let (mut world, mapper, writer) = cluster();
         let open = |mode| async move |fs: Fs| fs.open_in(mode, fs.stat("d/old").await?.ino).await;
@@ -40,8 +55,10 @@ fn the_write_back_of_a_stale_page_is_caught() {
         };
         let (handle, _) = must(&mut world, mapper, open(OpenMode::MAP_WRITE));
         must(&mut world, mapper, async |fs| fill_through_a_reader(&fs).await);
+        after_the_fill(&mut world, mapper, handle);
         let (other, _) = must(&mut world, writer, open(OpenMode::WRITE));
         must(&mut world, writer, write(other, Position::At(0)));
+        readmit(&mut world, mapper);
         assert_eq!(world.run(mapper, write(handle, Position::Mapped(0))), Err(FsError::StalePage));
     };
     store_over_anothers_write();
