@@ -193,6 +193,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A guest of `make test` stalled](bug-guest-stalls-in-boot.md)
 - [Half of a rename outlived `fsck --repair`](bug-half-a-rename-outlives-the-repair.md)
 - [A hang-up ended a mount under `nohup`](bug-hang-up-ends-a-mount-under-nohup.md)
+- [A handback passed batches that were sent again](bug-handback-passes-a-repeated-batch.md)
 - [An override just after a restart ended all sessions](bug-hasty-override-ends-sessions.md)
 - [A hidden append landed in another mount's hole](bug-hidden-append-lands-in-a-hole.md)
 - [After an override, newly synced files gave EIO (L7)](bug-holes-are-shared-after-an-override.md)

@@ -17,6 +17,11 @@ fn two_thousand_seeds_break_no_promise() {
 }
 
 #[test]
+fn a_handback_passes_no_batch_that_is_sent_again_after_a_bounce() {
+    run_seed(7150);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let fingerprints =
         |seeds: std::ops::Range<u64>| Vec::from_iter(seeds.map(|seed| run_seed(seed).fingerprint));

@@ -144,8 +144,11 @@ impl Lines {
 impl Line {
     fn lets_pass(&self, command: &Command) -> bool {
         let Command::Handback { handback, .. } = command else { return false };
-        let first = self.commands.front().and_then(Command::batch);
-        self.handbacks == 0 && first.is_some_and(|(_, batch)| handback.after < batch.seq)
+        // After a bounce, batches that are sent again stand behind later ones.
+        let mut batches = self.commands.iter().filter_map(Command::batch);
+        self.handbacks == 0
+            && self.commands.front().and_then(Command::batch).is_some()
+            && batches.all(|(_, batch)| handback.after < batch.seq)
     }
 
     /// Whether nothing of the session's is on its way to being applied.
