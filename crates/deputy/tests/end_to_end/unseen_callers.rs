@@ -83,3 +83,13 @@ finally:
     python.args(["-c", script]).arg(cluster.mount(0).join("f"));
     assert_eq!(succeed(python.arg(DEPUTY).args(cluster.up_command().get_args())), "ENODEV\nx\n");
 }
+
+/// Its parent is then process 1, which some machines hide even from root.
+#[test]
+fn a_job_that_is_started_detached_can_map_a_file_for_writing() {
+    let script = "import mmap; f = open('f', 'w+b', 0); f.write(b'x'); print(len(mmap.mmap(f.fileno(), 1)))";
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let mut job = Command::new("setsid");
+    job.args(["--fork", DEPUTY, "run"]).arg(cluster.mount(0).join("job"));
+    assert_eq!(succeed(job.args(["--", "python3", "-c", script])), "1\n");
+}
