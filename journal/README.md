@@ -152,6 +152,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [A traced program got `EINTR` from a call that had taken effect](bug-debugger-gets-eintr.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
+- [A mount that was started detached refused writable mappings](bug-detached-mount-refuses-mappings.md)
 - [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
@@ -217,6 +218,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A killed `ftruncate` or `write` left its own kernel with the old size](bug-killed-call-leaves-an-old-size.md)
 - [A job that was killed with its cgroup left a daemon that could not be killed](bug-killed-cgroup-leaves-a-daemon.md)
 - [After a killed `copy_file_range`, stores to a mapped page vanished](bug-killed-copy-spoils-a-page.md)
+- [A job succeeded over what its killed inner job had written elsewhere](bug-killed-inner-job-leaves-work-unsaved.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)](bug-last-page-loses-bytes.md)
 - [A forgotten --form, given late, did nothing](bug-late-form-does-nothing.md)

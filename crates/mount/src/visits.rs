@@ -61,9 +61,9 @@ impl Visits {
     /// It may block: whoever looks at a process just as that ends is left to free its memory, which can wait for a mount.
     pub(crate) fn look(&self, thread: u32) -> bool {
         let must_save = jobs_of(thread).map_or(true, |jobs| {
-            let visitor = jobs.first().filter(|job| !self.own.contains(job));
+            let mut visitors = jobs.iter().take_while(|job| !self.own.contains(job));
             let is_unfiltered = self.filtered.is_some_and(|job| !jobs.contains(&job));
-            visitor.is_some_and(|&job| self.notes.leave(job).is_err()) || is_unfiltered
+            visitors.any(|&job| self.notes.leave(job).is_err()) || is_unfiltered
         });
         self.known.lock().1.insert(thread, must_save);
         must_save

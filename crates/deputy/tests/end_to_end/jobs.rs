@@ -590,6 +590,19 @@ fn work_on_another_mount_is_saved_before_the_job_succeeds() {
 }
 
 #[test]
+fn a_killed_inner_jobs_work_on_another_mount_counts_for_the_outer_job() {
+    let cluster = cluster_with("mkdir inner");
+    let script = r#"coproc "$0" run inner -- sh -c 'touch $OTHER/made; echo; read line'
+        read <&${COPROC[0]}; kill -KILL $COPROC_PID; wait; echo; read"#;
+    let mut job = Job::start(job(&cluster.mount(0), script).env("OTHER", cluster.mount(1)));
+    job.line();
+    assert!(cluster.mount(1).join("made").exists());
+    cluster.kill(&[Node::Mount(1)]);
+    job.go_on();
+    assert_eq!(job.end().0, LOST);
+}
+
+#[test]
 fn work_on_another_mount_fails_the_job_after_a_loss_or_a_crash_there_but_reading_does_not() {
     let cluster = cluster_with("mkdir p; echo input >input");
     let other = cluster.mount(1);

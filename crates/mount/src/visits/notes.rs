@@ -64,7 +64,7 @@ impl Notes {
     }
 }
 
-/// One as its job finds it. It is removed when this is dropped.
+/// One as its job finds it.
 pub(crate) struct Note {
     pub(crate) mount: Tag,
     path: PathBuf,
