@@ -9,3 +9,4 @@ A wrong guess was that a cached link count had drifted to zero. The mount's trac
 **Fix.** Both checks share one function, for which a removed directory has no names. It costs nothing.
 
 **Test.** `moves::a_directory_can_be_renamed_into_a_former_grandchild…`.
+Its first version made one rename, and passed without the fix, probably because the directory had been freed by then.

@@ -496,15 +496,19 @@ fn a_directory_can_be_replaced_from_below_a_former_child_that_another_mount_has_
     assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("a"))), [["inner"]; 2]);
 }
 
+/// In about half of the rounds, the old parent has yet to be freed.
 #[test]
 fn a_directory_can_be_renamed_into_a_former_grandchild_whose_old_parent_has_been_removed() {
-    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(0), "mkdir -p a/b/c");
-    let [removed, grandchild] = ["a/b", "a/b/c"].map(|path| File::open(cluster.mount(0).join(path)).unwrap());
-    bash(&cluster.mount(1), "mv a/b/c c; rmdir a/b; sync -f .");
-    fs::rename(cluster.mount(0).join("a"), through(&grandchild).join("a")).unwrap();
-    assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("c"))), [["a"]; 2]);
-    drop(removed);
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    for round in 0..24 {
+        let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
+        fs::create_dir_all(here.join("a/b/c")).unwrap();
+        let [_old_parent, grandchild] = ["a/b", "a/b/c"].map(|path| File::open(here.join(path)).unwrap());
+        bash(&there, "mv a/b/c c; rmdir a/b");
+        let new_parent = if round % 2 == 0 { here.join("c") } else { through(&grandchild) };
+        fs::rename(here.join("a"), new_parent.join("a")).unwrap();
+        assert_eq!([here, there].map(|top| list(&top.join("c"))), [["a"]; 2]);
+    }
 }
 
 #[test]
