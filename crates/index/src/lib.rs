@@ -63,7 +63,7 @@ impl Index {
             inspections: Inspections::new(leader),
             repairs: Repairs::default(),
             jobs: Vec::new(),
-            next_name: PackId::shared(leader as u32, first_number),
+            next_name: PackId::shared(leader as u32, first_number).signed(),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
         }

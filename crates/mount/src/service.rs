@@ -89,7 +89,8 @@ impl Service {
         });
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
-        let store = Store::open(cluster)?;
+        let credentials = credentials(options, cluster)?;
+        let store = Store::open_as(cluster, &credentials)?;
         store.check_rights(!setting.restrictions.read_only)?;
         let packs = Packs::new(store, (options.cache_mib as usize) << 20);
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
@@ -97,7 +98,7 @@ impl Service {
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
         let driver = Driver::start(
             configure(options, cluster, &setting.label, synchronous),
-            dialer(options, cluster)?,
+            dialer(options, cluster, &credentials)?,
             packs.clone(),
             move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
@@ -162,12 +163,16 @@ fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: boo
     }
 }
 
-fn dialer(options: &Options, cluster: &Cluster) -> Result<Dialer> {
+fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
     let path = options.credentials.clone().unwrap_or(cluster.client_credentials());
     let credentials = Credentials::load(&path, cluster.identity())?;
     let role = credentials.role();
     ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
-    let mut dialer = Dialer::new(&credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;
+    Ok(credentials)
+}
+
+fn dialer(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Dialer> {
+    let mut dialer = Dialer::new(credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;
     dialer.follow(new_servers::watch(options.cluster.clone(), cluster)?);
     Ok(dialer)
 }

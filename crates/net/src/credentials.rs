@@ -17,6 +17,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::role::{Role, identify};
+use crate::signatures::{Signature, SigningKey, is_a_servers};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialError {
@@ -42,6 +43,8 @@ pub struct Credentials {
     role: Role,
     principal: Principal,
     cluster: ClusterIdentity,
+    authority: Arc<RootCertStore>,
+    key: Arc<SigningKey>,
     pub(crate) dialling: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -75,6 +78,16 @@ impl Credentials {
         self.principal
     }
 
+    /// Only a server's counts.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        self.key.sign(message)
+    }
+
+    /// Whether one of the cluster's servers has signed `message`.
+    pub fn verify(&self, message: &[u8], signature: &[u8]) -> bool {
+        is_a_servers(signature, message, &self.authority, FIXED_DATE)
+    }
+
     pub(crate) fn from_pem(pem: String) -> Result<Credentials, CredentialError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
         let certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
@@ -82,6 +95,8 @@ impl Credentials {
             .map_err(|_| CredentialError::Shape("expected the node's certificate, then the authority's"))?;
         let (role, principal) =
             identify(&own).ok_or(CredentialError::Shape("the certificate names no role"))?;
+        let signing_key =
+            SigningKey::new(&own, &key).ok_or(CredentialError::Shape("Deputy has not issued them"))?;
 
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -103,7 +118,8 @@ impl Credentials {
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         dialling.resumption = Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
@@ -116,6 +132,8 @@ impl Credentials {
             role,
             principal,
             cluster: ClusterIdentity::default(),
+            authority: roots,
+            key: signing_key,
             dialling,
             accepting,
         })
@@ -129,12 +147,14 @@ impl fmt::Debug for Credentials {
 }
 
 /// A day on which all our certificates are valid. A machine that boots into 1970 can still connect.
+const FIXED_DATE: UnixTime = UnixTime::since_unix_epoch(time::Duration::from_secs(1_800_000_000));
+
 #[derive(Debug)]
 struct FixedDate;
 
 impl TimeProvider for FixedDate {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(time::Duration::from_secs(1_800_000_000)))
+        Some(FIXED_DATE)
     }
 }
 

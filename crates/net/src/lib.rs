@@ -19,6 +19,7 @@ mod metrics;
 mod retransmission;
 mod role;
 mod route_watch;
+mod signatures;
 
 pub use addresses::{Addresses, Roster, resolve};
 pub use authority::Authority;
@@ -33,3 +34,4 @@ pub use message::{ToClient, ToServer};
 pub use metrics::serve_metrics;
 pub use role::Role;
 pub use route_watch::{RouteWatch, Sighting};
+pub use signatures::{SIGNATURE_BYTES, Signature};

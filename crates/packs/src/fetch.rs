@@ -7,7 +7,7 @@ use deputy_proto::PackId;
 
 use crate::backend::MARKS;
 use crate::backend::Slice;
-use crate::format::{Block, ChecksumSeed, Damage, Layout, blocks_of, merge};
+use crate::format::{Block, ChecksumSeed, Damage, Layout, blocks_of, merge, signing_bytes};
 use crate::key::{Key, TryId};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
@@ -16,6 +16,8 @@ use crate::tries::{Failure, Tries};
 pub(crate) const SEGMENT_BLOCKS: u32 = 256;
 /// Enough for the header of any pack of up to 16 MiB. A longer header takes a second request.
 const HEADER_GUESS_BYTES: u64 = 16 << 10;
+/// The same for a signed pack of up to 10 MiB.
+const SIGNED_HEADER_GUESS_BYTES: u64 = HEADER_GUESS_BYTES + signing_bytes(8 * SEGMENT_BLOCKS) as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct SegmentId {
@@ -117,7 +119,7 @@ pub(crate) async fn segment_in(
 ) -> Result<Segment, Failure> {
     let segment = match layout {
         Some(known) => Some(segment_under(objects, key, id, known).await?),
-        None if key.is_first() => segment_if_whole(objects, key, id).await?,
+        None if key.is_first() && !key.pack.is_signed() => segment_if_whole(objects, key, id).await?,
         None => None,
     };
     if let Some(segment) = segment.filter(Segment::is_intact) {
@@ -141,7 +143,7 @@ pub(crate) fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -
 
 /// Reads a try's header. Also returns the size of the object.
 pub(crate) async fn layout(objects: &Objects, key: Key) -> Result<(Layout, u64), Failure> {
-    let mut wanted = HEADER_GUESS_BYTES;
+    let mut wanted = if key.pack.is_signed() { SIGNED_HEADER_GUESS_BYTES } else { HEADER_GUESS_BYTES };
     loop {
         let slice = get(objects, key, 0..wanted).await?;
         match Layout::parse(objects.checksum_seed(key), &slice.bytes) {

@@ -12,32 +12,41 @@
 //! A block's checksum covers the cluster, the key and the block's number. **Whatever passes it is the right
 //! bytes, however they were found.** Readers therefore guess the layout and read the header only when the
 //! guess fails. No two tries are alike, so a store that places objects by their contents puts a repeat somewhere else.
+//!
+//! Anybody can compute a checksum. So a pack whose name says that it is [signed](PackId::signed) has version 2. Its header has the
+//! BLAKE3 hash of each block after the runs, and then a server's signature. Its layout is never guessed.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use deputy_proto::{PackId, Resident};
+use deputy_net::SIGNATURE_BYTES;
+use deputy_proto::{ChunkHash, PackId, Resident};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::blocks::CHECKSUM_BYTES;
 pub use crate::blocks::{BLOCK_BYTES, SLOT_BYTES, blocks_of};
+use crate::notary::Notary;
 use crate::{BlockSet, Key};
 
 const MAGIC: &[u8; 4] = b"DPAK";
 const VERSION: u32 = 1;
+const SIGNED_VERSION: u32 = 2;
 const FIXED_HEADER_BYTES: usize = 16;
 const RUN_BYTES: usize = 8;
+const HASH_BYTES: usize = size_of::<ChunkHash>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
     #[error("it is not a pack")]
     NotAPack,
-    #[error("it has format version {0}, and this program reads version {VERSION}")]
+    #[error("it has format version {0}, and this program reads {VERSION} and {SIGNED_VERSION}")]
     Version(u32),
     #[error("it ends inside its header of {header_bytes} bytes")]
     Short { header_bytes: usize },
     #[error("its header is corrupt, or is another pack's")]
     Header,
+    #[error("no server of this cluster has signed it")]
+    Unsigned,
     #[error("block {0} is unreadable, is cut off or fails its checksum")]
     Block(u32),
     #[error("the store cannot read it")]
@@ -46,19 +55,32 @@ pub enum Damage {
 
 /// Seeds a pack's checksums, so that they pass only in that try at that pack of that cluster.
 #[derive(Clone, Copy, Debug)]
-pub struct ChecksumSeed(u64);
+pub struct ChecksumSeed<'a> {
+    seed: u64,
+    is_signed: bool,
+    notary: Option<Notary<'a>>,
+}
 
-impl ChecksumSeed {
-    pub fn new(cluster: &str, key: Key) -> ChecksumSeed {
+impl<'a> ChecksumSeed<'a> {
+    pub fn new(cluster: &str, key: Key) -> ChecksumSeed<'a> {
         let PackId { shard, session, batch } = key.pack;
         let later = if key.is_first() { String::new() } else { format!("/{}", key.id) };
         let identity = format!("{cluster}/{shard}/{session}/{batch}{later}");
-        ChecksumSeed(xxh3_64_with_seed(identity.as_bytes(), VERSION.into()))
+        let seed = xxh3_64_with_seed(identity.as_bytes(), VERSION.into());
+        ChecksumSeed { seed, is_signed: key.pack.is_signed(), notary: None }
+    }
+
+    pub(crate) fn with_notary(self, notary: Option<Notary<'a>>) -> ChecksumSeed<'a> {
+        ChecksumSeed { notary, ..self }
+    }
+
+    fn version(self) -> u32 {
+        if self.is_signed { SIGNED_VERSION } else { VERSION }
     }
 
     /// `block` is `None` for the header.
     fn checksum(self, block: Option<u32>, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        let seed = xxh3_64_with_seed(&block.unwrap_or(u32::MAX).to_le_bytes(), self.0);
+        let seed = xxh3_64_with_seed(&block.unwrap_or(u32::MAX).to_le_bytes(), self.seed);
         xxh3_64_with_seed(bytes, seed).to_le_bytes()
     }
 
@@ -100,12 +122,23 @@ pub struct Layout {
     len: u32,
     /// In order, disjoint, none empty, and none past the last block.
     runs: Vec<Range<u32>>,
+    /// A signed pack has one for each block that it holds.
+    hashes: Option<Vec<ChunkHash>>,
 }
 
 impl Layout {
     /// A pack as its client writes it.
     pub fn whole(len: u32) -> Layout {
-        Layout { len, runs: std::iter::once(0..len / BLOCK_BYTES + 1).collect() }
+        Layout { len, runs: std::iter::once(0..len / BLOCK_BYTES + 1).collect(), hashes: None }
+    }
+
+    fn all_holes(len: u32) -> Layout {
+        Layout { len, runs: Vec::new(), hashes: None }
+    }
+
+    /// Whether it has no holes.
+    pub fn is_whole(&self) -> bool {
+        self.held_before(self.block_count()) == self.block_count()
     }
 
     /// The layout that an object of this size has if it was never compacted.
@@ -121,10 +154,12 @@ impl Layout {
         let mut fixed = prefix(FIXED_HEADER_BYTES)?.strip_prefix(MAGIC).ok_or(Damage::NotAPack)?;
         let (version, len, run_count) = (fixed.get_u32_le(), fixed.get_u32_le(), fixed.get_u32_le());
         let block_count = len / BLOCK_BYTES + 1;
-        if version != VERSION {
-            return Err(Damage::Version(version));
+        match version {
+            VERSION if seed.is_signed => return Err(Damage::Unsigned),
+            VERSION | SIGNED_VERSION => {}
+            _ => return Err(Damage::Version(version)),
         }
-        if run_count > block_count {
+        if run_count > block_count || version != seed.version() {
             return Err(Damage::Header);
         }
         let header = prefix(header_bytes(run_count as usize))?;
@@ -132,19 +167,50 @@ impl Layout {
         let runs: Vec<_> = (0..run_count).map(|_| rest.get_u32_le()..rest.get_u32_le()).collect();
         let in_order = runs.iter().flat_map(|run| [run.start, run.end]).is_sorted_by(|a, b| a < b);
         let in_bounds = runs.last().is_none_or(|run| run.end <= block_count);
-        if seed.has_valid_checksum(None, header) && in_order && in_bounds {
-            Ok(Layout { len, runs })
-        } else {
-            Err(Damage::Header)
+        if !in_order || !in_bounds {
+            return Err(Damage::Header);
         }
+        let mut layout = Layout { len, runs, hashes: seed.is_signed.then(Vec::new) };
+        let header = prefix(layout.header_bytes())?;
+        if !seed.has_valid_checksum(None, header) {
+            return Err(Damage::Header);
+        }
+        if let Some(hashes) = &mut layout.hashes {
+            let signed = seed.notary.and_then(|it| it.verify(&header[..header.len() - CHECKSUM_BYTES]));
+            let listed =
+                &signed.ok_or(Damage::Unsigned)?[FIXED_HEADER_BYTES + layout.runs.len() * RUN_BYTES..];
+            hashes.extend(listed.as_chunks().0.iter().copied().map(ChunkHash));
+        }
+        Ok(layout)
     }
 
+    /// Of a pack that is not signed.
     pub fn header(&self, seed: ChecksumSeed) -> Vec<u8> {
+        assert!(!seed.is_signed);
+        self.header_for(seed, &[])
+    }
+
+    /// Of any pack, given the stored form of all its blocks.
+    pub(crate) fn header_for(&self, seed: ChecksumSeed, body: &[u8]) -> Vec<u8> {
         let mut out = MAGIC.to_vec();
         let runs = self.runs.iter().flat_map(|run| [run.start, run.end]);
-        [VERSION, self.len, self.runs.len() as u32].into_iter().chain(runs).for_each(|n| out.put_u32_le(n));
+        [seed.version(), self.len, self.runs.len() as u32]
+            .into_iter()
+            .chain(runs)
+            .for_each(|n| out.put_u32_le(n));
+        if seed.is_signed {
+            for slot in body.chunks(SLOT_BYTES as usize) {
+                out.extend(ChunkHash::of([&slot[..slot.len() - CHECKSUM_BYTES]]).0);
+            }
+            out.extend(seed.notary.expect("only servers write shared packs").sign(&out));
+        }
         seed.append_checksum(None, &mut out, 0);
         out
+    }
+
+    pub(crate) fn header_bytes(&self) -> usize {
+        let held = || self.held_before(self.block_count());
+        header_bytes(self.runs.len()) + self.hashes.as_ref().map_or(0, |_| signing_bytes(held()))
     }
 
     pub fn content_bytes(&self) -> u32 {
@@ -184,7 +250,9 @@ impl Layout {
                 return Block::Damaged;
             }
             slot.truncate(len);
-            Block::Intact(slot)
+            let hash = self.hashes.as_ref().map(|hashes| hashes[self.held_before(block) as usize]);
+            let is_true = !seed.is_signed || hash == Some(ChunkHash::of([&slot[..]]));
+            if is_true { Block::Intact(slot) } else { Block::Damaged }
         };
         blocks.map(decode).collect()
     }
@@ -209,13 +277,16 @@ impl Layout {
         (self.len - block * BLOCK_BYTES).min(BLOCK_BYTES) as usize
     }
 
+    fn held_before(&self, block: u32) -> u32 {
+        self.runs.iter().map(|run| block.clamp(run.start, run.end) - run.start).sum()
+    }
+
     /// Where the first block from `block` on begins, or else the object ends.
     fn position(&self, block: u32) -> u64 {
-        let before: u32 = self.runs.iter().map(|run| block.clamp(run.start, run.end) - run.start).sum();
         let last = self.block_count() - 1;
         let has_passed_last = block > last && self.run_of(last).is_some();
         let unfilled = if has_passed_last { BLOCK_BYTES - self.len % BLOCK_BYTES } else { 0 };
-        header_bytes(self.runs.len()) as u64 + u64::from(before) * SLOT_BYTES - u64::from(unfilled)
+        self.header_bytes() as u64 + u64::from(self.held_before(block)) * SLOT_BYTES - u64::from(unfilled)
     }
 }
 
@@ -223,10 +294,15 @@ fn header_bytes(runs: usize) -> usize {
     FIXED_HEADER_BYTES + runs * RUN_BYTES + CHECKSUM_BYTES
 }
 
+/// What the header of a signed pack with so many `blocks` has beyond any other's.
+pub(crate) const fn signing_bytes(blocks: u32) -> usize {
+    blocks as usize * HASH_BYTES + SIGNATURE_BYTES
+}
+
 /// The pack that ends with the last of `parts`, which are in order. Any block that they don't fill is a hole.
 pub fn sparse(seed: ChecksumSeed, parts: &[Resident]) -> Vec<u8> {
     let end = |part: &Resident| part.offset + part.bytes.len() as u32;
-    let (mut layout, mut kept) = (Layout { len: parts.last().map_or(0, end), runs: Vec::new() }, Vec::new());
+    let (mut layout, mut kept) = (Layout::all_holes(parts.last().map_or(0, end)), Vec::new());
     for adjoining in parts.chunk_by(|part, next| end(part) == next.offset) {
         let (start, end) = (adjoining[0].offset, end(&adjoining[adjoining.len() - 1]));
         let run = start.div_ceil(BLOCK_BYTES)..end / BLOCK_BYTES + u32::from(end == layout.len);
@@ -251,7 +327,7 @@ pub struct Salvage {
 impl Salvage {
     pub fn of(seed: ChecksumSeed, object: Bytes) -> Result<Salvage, Damage> {
         let layout = Layout::parse(seed, &object)?;
-        let stored = object.slice(header_bytes(layout.runs.len())..);
+        let stored = object.slice(layout.header_bytes()..);
         Ok(Salvage { len: layout.len, blocks: layout.decode_blocks(seed, 0..layout.block_count(), stored) })
     }
 
@@ -269,7 +345,7 @@ impl Salvage {
     ///
     /// Fails if one of those is damaged: the fault may be in these copies alone, and must not be made permanent.
     pub fn compact(&self, seed: ChecksumSeed, keep: &BlockSet) -> Result<Vec<u8>, Damage> {
-        let (mut layout, mut body) = (Layout { len: self.len, runs: Vec::new() }, Vec::new());
+        let (mut layout, mut body) = (Layout::all_holes(self.len), Vec::new());
         for (number, block) in (0..).zip(&self.blocks).filter(|&(number, _)| keep.contains(number)) {
             let bytes = match block {
                 Block::Hole => continue,
@@ -288,7 +364,7 @@ impl Salvage {
                 _ => layout.runs.push(number..number + 1),
             }
         }
-        Ok([layout.header(seed), body].concat())
+        Ok([layout.header_for(seed, &body), body].concat())
     }
 }
 
@@ -344,8 +420,8 @@ mod tests {
     fn another_version_is_named() {
         let seed = ChecksumSeed::new("c", KEY);
         let mut object = object(seed, b"hi").to_vec();
-        object[4] = 2;
-        assert_eq!(Layout::parse(seed, &object), Err(Damage::Version(2)));
+        object[4] = 3;
+        assert_eq!(Layout::parse(seed, &object), Err(Damage::Version(3)));
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! Each write has a name of its own, so none can erase or replace another, however late it lands. A server deletes its
 //! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
 //! A slow listing may miss both. So before it deletes any, a server leaves an empty *sign* for good, which shows that it has some.
+//!
+//! The contents end with a server's signature. Those without count as damaged, unless nothing shows that the cluster has left format 7.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -112,6 +114,22 @@ impl Objects {
         self.put(NewKey::first(name.pack()), vec![Bytes::new()]).await.map(drop)
     }
 
+    /// Takes them off, and empties the objects that don't count.
+    fn check_signatures(&self, objects: &mut [MarksObject]) {
+        let (mut unsigned, mut must_be_signed) = (Vec::new(), self.expected.stamp.lock().is_some());
+        for (name, bytes) in objects {
+            let (Ok(bytes), Some(notary)) = (bytes, self.notary(Key::first(name.pack()))) else { continue };
+            match notary.verify(bytes).map(<[u8]>::len) {
+                Some(len) => {
+                    bytes.truncate(len);
+                    must_be_signed = true;
+                }
+                None => unsigned.push(bytes),
+            }
+        }
+        unsigned.into_iter().filter(|_| must_be_signed).for_each(Bytes::clear);
+    }
+
     /// `None` if some server's newest has gone since the listing.
     async fn read_marks(&self, names: &BTreeSet<MarksName>) -> Option<Vec<MarksObject>> {
         let read = async |name: &MarksName| {
@@ -129,6 +147,7 @@ impl Objects {
             };
             found.push((name, bytes));
         }
+        self.check_signatures(&mut found);
         // A server's newer object has all that its older ones had.
         let whole = found.iter().filter(|(_, bytes)| bytes.as_ref().is_ok_and(|it| !it.is_empty()));
         let whole = Vec::from_iter(whole.map(|(name, _)| *name));
@@ -215,7 +234,9 @@ impl MarksWriter {
         let random = SessionId((nonce() as u32).max(TICKETS.0 + 1));
         let (name, objects) =
             (MarksName { server: self.server, number: self.number, random }, &self.store.objects);
-        let write = objects.in_time(whole::write(objects, NewKey::first(name.pack()), vec![bytes]));
+        let signature = objects.notary(Key::first(name.pack())).map(|it| it.sign(&bytes).to_vec());
+        let parts = vec![bytes, signature.unwrap_or_default().into()];
+        let write = objects.in_time(whole::write(objects, NewKey::first(name.pack()), parts));
         if let Err(error) = self.store.runtime().block_on(write).flatten() {
             self.failed.push_front(name);
             self.failed.truncate(MAX_FAILED_WRITES);

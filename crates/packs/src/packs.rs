@@ -23,11 +23,12 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::Store;
 use crate::cache::{Ahead, Cache};
-use crate::fetch::{self, Place, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
+use crate::fetch::{self, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
 use crate::format::{BLOCK_BYTES, Block, blocks_of};
 use crate::hedge::Hedge;
 use crate::key::{Key, NewKey, TryId};
 use crate::parts::{Parts, join};
+use crate::places::Places;
 use crate::relay::Relay;
 use crate::retry::Outage;
 use crate::store::Objects;
@@ -48,8 +49,6 @@ const STUCK_FACTOR: u32 = 4;
 const RELAYED_AHEAD: usize = 4;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
-/// Packs whose places are remembered, unless they are whole in their first tries.
-const MAX_PLACES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Uploads whose confirmed tries are remembered. One that is forgotten is written again in a new era.
 const MAX_CONFIRMED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
@@ -96,7 +95,7 @@ impl Packs {
             queued: BTreeMap::new(),
             fetching: FxHashMap::default(),
             cache: Cache::new(cache_bytes),
-            places: LruCache::new(MAX_PLACES),
+            places: Places::new(),
             confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
         };
@@ -256,7 +255,7 @@ struct State {
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
     fetching: FxHashMap<SegmentId, Fetch>,
     cache: Cache,
-    places: LruCache<PackId, Place>,
+    places: Places,
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
 }
@@ -477,7 +476,7 @@ impl Inner {
         scope: Scope,
     ) -> Result<Arc<Segment>, Failure> {
         let _turn = self.fetch_turns.acquire().await;
-        let (place, is_repeat) = (self.state.lock().places.get(&id.pack).cloned(), AtomicBool::new(false));
+        let (place, is_repeat) = (self.state.lock().places.get(id.pack), AtomicBool::new(false));
         let read = || {
             // The likely try may be slow for the same reason as its upload was, and then there is another.
             let lists = is_repeat.swap(true, Relaxed) && scope == Scope::Any || scope == Scope::All;

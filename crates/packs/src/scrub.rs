@@ -106,9 +106,7 @@ impl Store {
 async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Readable>, Failure> {
     let (mut tries, mut found) = (Tries::new(objects, pack, Some(TryId::FIRST)), Vec::new());
     // Only a resident pack's tries may end in different places.
-    let has_all = |it: &Readable| {
-        it.is_sound() && it.layout == Layout::whole(it.layout.content_bytes()) && !pack.is_resident()
-    };
+    let has_all = |it: &Readable| it.is_sound() && it.layout.is_whole() && !pack.is_resident();
     while !found.last().is_some_and(has_all)
         && let Some(readable) = tries.next(|key| examine_try(objects, key, depth)).await?
     {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
+use deputy_net::Credentials;
 use deputy_proto::{PackId, ShardId, Stamp};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -20,6 +21,7 @@ use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
+use crate::notary::Notary;
 use crate::read_back::ReadBack;
 use crate::verdicts::Verdicts;
 
@@ -68,8 +70,17 @@ pub struct Store {
 }
 
 impl Store {
-    /// Checks the settings, but does not touch the store.
+    /// For the node with these `credentials`. It checks the settings, but does not touch the store.
+    pub fn open_as(cluster: &Cluster, credentials: &Credentials) -> Result<Store, StoreError> {
+        Store::new(cluster, Some(credentials.clone()))
+    }
+
+    /// For a tool that only looks on. It can neither read nor write a signed pack, and takes any marks for a server's.
     pub fn open(cluster: &Cluster) -> Result<Store, StoreError> {
+        Store::new(cluster, None)
+    }
+
+    fn new(cluster: &Cluster, credentials: Option<Credentials>) -> Result<Store, StoreError> {
         let id = cluster.id.to_string();
         let (name, backend) = match cluster.resolved_store() {
             deputy_cluster::Store::Directory { path } => {
@@ -94,6 +105,7 @@ impl Store {
                 verdicts: Verdicts::default(),
                 name,
                 cluster: id,
+                credentials,
                 expected: ExpectedStamp::default(),
             }),
             threads: Arc::new(threads),
@@ -170,6 +182,7 @@ pub(crate) struct Objects {
     pub(crate) verdicts: Verdicts,
     name: String,
     cluster: String,
+    credentials: Option<Credentials>,
     pub(crate) expected: ExpectedStamp,
 }
 
@@ -186,8 +199,12 @@ enum Backend {
 }
 
 impl Objects {
-    pub(crate) fn checksum_seed(&self, key: Key) -> ChecksumSeed {
-        ChecksumSeed::new(&self.cluster, key)
+    pub(crate) fn checksum_seed(&self, key: Key) -> ChecksumSeed<'_> {
+        ChecksumSeed::new(&self.cluster, key).with_notary(self.notary(key))
+    }
+
+    pub(crate) fn notary(&self, key: Key) -> Option<Notary<'_>> {
+        self.credentials.as_ref().map(|credentials| Notary { credentials, cluster: &self.cluster, key })
     }
 
     pub(crate) async fn probe(&self) -> Result<(), StoreError> {

@@ -144,6 +144,8 @@ impl PackId {
     pub const SHARED: ShardId = ShardId(u16::MAX);
     const REMAINDER: u64 = 1 << 63;
     const RESIDENT: u64 = 1 << 62;
+    /// No shared pack is resident.
+    const SIGNED: u64 = Self::RESIDENT;
 
     /// The `number`th pack that the index's `leader`th leader has had a server write.
     pub fn shared(leader: u32, number: u64) -> PackId {
@@ -152,6 +154,16 @@ impl PackId {
 
     pub fn is_shared(self) -> bool {
         self.shard == Self::SHARED
+    }
+
+    /// The name of a shared pack that counts only with a server's signature. Before format 8, none had one.
+    #[must_use]
+    pub fn signed(self) -> PackId {
+        PackId { batch: Seq(self.batch.0 | Self::SIGNED), ..self }
+    }
+
+    pub fn is_signed(self) -> bool {
+        self.is_shared() && self == self.signed()
     }
 
     /// The pack for those of a batch's bytes that are in no shared pack. It has a name of its own, since the batch may yet

@@ -5,7 +5,7 @@
 //! It must also tell two cold starts from one backup apart, though it may be too full to take a mark. So a server records
 //! an era by *spending a ticket*, which is to delete one of some empty objects that were put there before. Each counts as an era of every shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, Weak};
@@ -146,6 +146,8 @@ pub(crate) struct Marks {
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
     writer: Mutex<MarksWriter>,
+    /// The servers whose marks the log has called damaged. Those of one that is gone may stay so for good.
+    ignored: Mutex<BTreeSet<ServerId>>,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
     /// When the latest reading began, and what was known after it.
@@ -171,6 +173,7 @@ impl Marks {
             stored,
             knows_own_object,
             writer,
+            ignored: Mutex::default(),
             tickets,
             stamps,
             latest,
@@ -236,7 +239,9 @@ impl Marks {
             let Ok(bytes) = object.map_err(|error| unreadable.push((name, error))) else { continue };
             let record = Record::decode(&bytes).filter(|it| it.shards.values().all(Mark::is_plausible));
             let Some(mut record) = record else {
-                warn!(server = name.server().0, "ignoring a server's damaged marks in the object store");
+                if self.ignored.lock().unwrap().insert(name.server()) {
+                    warn!(server = name.server().0, "ignoring a server's damaged marks in the object store");
+                }
                 continue;
             };
             marked_spent = marked_spent.max(record.spent);

@@ -51,7 +51,7 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
 pub(crate) struct Testbed {
     pub(crate) cluster: Cluster,
     pub(crate) servers: Servers,
-    credentials: Credentials,
+    pub(crate) credentials: Credentials,
     pub(crate) store: Store,
     threads: usize,
     synchronous: bool,
@@ -61,10 +61,11 @@ impl Testbed {
     pub(crate) fn open(options: &Options) -> anyhow::Result<Testbed> {
         let cluster = options.cluster.load()?;
         let half_the_cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+        let credentials = Credentials::load(&cluster.client_credentials(), cluster.identity())?;
         Ok(Testbed {
             servers: Servers::new(&cluster),
-            credentials: Credentials::load(&cluster.client_credentials(), cluster.identity())?,
-            store: Store::open(&cluster)?,
+            store: Store::open_as(&cluster, &credentials)?,
+            credentials,
             threads: options.threads.map_or(half_the_cores, NonZero::get),
             synchronous: options.sync,
             cluster,

@@ -10,7 +10,7 @@ use std::time::Instant;
 use deputy_packs::{DEFAULT_CACHE_BYTES, MarksWriter, Packs, Store};
 use deputy_proto::ServerId;
 
-use crate::site::{Site, pack, read, start_upload, wait};
+use crate::site::{SERVER, Site, pack, read, start_upload, wait};
 
 const ERROR: &str = "<?xml version=\"1.0\"?><Error><Code>InternalError</Code></Error>";
 const PAGE: &str = "<html><body>Back soon</body></html>";
@@ -52,7 +52,7 @@ pub(crate) fn behind_one_that_reads_headers(
             thread::spawn(move || serve(client));
         }
     });
-    Store::open(&cluster).unwrap()
+    site.open(&cluster, SERVER)
 }
 
 pub(crate) fn reply(status: &str, body: &str) -> Vec<u8> {

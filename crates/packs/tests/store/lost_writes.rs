@@ -82,8 +82,8 @@ fn a_shared_pack_is_made_or_mended_only_if_it_can_be_read_whole() {
         sharer.copy(pack(1), to, [chunk].into(), move |list| done.send(list).unwrap());
         wait(list)
     };
-    let shared = PackId::shared(1, 1);
-    assert_eq!(copy(&bad, PackId::shared(1, 0)), None);
+    let shared = PackId::shared(1, 1).signed();
+    assert_eq!(copy(&bad, PackId::shared(1, 0).signed()), None);
     let list = copy(&good, shared).unwrap();
 
     site.tamper(shared, |object| *object.last_mut().unwrap() ^= 1);

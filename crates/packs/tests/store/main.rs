@@ -3,6 +3,7 @@
 mod access;
 mod collection;
 mod faults;
+mod forgery;
 mod gateway;
 mod lost_writes;
 mod outsiders;

@@ -2,8 +2,7 @@
 
 use std::sync::mpsc::channel;
 
-use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_packs::{Depth, Fault, Key, ReadError, Sharer, Sweeper};
+use deputy_packs::{ReadError, Sharer, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
 
 use crate::gateway::{behind, reply};
@@ -15,15 +14,14 @@ crate::on_each_store!(
     a_census_of_a_history_that_was_given_up_deletes_nothing,
     a_compacted_pack_lists_nothing_to_share,
     an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage,
-    scrubbing_finds_bytes_that_do_not_have_their_hash,
     a_damaged_pack_is_mended_only_when_all_of_it_can_be,
 );
 
 fn shared() -> PackId {
-    PackId::shared(1, 0)
+    PackId::shared(1, 0).signed()
 }
 
-fn chunk(offset: u32, len: u32) -> Chunk {
+pub(crate) fn chunk(offset: u32, len: u32) -> Chunk {
     Chunk { hash: ChunkHash::of([&contents(pack(1), offset, len)[..]]), offset, len }
 }
 
@@ -139,7 +137,10 @@ fn an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage(mut site: 
             .inspect(Inspection { number: 0, pack, chunks: chunks.into() }, move |it| done.send(it).unwrap());
         wait(health)
     };
-    assert_eq!((inspect(shared(), &list), inspect(PackId::shared(1, 1), &list)), (Health::Sound, damaged()));
+    assert_eq!(
+        (inspect(shared(), &list), inspect(PackId::shared(1, 1).signed(), &list)),
+        (Health::Sound, damaged())
+    );
     assert_eq!(inspect(shared(), &[Chunk { hash: list[1].hash, ..list[0] }]), damaged());
     site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
     assert_eq!((inspect(shared(), &list[..2]), inspect(shared(), &list)), (Health::Sound, damaged()));
@@ -147,41 +148,10 @@ fn an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage(mut site: 
     assert_eq!(inspect(shared(), &list), Health::Unknown);
 }
 
-/// Shares two chunks, and changes the second as anybody with the store's keys can.
-fn forge(site: &Site) -> Vec<Chunk> {
-    site.write(pack(1), 100);
-    let list = share(site, &[chunk(0, 10), chunk(10, 10)]).unwrap();
-    site.tamper(shared(), |object| {
-        let seed = ChecksumSeed::new(&site.cluster.id.to_string(), Key::first(shared()));
-        let layout = Layout::parse(seed, object).unwrap();
-        let mut bytes = object.split_off(layout.locate(0..1).start as usize);
-        bytes[list[1].offset as usize] ^= 1;
-        object.extend(layout.encode_blocks(seed, 0..1, &mut &bytes[..]));
-    });
-    list
-}
-
-#[test]
-#[should_panic(expected = "known issue: whoever can write to the store")]
-fn a_reader_gets_no_bytes_that_another_client_has_put_into_a_shared_pack() {
-    let site = Site::directory();
-    let (chunk, (done, bytes), client) = (forge(&site)[1], channel(), site.client());
-    client.read(shared(), chunk.offset, chunk.len, move |bytes| done.send(bytes).unwrap());
-    let is_wrong = wait(bytes).is_ok_and(|bytes| ChunkHash::of([&bytes[..]]) != chunk.hash);
-    assert!(!is_wrong, "known issue: whoever can write to the store can change files");
-}
-
-fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
-    let list = forge(&site);
-    let condition = &site.store().scrub([shared()], Depth::Contents).unwrap()[&shared()];
-    let faults = Vec::from_iter(list.iter().map(|it| condition.fault(it.offset, it.len)));
-    assert_eq!(faults, [None, Some(Fault::WrongHash)]);
-}
-
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     site.write(pack(1), MIB);
     let chunks = [chunk(0, 9000), chunk(9000, 9000), chunk(18_000, 9000)];
-    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
+    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1).signed());
     let ((done, copied), sharer) = (channel(), Sharer(site.store()));
     sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
     let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));

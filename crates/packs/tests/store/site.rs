@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
+use deputy_net::{Authority, Role};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
-use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
+use deputy_proto::{Extent, PackId, Reference, Retired, Seq, ServerId, SessionId, ShardId, Stock};
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -21,12 +22,14 @@ use tempfile::TempDir;
 pub(crate) const MIB: u32 = 1 << 20;
 pub(crate) const SHARD: ShardId = ShardId(3);
 pub(crate) const SHARDS: u16 = 4;
+pub(crate) const SERVER: Role = Role::Server(ServerId(0));
 /// Only so that a hang ends with a message.
 const PATIENCE: Duration = Duration::from_secs(180);
 
 pub(crate) struct Site {
     pub(crate) cluster: Cluster,
     pub(crate) garage: Option<Garage>,
+    pub(crate) authority: Authority,
     dir: TempDir,
 }
 
@@ -47,18 +50,22 @@ impl Site {
         let dir = tempfile::tempdir().unwrap();
         let mut cluster = Cluster::new(dir.path().to_owned(), Vec::new());
         garage.iter().for_each(|garage| garage.host(&mut cluster));
-        let site = Site { cluster, garage, dir };
+        let site = Site { cluster, garage, authority: Authority::generate().unwrap(), dir };
         site.store().create().unwrap();
         site
     }
 
     pub(crate) fn store(&self) -> Store {
-        Store::open(&self.cluster).unwrap()
+        self.open(&self.cluster, SERVER)
+    }
+
+    pub(crate) fn open(&self, cluster: &Cluster, role: Role) -> Store {
+        Store::open_as(cluster, &self.authority.issue(role).unwrap()).unwrap()
     }
 
     /// A client with nothing cached.
     pub(crate) fn client(&self) -> Packs {
-        Packs::new(self.store(), DEFAULT_CACHE_BYTES)
+        Packs::new(self.open(&self.cluster, Role::Client), DEFAULT_CACHE_BYTES)
     }
 
     /// Stores a pack of `len` bytes of its [`contents`].

@@ -92,7 +92,7 @@ fn a_read_that_takes_seconds_to_fail_is_no_damage() {
 
 #[test]
 fn a_shared_pack_that_the_store_cannot_read_is_mended() {
-    let (site, shared) = (Site::garage(), PackId::shared(1, 0));
+    let (site, shared) = (Site::garage(), PackId::shared(1, 0).signed());
     site.write(pack(1), LEN);
     let chunk = Chunk { hash: ChunkHash::of([&contents(pack(1), 0, LEN)[..]]), offset: 0, len: LEN };
     let ((done, list), sharer) = (channel(), Sharer(site.store()));

@@ -145,6 +145,12 @@ fn a_server_that_was_added_later_is_never_formed() {
     let cluster = TestCluster::start(1, 1);
     let (mut grown, newcomer) = (cluster.description.clone(), ServerId(1));
     grown.servers.push(deputy_cluster::Server { id: newcomer, ..grown.servers[0].clone() });
+    let authority = deputy_net::Authority::load(&grown.authority_file()).unwrap();
+    authority
+        .issue(deputy_net::Role::Server(newcomer))
+        .unwrap()
+        .save(&grown.server_credentials(newcomer))
+        .unwrap();
     Server::form(&grown, &cluster.settings(newcomer)).unwrap();
     assert!(!cluster.settings(newcomer).data.exists());
 }

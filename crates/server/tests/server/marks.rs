@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_admin::commands::overrule;
+use deputy_net::Credentials;
 use deputy_packs::{MarksWriter, Store};
 use deputy_proto::{ServerId, ShardId, encode};
 use deputy_replica::{Mark, Position, Role, Waiting};
@@ -19,10 +20,32 @@ fn await_leader(cluster: &TestCluster, shard: ShardId) {
     eventually("the shard has a leader", || cluster.running.keys().copied().find(leads));
 }
 
+fn servers_store(TestCluster { description, .. }: &TestCluster) -> Store {
+    let credentials = Credentials::load(&description.server_credentials(FIRST), description.identity());
+    Store::open_as(description, &credentials.unwrap()).unwrap()
+}
+
+#[test]
+fn marks_that_a_client_has_written_stop_no_shard() {
+    let mut cluster = TestCluster::start(1, 1);
+    await_leader(&cluster, ROOT_SHARD);
+    cluster.stop(FIRST);
+    let ahead = Mark { commit: Position { term: 900, index: 9000 }, ..Mark::default() };
+    let record = (Vec::<ServerId>::new(), BTreeMap::from([(ROOT_SHARD, ahead)]), 0u64);
+    let store = Store::open_as(&cluster.description, &cluster.client).unwrap();
+    for (server, store) in [(1, store), (2, Store::open(&cluster.description).unwrap())] {
+        MarksWriter::new(store, ServerId(server)).write(encode(&record).into()).unwrap();
+    }
+    cluster.restart(FIRST);
+    let mark = eventually("it has read the marks", || cluster.status(FIRST).shards[0].replica.mark);
+    assert!(mark.commit.index < ahead.commit.index, "{mark:?}");
+    await_leader(&cluster, ROOT_SHARD);
+}
+
 #[test]
 fn founders_may_be_formed_while_the_shards_of_the_first_already_serve() {
     let mut cluster = TestCluster::described(5, 5, |_| ());
-    let store = Store::open(&cluster.description).unwrap();
+    let store = servers_store(&cluster);
     let marks = || store.marks(ServerId(9)).unwrap();
     (0..3).for_each(|id| cluster.found(ServerId(id)));
     // With five shards, an object that has marks is much longer than a list of founders.
@@ -40,7 +63,7 @@ fn founders_may_be_formed_while_the_shards_of_the_first_already_serve() {
 #[test]
 fn a_server_that_only_waits_for_its_peers_writes_nothing() {
     let mut cluster = TestCluster::described(3, 1, |_| ());
-    let store = Store::open(&cluster.description).unwrap();
+    let store = servers_store(&cluster);
     Server::form(&cluster.description, &cluster.settings(FIRST)).unwrap();
     let served = Mark { commit: Position { term: 1, index: 9 }, ..Mark::default() };
     let record = (Vec::<ServerId>::new(), BTreeMap::from([(ROOT_SHARD, served)]), 0u64);
@@ -57,7 +80,7 @@ fn a_server_that_only_waits_for_its_peers_writes_nothing() {
 #[test]
 fn marks_that_no_shard_can_have_reached_are_ignored() {
     let mut cluster = TestCluster::start(1, 1);
-    let store = Store::open(&cluster.description).unwrap();
+    let store = servers_store(&cluster);
     await_leader(&cluster, ROOT_SHARD);
     cluster.stop(FIRST);
     let at = |term| Mark { commit: Position { term, index: 9 }, ..Mark::default() };
@@ -119,8 +142,7 @@ fn a_short_store_lease_has_the_store_read_more_often_than_every_ten_seconds() {
     let mut cluster = TestCluster::described(1, 1, |_| ());
     cluster.description.store_lease = Duration::from_secs(5);
     cluster.found(FIRST);
-    let (mut writer, mut begun) =
-        (MarksWriter::new(Store::open(&cluster.description).unwrap(), ServerId(1)), 0);
+    let (mut writer, mut begun) = (MarksWriter::new(servers_store(&cluster), ServerId(1)), 0);
     let mut await_reading = || {
         begun += 1;
         let record =

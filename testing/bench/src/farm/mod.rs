@@ -108,7 +108,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
     let packs = testbed.packs(DEFAULT_CACHE_BYTES * sessions.min(MAX_CACHE_SHARES));
     // One mount's share of uploads at a time would be a limit that no real farm has.
-    let sibling = || Ok(packs.sibling(Store::open(&testbed.cluster)?));
+    let sibling = || Ok(packs.sibling(Store::open_as(&testbed.cluster, &testbed.credentials)?));
     let mut executor = testbed.executor_with(sessions + inspector_count, sibling)?;
     // One thread with a cache of its own, so that what the inspectors read comes from the store.
     let mut inspectorate = testbed.executor(1)?;
