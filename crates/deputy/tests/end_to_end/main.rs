@@ -56,6 +56,7 @@ mod store_files;
 mod stress;
 mod subdir;
 mod syncfs;
+mod terminal_jobs;
 mod times;
 mod tools;
 mod tree;

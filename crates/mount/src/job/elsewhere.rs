@@ -1,13 +1,13 @@
 //! A job's work on Deputy mounts other than its own: by path, or through a descriptor that it has inherited.
 
-use std::fs;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use anyhow::{Context, Result, anyhow, bail};
-use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, fsync, statx};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fsync};
 use rustix::io::Errno;
 
 use super::graft::open_top;
+use super::inherited::kind;
 use crate::kernel::{DeviceNumber, MountTable, Tag, request_syncfs};
 use crate::visits::JobName;
 use crate::visits::notes::{Fate, Note};
@@ -19,17 +19,10 @@ pub(super) struct Elsewhere {
 }
 
 impl Elsewhere {
-    /// Call on the main thread, before any other is started, and before the machine's mount is replaced.
-    #[allow(unsafe_code)]
-    pub(super) fn begin() -> Result<Elsewhere> {
+    /// Call on the main thread, before the machine's mount is replaced.
+    pub(super) fn begin(descriptors: &[BorrowedFd<'_>]) -> Result<Elsewhere> {
         let (table, mut inherited) = (MountTable::own()?, Vec::new());
-        let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
-        let mut numbers = Vec::<RawFd>::from_iter(names.filter_map(|name| name.to_str()?.parse().ok()));
-        // One was the listing's own.
-        numbers.retain(|number| fs::symlink_metadata(format!("/proc/self/fd/{number}")).is_ok());
-        for number in numbers {
-            // SAFETY: it is open, and there is no other thread to close it.
-            let file = unsafe { BorrowedFd::borrow_raw(number) };
+        for &file in descriptors {
             let device = DeviceNumber::of_file(file)?;
             if let Some(tag) = table.iter().find(|it| it.is_deputy && it.device == device).and_then(Tag::of) {
                 inherited.push((file.try_clone_to_owned()?, tag));
@@ -69,8 +62,7 @@ impl Elsewhere {
 
 /// A directory leads to everything else on its mount.
 fn save_inherited(file: BorrowedFd<'_>) -> Result<(), Errno> {
-    let stat = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
-    match FileType::from_raw_mode(stat.stx_mode.into()) {
+    match kind(file)? {
         FileType::Directory => request_syncfs(file),
         FileType::RegularFile if fcntl_getfl(file)?.intersects(OFlags::WRONLY | OFlags::RDWR) => fsync(file),
         _ => Ok(()),

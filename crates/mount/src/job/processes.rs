@@ -8,7 +8,7 @@ use std::thread;
 
 use nix::unistd::{self, getsid};
 use rustix::fs::{Mode, OFlags, openat};
-use rustix::process::{Pid, Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use crate::kernel::{DeviceNumber, MountTable};
@@ -53,6 +53,12 @@ pub(super) fn signal(processes: &[Pid], signal: Signal) {
         // It may have ended.
         let _ = kill_process(process, signal);
     }
+}
+
+/// Has this process killed when `parent` dies. A change of user cancels that.
+pub(super) fn die_with(parent: Pid) -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
 }
 
 fn with_descendants(mut unvisited: Vec<Pid>, daemon: Pid) -> Vec<Pid> {
