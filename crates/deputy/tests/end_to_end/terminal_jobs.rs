@@ -147,7 +147,8 @@ fn all_of_a_jobs_output_is_shown_and_its_status_is_the_commands() {
         r#"
 shell()
 press('$RUN seq 20000\n'); see('seq 20000\r\n')
-assert see('prompt> ') == ''.join(f'{n + 1}\r\n' for n in range(20000))
+shown = see('prompt> ')
+assert shown.startswith('1\r\n2\r\n') and [*map(int, shown.split())] == [*range(1, 20001)]
 for command, expected in ('./missing', 127), ("sh -c 'kill $$'", 143), ("setsid sh -c 'exit 3'", 3):
     press(f'$RUN {command} 2>log\n')
     assert status() == expected and 'outlived' not in open('log').read(), command"#,

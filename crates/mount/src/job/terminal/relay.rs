@@ -170,7 +170,11 @@ impl Relay {
 
     fn show_output(&self) -> io::Result<usize> {
         let mut chunk = [0; CHUNK_BYTES];
-        let Some(count) = unless_early(read(&self.master, &mut chunk))? else { return Ok(0) };
+        let fill = |room: &mut [u8]| unless_early(read(&self.master, room)).map(Option::unwrap_or_default);
+        let mut count = fill(&mut chunk[..CHUNK_BYTES - 1])?;
+        if chunk[..count].ends_with(b"\r") {
+            count += fill(&mut chunk[count..=count])?;
+        }
         self.outer.show(&chunk[..count]).map(|()| count)
     }
 
