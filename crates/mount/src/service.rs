@@ -33,7 +33,7 @@ pub(crate) struct Setting {
     pub(crate) restrictions: Restrictions,
     /// Whether only a job's processes can reach it, if this is one of them.
     pub(crate) is_secluded: bool,
-    pub(crate) can_accept_losses: bool,
+    pub(crate) is_for_job: bool,
     /// Called at each new loss, and when one can be accepted that could not be before. It must not wait.
     pub(crate) on_loss: Box<dyn Fn() + Send + Sync>,
 }
@@ -41,9 +41,9 @@ pub(crate) struct Setting {
 impl Setting {
     fn advice_after_loss(&self) -> String {
         let path = self.view.mountpoint().display();
-        match self.can_accept_losses {
-            true => format!(", and changes and syncs fail until that is accepted: see `deputy loss {path}`"),
-            false => String::new(),
+        match self.is_for_job {
+            false => format!(", and changes and syncs fail until that is accepted: see `deputy loss {path}`"),
+            true => String::new(),
         }
     }
 }
@@ -116,7 +116,7 @@ impl Service {
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
             options: options.made_absolute()?,
-            can_accept_losses: setting.can_accept_losses,
+            is_for_job: setting.is_for_job,
         };
         control::serve(connection.device(), mount.host().driver.clone(), ledger, profile)?;
         if !options.no_follow

@@ -338,6 +338,19 @@ time.sleep(1000)""#;
     eventually("it is ended", || !is_running(orphan));
 }
 
+/// The outer command dies with its supervisor, so the inner job is nobody's descendant by the time that it is looked for.
+#[test]
+fn the_death_of_a_jobs_supervisor_ends_a_stopped_job_inside_it() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"("$0" run inner -- sh -c 'sleep 1000 & echo $PPID $$ $!; wait' &); read"#;
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+    let mut inner = job.processes();
+    inner.push(daemon_of(inner[0]));
+    stop(&inner);
+    kill_process(job.supervisor(), Signal::KILL).unwrap();
+    eventually("it is ended", || !inner.iter().copied().any(is_running));
+}
+
 #[test]
 fn processes_that_outlive_the_command_are_ended_and_what_they_wrote_is_saved() {
     let cluster = cluster_with("mkdir job");
@@ -587,6 +600,28 @@ fn work_on_another_mount_is_saved_before_the_job_succeeds() {
         assert_eq!(job.wait().unwrap().code(), Some(0));
         assert_eq!(fs::read_to_string(cluster.mount(0).join(name)).unwrap(), "data\n");
     }
+}
+
+#[test]
+fn the_end_of_a_job_removes_its_notes_and_a_killed_jobs_but_not_a_running_ones() {
+    let cluster = cluster_with("true");
+    let start = |_| {
+        let job = Job::start(job(&cluster.mount(0), "mktemp -p $OTHER; read").env("OTHER", cluster.mount(1)));
+        (format!("/proc/{}/comm", job.supervisor()), job)
+    };
+    let mut jobs = [(); 3].map(start);
+    let names = jobs.each_mut().map(|(name, job)| (job.line(), fs::read_to_string(name).unwrap()).1);
+    let are_noted = || {
+        let notes = list("/run/deputy-mounts/visits".as_ref());
+        names.each_ref().map(|name| notes.iter().any(|note| note.starts_with(name.trim())))
+    };
+    assert_eq!(are_noted(), [true; 3]);
+    let [mut killed, mut finished, _running] = jobs.map(|(_, job)| job);
+    kill_process(killed.supervisor(), Signal::KILL).unwrap();
+    assert_eq!(killed.end().0, None);
+    finished.go_on();
+    assert_eq!(finished.end().0, Some(0));
+    assert_eq!(are_noted(), [false, false, true]);
 }
 
 #[test]

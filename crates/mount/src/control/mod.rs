@@ -34,6 +34,8 @@ pub(crate) enum Request {
     ShowTerms,
     /// Answered with the cluster's id and its [`Options`](crate::options::Options).
     ShowOptions,
+    /// Answered with whether it is a job's own.
+    IsForJob,
 }
 
 /// Asks the mount that `path` is on.

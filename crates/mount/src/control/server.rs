@@ -39,7 +39,7 @@ pub(crate) struct Profile {
     pub(crate) terms: String,
     pub(crate) cluster: ClusterId,
     pub(crate) options: Options,
-    pub(crate) can_accept_losses: bool,
+    pub(crate) is_for_job: bool,
 }
 
 struct Server {
@@ -122,13 +122,14 @@ impl Server {
         match serde_json::from_slice(request).context("the mount does not know this request")? {
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
+            Request::IsForJob => Ok(self.profile.is_for_job.into()),
             Request::ShowOptions => {
                 ensure!(is_owner, "only root or the mount's owner may see its options");
                 Ok(to_value((self.profile.cluster, &self.profile.options))?)
             }
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");
-                ensure!(self.profile.can_accept_losses, "a job's loss cannot be accepted; it ends the job");
+                ensure!(!self.profile.is_for_job, "a job's loss cannot be accepted; it ends the job");
                 if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {
                     bail!("more has been lost since, or is about to be; nothing is accepted, so look again");
                 }

@@ -51,6 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let link = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let home = MountEntry::of(&args.existing)?.context("the machine's mount has gone")?;
     let (id, options): (ClusterId, Options) = control::ask(&args.existing, &Request::ShowOptions)?;
+    let is_nested = control::ask(&args.existing, &Request::IsForJob)?;
     let cluster = options.cluster.load()?;
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
 
@@ -61,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
         label: default_label(&args.dir),
         restrictions: Restrictions::default(),
         is_secluded: true,
-        can_accept_losses: false,
+        is_for_job: true,
         on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
     };
     let service = Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))?;
@@ -70,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     thread::Builder::new()
         .name("orders".into())
         .spawn(move || on_order.send(Event::Order(orders.next())).ok())?;
-    let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd()))).ok();
+    let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd(), is_nested))).ok();
     thread::Builder::new().name("graft".into()).spawn(graft)?;
 
     let served = loop {

@@ -19,8 +19,8 @@ pub(super) struct Elsewhere {
 }
 
 impl Elsewhere {
-    /// Call on the main thread, before the machine's mount is replaced.
-    pub(super) fn begin(descriptors: &[BorrowedFd<'_>]) -> Result<Elsewhere> {
+    /// Call before the machine's mount is replaced.
+    pub(super) fn begin(job: JobName, descriptors: &[BorrowedFd<'_>]) -> Result<Elsewhere> {
         let (table, mut inherited) = (MountTable::own()?, Vec::new());
         for &file in descriptors {
             let device = DeviceNumber::of_file(file)?;
@@ -28,7 +28,7 @@ impl Elsewhere {
                 inherited.push((file.try_clone_to_owned()?, tag));
             }
         }
-        Ok(Elsewhere { job: JobName::assume()?, inherited })
+        Ok(Elsewhere { job, inherited })
     }
 
     /// Waits for as long as those mounts, or their servers, are away.

@@ -23,7 +23,9 @@ struct Graft<'a> {
 }
 
 /// `root` is the job's mount, not yet attached. `home` is the machine's mount that has the job's directory. Waits for the servers.
-pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
+///
+/// If the job `is_nested`, `home` is another job's. That is only covered, since it marks that job's [processes](super::processes).
+pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) -> Result<()> {
     let table = MountTable::own()?;
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
     let is_visible = |mount: &&MountEntry| table.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id);
@@ -69,7 +71,7 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
     unmount(&home.mountpoint, UnmountFlags::DETACH)?;
 
     // A copy of the machine's mount would keep that from ending.
-    for graft in grafts.iter().rev() {
+    for graft in grafts.iter().rev().filter(|_| !is_nested) {
         let path = &graft.old.mountpoint;
         let layers = table.lineage(graft.old).take_while(|it| it.mountpoint == *path).collect::<Vec<_>>();
         let count = layers.iter().rposition(|it| is_replaced(it)).map_or(0, |lowest| lowest + 1);

@@ -42,6 +42,8 @@ use self::workplace::Destination;
 use crate::control::{self, Request};
 use crate::kernel::{choose_transport, has_own_mount_namespace};
 use crate::options::{Limits, Options};
+use crate::visits::JobName;
+use crate::visits::notes::Interest;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,7 +82,9 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     // How it logs is for the job to say.
     let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
     daemon.env_clear().envs(options.environment.variables.into_iter().filter(|(name, _)| !is_for_log(name)));
-    let elsewhere = Elsewhere::begin(&inherited)?;
+    let name = JobName::assume()?;
+    let _interest = Interest::declare(name).context("cannot keep track of the job's work on other mounts")?;
+    let elsewhere = Elsewhere::begin(name, &inherited)?;
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
     // Inside another job, that one's listener serves this mount too.

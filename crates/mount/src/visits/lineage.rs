@@ -20,6 +20,14 @@ impl JobName {
         rustix::thread::set_name(&CString::new(name.to_string())?)?;
         Ok(name)
     }
+
+    pub(super) fn parse(text: &str) -> Option<JobName> {
+        u32::from_str_radix(text.strip_prefix(PREFIX)?, 16).ok().map(JobName)
+    }
+
+    pub(super) fn number(self) -> u32 {
+        self.0
+    }
 }
 
 impl fmt::Display for JobName {
@@ -84,8 +92,7 @@ impl Status {
     /// The kernel escapes a line break in a name. Anybody can take a name, so only root's count.
     fn parse(text: &str) -> Option<Status> {
         let field = |key| text.lines().find_map(|line| line.strip_prefix(key)?.split('\t').next());
-        let name = field("Name:\t")?.strip_prefix(PREFIX).filter(|_| field("Uid:\t") == Some("0"));
-        let name = name.and_then(|digits| u32::from_str_radix(digits, 16).ok()).map(JobName);
+        let name = JobName::parse(field("Name:\t")?).filter(|_| field("Uid:\t") == Some("0"));
         // It is 0, as is the parent, once the process has been reaped.
         let supervisor = field("Tgid:\t")?.parse().ok().filter(|&id| id != 0)?;
         Some(Status {

@@ -4,8 +4,9 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
@@ -31,7 +32,6 @@ impl Notes {
     pub(super) fn leave(&self, job: Job) -> io::Result<()> {
         let mut left = self.left.lock();
         if left.iter().all(|(noted, _)| *noted != job) {
-            // A job that is killed removes none.
             left.extract_if(.., |(noted, _)| noted.is_known_to_be_over())
                 .for_each(|(over, _)| self.remove(over));
             DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
@@ -55,7 +55,7 @@ impl Notes {
     }
 
     fn remove(&self, job: Job) {
-        // The job may have done so.
+        // A job may have done so.
         let _ = fs::remove_file(self.path(job));
     }
 
@@ -96,6 +96,46 @@ impl Note {
         match fs::metadata(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Fate::Saved),
             note => Ok(if note?.len() == 0 { Fate::Open } else { Fate::Lost }),
+        }
+    }
+}
+
+/// A job needs its notes for as long as it has this. Dropping it removes all that no job needs, a killed one's too.
+///
+/// It is a lock on one byte of the directory above them, which ends with its process, and shows in every namespace.
+pub(crate) struct Interest(File, JobName);
+
+impl Interest {
+    /// Call before the job changes anything.
+    pub(crate) fn declare(job: JobName) -> io::Result<Interest> {
+        let interest = Interest(File::open(Path::new(DIR).parent().expect("it has one"))?, job);
+        interest.lock(libc::F_OFD_SETLK, libc::F_RDLCK, job)?;
+        Ok(interest)
+    }
+
+    /// Returns the kind of lock that `command` has found.
+    #[allow(unsafe_code)]
+    fn lock(&self, command: i32, kind: i32, job: JobName) -> io::Result<i32> {
+        let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+        let mut lock = libc::flock { l_type, l_whence, l_start: job.number().into(), l_len: 1, l_pid: 0 };
+        // SAFETY: these commands read and write one `flock`.
+        nix::Error::result(unsafe { libc::fcntl(self.0.as_raw_fd(), command, &raw mut lock) })?;
+        Ok(lock.l_type.into())
+    }
+}
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        let is_over = |job| {
+            job == self.1
+                || self.lock(libc::F_OFD_GETLK, libc::F_WRLCK, job).is_ok_and(|it| it == libc::F_UNLCK)
+        };
+        let job_of = |note: &fs::DirEntry| JobName::parse(note.file_name().to_str()?.split_once('.')?.0);
+        for note in fs::read_dir(DIR).into_iter().flatten().flatten() {
+            if job_of(&note).is_some_and(is_over) {
+                // Its mount, or another job, may have done so.
+                let _ = fs::remove_file(note.path());
+            }
         }
     }
 }
