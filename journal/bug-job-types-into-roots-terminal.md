@@ -14,7 +14,7 @@ Each variable that has the mount's secret is taken out, whatever its name. The s
 | A pseudo-terminal with a relay, as in sudo | It must put root's terminal into raw mode, also in a pipeline or the background, and pass job control on. It would also stop what is left below |
 | Clearing the environment, or all of `AWS_*` | That is how a job is given its own settings and keys |
 
-**What is left.** The job can still read the terminal, and hand its descriptor to a process of that user outside the job, which could read what root types later.
+**What was left.** The job could still [hand the terminal on](bug-job-hands-on-roots-terminal.md), so it now gets a pseudo-terminal too.
 
 **Tests.** `jobs::another_users_job_cannot_type…`, `s3::another_users_job_inherits_any_keys_but…`
 

@@ -1,0 +1,21 @@
+# Another user's job could hand root's terminal to a process outside the job
+
+**Found by** the author of [the filter against typing](bug-job-types-into-roots-terminal.md).
+
+**How it showed.** A descriptor that the job had sent over a socket still read root's terminal after the job had ended.
+
+**Cause.** The job shared the terminal, and nothing takes one descriptor of it back without ending them all.
+
+**Fix.** The job gets a pseudo-terminal, which hangs up at its end (`mount/src/job/terminal`). The filter stays, for any further terminal that root passes on purpose.
+
+| Question | Choice |
+|---|---|
+| Who leads the session? | A small process between the supervisor and the command. The kernel drops Ctrl-Z for a group with no parent in its session, and a leader's end sends `SIGHUP` to the foreground |
+| Who leads the command's group? | A process that ends at once. A leader can't call `setsid`, so `setsid PROGRAM` would fork, and the job would end early |
+| When does root's terminal turn raw? | Only once the job shows that it wants keys. At the start it would fight with a pager in the same pipeline |
+| How does that show? | By a change of modes, or by an empty read that gives `EAGAIN` while another reader waits. Starting the job in the background and waiting for `SIGTTIN` would fail programs that ignore that signal |
+| And a program that waits in `poll`? | Nothing shows it. It gets a line that nobody else has read for 0.1 s |
+
+**Tests.** `terminal_jobs::a_terminal_that_a_job_hands_to_another_process…`. The others there drive an interactive shell: modes, sizes, Ctrl-Z, a shell in the job, a pager, the background and a hang-up.
+
+**Cost.** At a terminal, such a job no longer shares the process group of `deputy run`. Lines that are typed ahead go to the job, whether it reads them or not. `SIGKILL` to `deputy run` can leave the terminal raw. The relay wakes 20 times a second.
