@@ -85,6 +85,8 @@ pub struct ShardStatus {
     /// `None` if the shard's thread did not answer in time, as while it loads a checkpoint.
     pub core: Option<deputy_shard::Status>,
     pub obstacles: Vec<deputy_shard::Obstacle>,
+    /// How many packs its leader has found to lack bytes that files need.
+    pub damaged_packs: u64,
     /// It takes no requests for now, and they wait in their connections.
     pub full: bool,
     /// Of its whole state at the latest marks in the log, newest first.

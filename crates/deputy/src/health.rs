@@ -233,6 +233,15 @@ impl Health {
             self.report(format!("the replicas on servers {one} and {other} differ"), Some(id), advice);
         }
         leader.iter().flat_map(|(_, it)| &it.obstacles).for_each(|it| self.assess_obstacle(id, it));
+        if leader.is_some_and(|(_, it)| it.damaged_packs > 0) {
+            let advice =
+                "Run deputy fsck. Restore the objects that it names, or replace or remove their files";
+            self.report(
+                "packs are damaged or lost, so some files cannot be read".to_owned(),
+                Some(id),
+                advice,
+            );
+        }
         let load = leader.and_then(|(_, leader)| leader.core);
         load.inspect(|core| self.assess_core(id, core));
         self.shards.push(ShardHealth { id, leader: leader.map(|(server, _)| server), load, replicas });
@@ -381,6 +390,7 @@ mod tests {
     /// Its replica of shard 0 has these digests, each with its mark, newest first.
     fn server_with(id: ServerId, digests: &[(u64, u64)]) -> deputy_admin::ServerStatus {
         let shard = deputy_admin::ShardStatus {
+            damaged_packs: 0,
             replica: deputy_replica::Status { role: Role::Follower, ..Default::default() },
             core: None,
             obstacles: Vec::new(),

@@ -17,6 +17,7 @@ pub(crate) enum Asked {
 impl Asked {
     pub(crate) fn by(request: &HttpRequest) -> Asked {
         match *request.method() {
+            Method::PUT if request.headers().contains_key("x-amz-copy-source") => Asked::Other,
             Method::PUT if !request.headers().contains_key("x-aws-ec2-metadata-token-ttl-seconds") => {
                 Asked::Upload
             }

@@ -35,6 +35,10 @@ pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without thi
 /// It bounds how many deletions of failed tries can be under way.
 pub(crate) const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 
+/// How long a store may take to list what it has confirmed, and how often it is asked meanwhile.
+pub(crate) const MAX_LISTING_LAG: Duration = Duration::from_secs(20);
+pub(crate) const LISTING_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Its tries are what any node writes to test the store. No session has the number 0, so the collector deletes those that are left.
 pub(crate) const SCRATCH: PackId = PackId { shard: ShardId(0), session: SessionId(0), batch: Seq(1 << 32) };
 

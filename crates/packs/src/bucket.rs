@@ -2,24 +2,33 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_proto::{PackId, ShardId};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
+use parking_lot::Mutex;
 use reqwest::StatusCode;
 
 use crate::backend::{
-    DISCARD_PATIENCE, MARKER, MARKER_TEXT, MARKS, MaybeDamage, SCRATCH, Slice, dir_name, missing_marker,
+    DISCARD_PATIENCE, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS, MAX_LISTING_LAG, MaybeDamage, SCRATCH,
+    Slice, dir_name, missing_marker,
 };
 use crate::http::BrokenOff;
 use crate::key::{Key, NewKey, tries_dir};
-use crate::listing::Listing;
+use crate::listing::{Listing, TempFile};
 use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
 
 type Result<T> = std::io::Result<T>;
+
+/// For so long after the marker was missed, the address may still lead to another bucket now and then.
+const DOUBTED_FOR: Duration = Duration::from_secs(600);
+/// What follows a key in the name of a copy of the marker.
+const PROOF: &str = ".proof";
 
 pub(crate) struct Bucket {
     service: AmazonS3,
@@ -29,6 +38,7 @@ pub(crate) struct Bucket {
     root: Path,
     /// After the latest upload.
     has_seen_marker: AtomicBool,
+    missed_marker_at: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -36,7 +46,13 @@ impl Bucket {
         let retries = |max_retries| RetryConfig { max_retries, ..RetryConfig::default() };
         let service = builder.clone().with_retry(retries(2)).build()?;
         let writer = builder.with_retry(retries(0)).build()?;
-        Ok(Bucket { service, writer, root: cluster.into(), has_seen_marker: false.into() })
+        Ok(Bucket {
+            service,
+            writer,
+            root: cluster.into(),
+            has_seen_marker: false.into(),
+            missed_marker_at: None.into(),
+        })
     }
 
     pub(crate) async fn create(&self) -> Result<()> {
@@ -46,7 +62,10 @@ impl Bucket {
 
     pub(crate) async fn probe(&self) -> Result<()> {
         match self.service.head(&self.marker()).await {
-            Err(Error::NotFound { .. }) => Err(std::io::Error::other(missing_marker(&self.root))),
+            Err(Error::NotFound { .. }) => {
+                *self.missed_marker_at.lock() = Some(Instant::now());
+                Err(std::io::Error::other(missing_marker(&self.root)))
+            }
             found => Ok(found.map(drop)?),
         }
     }
@@ -83,13 +102,38 @@ impl Bucket {
         let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
         probed?;
-        let Err(error) = checked else { return Ok(()) };
+        let is_doubted = self.missed_marker_at.lock().is_some_and(|at| at.elapsed() < DOUBTED_FOR);
+        let error = match checked {
+            // A full store must take tickets, and servers look for their last marks before each write.
+            Ok(()) if is_doubted && key.pack.shard != MARKS => return self.prove_place(key).await,
+            Ok(()) => return Ok(()),
+            Err(error) => error,
+        };
         // Readers and collectors would take it for a try that the store can't serve just now.
         let _ = tokio::time::timeout(DISCARD_PATIENCE, self.delete(key.pack.shard, vec![key.name()])).await;
         Err(std::io::Error::new(
             error.kind(),
             format!("it confirms writes that can't be read back; is it full? {error}"),
         ))
+    }
+
+    /// Fails unless one bucket has both `key` and the marker. Only a bucket with the marker can copy it, and only one answers a listing.
+    async fn prove_place(&self, key: Key) -> Result<()> {
+        let both = [self.path(key), format!("{}{PROOF}", self.path(key)).into()];
+        self.writer.copy(&self.marker(), &both[1]).await?;
+        let (began, options) =
+            (Instant::now(), PaginatedListOptions { max_keys: Some(2), ..Default::default() });
+        while began.elapsed() < MAX_LISTING_LAG {
+            let listed = self.service.list_paginated(Some(both[0].as_ref()), options.clone()).await?;
+            if listed.result.objects.iter().map(|it| &it.location).eq(&both) {
+                _ = tokio::time::timeout(DISCARD_PATIENCE, self.service.delete(&both[1])).await;
+                return Ok(());
+            }
+            tokio::time::sleep(LISTING_INTERVAL).await;
+        }
+        Err(std::io::Error::other(format!(
+            "{key} is not beside the marker; does the address lead to two buckets?"
+        )))
     }
 
     async fn check(&self, key: Key, parts: &[Bytes], read_back: ReadBack) -> Result<()> {
@@ -126,21 +170,29 @@ impl Bucket {
 
     pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing> {
         self.probe().await?;
-        Ok(Listing { objects: self.objects_in(shard, self.shard_path(shard)).await?, temp_files: Vec::new() })
+        self.list_start(shard, usize::MAX).await
+    }
+
+    /// The first `count` of a shard's objects.
+    pub(crate) async fn list_start(&self, shard: ShardId, count: usize) -> Result<Listing> {
+        self.objects_in(shard, self.shard_path(shard), count).await
     }
 
     pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
-        let objects = self.objects_in(pack.shard, self.tries_path(pack)).await?;
+        let objects = self.objects_in(pack.shard, self.tries_path(pack), usize::MAX).await?.objects;
         Ok(objects.into_iter().map(|(key, _)| key).filter(|key| key.pack == pack).collect())
     }
 
-    async fn objects_in(&self, shard: ShardId, dir: Path) -> Result<Vec<(Key, u64)>> {
-        let prefix = format!("{}/", self.shard_path(shard));
-        let objects = self.service.list(Some(&dir)).try_filter_map(|object| {
-            let key = object.location.as_ref().strip_prefix(&prefix).and_then(|it| Key::named(shard, it));
-            future::ok(key.map(|key| (key, object.size)))
-        });
-        Ok(objects.try_collect().await?)
+    async fn objects_in(&self, shard: ShardId, dir: Path, count: usize) -> Result<Listing> {
+        let (prefix, mut listing) = (format!("{}/", self.shard_path(shard)), Listing::default());
+        let mut objects = self.service.list(Some(&dir)).take(count);
+        while let Some(object) = objects.try_next().await? {
+            let Some(name) = object.location.as_ref().strip_prefix(&prefix) else { continue };
+            let proved = name.strip_suffix(PROOF).and_then(|it| Key::named(shard, it));
+            listing.temp_files.extend(proved.map(|key| TempFile { pack: key.pack, name: name.into() }));
+            listing.objects.extend(Key::named(shard, name).map(|key| (key, object.size)));
+        }
+        Ok(listing)
     }
 
     pub(crate) async fn has_packs(&self) -> Result<bool> {

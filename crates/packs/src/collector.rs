@@ -7,7 +7,7 @@ use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use crate::{Reach, Source, Sweeper};
+use crate::{DamagedPacks, Reach, Source, Sweeper};
 
 /// The pause before any work on all packs is done again is at least this many times what it took.
 const REST_FACTOR: u32 = 20;
@@ -28,10 +28,14 @@ impl Collector {
         let shard = sweeper.shard();
         std::thread::Builder::new().name(format!("collector-{shard}")).spawn(move || {
             let (mut pause, mut list_at) = (SHORTEST_PAUSE, Instant::now());
-            while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            while sleep(pause, &dropped, &sweeper.damaged_packs) {
                 if !source.is_leading() {
                     (pause, list_at) = (SHORTEST_PAUSE, Instant::now());
+                    sweeper.damaged_packs.forget();
                     continue;
+                }
+                if let Err(error) = sweeper.review_damage(&mut source) {
+                    tracing::debug!(%shard, %error, "cannot review the damaged packs");
                 }
                 let slower = (2 * pause).min(IDLE_PAUSE);
                 let reach = if list_at <= Instant::now() { Reach::All } else { Reach::Shrunk };
@@ -57,6 +61,17 @@ impl Collector {
         })?;
         Ok(Collector { _alive: alive })
     }
+}
+
+/// A suspect cuts the `pause` short. Returns whether the collector is still wanted.
+fn sleep(mut pause: Duration, dropped: &mpsc::Receiver<()>, damaged: &DamagedPacks) -> bool {
+    while dropped.recv_timeout(pause.min(SHORTEST_PAUSE)) == Err(RecvTimeoutError::Timeout) {
+        pause = pause.saturating_sub(SHORTEST_PAUSE);
+        if pause.is_zero() || damaged.has_suspects() {
+            return true;
+        }
+    }
+    false
 }
 
 /// After work on so many `packs` that `took` so long.

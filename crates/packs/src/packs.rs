@@ -24,7 +24,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::Store;
 use crate::cache::{Ahead, Cache};
 use crate::fetch::{self, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
-use crate::format::{BLOCK_BYTES, Block, blocks_of};
+use crate::format::{BLOCK_BYTES, Block, Damage, blocks_of};
 use crate::hedge::Hedge;
 use crate::key::{Key, NewKey, TryId};
 use crate::parts::{Parts, join};
@@ -405,11 +405,21 @@ impl Inner {
     /// Gets a segment that a file points into, however long that takes.
     async fn segment(self: &Arc<Inner>, id: SegmentId, scope: Scope) -> Result<Arc<Segment>, ReadError> {
         let mut wait = self.outage.begin_wait();
-        let mut was_missing = false;
+        let (mut was_missing, mut has_all_nodes) = (false, false);
         loop {
             let Some(result) = self.attempt(id, scope).await else { continue };
             let error = match result {
                 Ok(segment) => return Ok(segment),
+                // An absent node may have returned just before the check, so the read must fail after it too.
+                Err(Failure::Damaged(Damage::Unreadable)) if !has_all_nodes => {
+                    match self.objects.check_nodes(id.pack).await {
+                        Ok(()) => {
+                            has_all_nodes = true;
+                            continue;
+                        }
+                        Err(error) => error,
+                    }
+                }
                 Err(Failure::Damaged(_)) => return Err(ReadError::Damaged),
                 Err(Failure::Store(error)) => error,
                 // The first miss may have come just before the store did. Only a miss between two good probes counts.
@@ -422,7 +432,7 @@ impl Inner {
                     Err(error) => error,
                 },
             };
-            was_missing = false;
+            (was_missing, has_all_nodes) = (false, false);
             self.state.lock().counters.retries += 1;
             wait.pause_after(error).await;
         }

@@ -120,10 +120,7 @@ pub fn delete_dead_packs<S: Shelves>(
     let (mut settled, mut census) = (FxHashMap::default(), None);
     if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() {
         let Some(snapshot) = source.snapshot() else { return Ok(None) };
-        if snapshot.is_whole() {
-            tally.restart();
-        }
-        tally.add(snapshot.references(), !snapshot.is_whole());
+        update(tally, &snapshot);
         settled = match reach {
             Reach::All => {
                 timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.packs()), tally))
@@ -145,6 +142,13 @@ pub fn delete_dead_packs<S: Shelves>(
         delete_unused(store, source, (PackId::SHARED, shared), &mut settled, round)?;
     }
     Ok(Some(settled))
+}
+
+pub(crate) fn update(tally: &mut Tally, snapshot: &impl ShardSnapshot) {
+    if snapshot.is_whole() {
+        tally.restart();
+    }
+    tally.add(snapshot.references(), !snapshot.is_whole());
 }
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {

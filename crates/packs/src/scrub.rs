@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::key::{Key, TryId};
-use crate::sharer::list_in;
+use crate::sharer::{confirm, list_in};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
 use crate::whole::Contents;
@@ -21,6 +21,8 @@ const CONCURRENT_PACKS: usize = 32;
 pub enum Depth {
     Headers,
     Contents,
+    /// A mended shared pack is also written again, since no reader can tell whether the store has confirmed that try.
+    Confirmed,
 }
 
 /// Why some bytes of a pack cannot be read.
@@ -34,12 +36,15 @@ pub enum Fault {
     Damaged(Damage),
     #[error("the shared pack has other bytes than its list of hashes says")]
     WrongHash,
+    #[error("the shared pack rests on a mend that may vanish, and the store confirms no other")]
+    Unconfirmed,
 }
 
 /// The state of one pack: of each try that a reader may come to, and there is at least one.
 pub struct Condition(Result<Vec<Readable>, Fault>);
 
 struct Readable {
+    is_first: bool,
     layout: Layout,
     /// In order.
     damaged: Vec<u32>,
@@ -90,7 +95,14 @@ impl Store {
         depth: Depth,
     ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
         let examine = async |pack| match self.objects.in_time(examine(&self.objects, pack, depth)).await? {
-            Ok(tries) => Ok((pack, Condition(Ok(tries)))),
+            Ok(tries) => {
+                let is_mend =
+                    |it: &Readable| pack.is_shared() && !it.is_first && it.is_sound() && it.layout.is_whole();
+                let may_vanish = depth == Depth::Confirmed
+                    && tries.iter().any(is_mend)
+                    && !confirm(&self.objects, pack).await;
+                Ok((pack, Condition(if may_vanish { Err(Fault::Unconfirmed) } else { Ok(tries) })))
+            }
             Err(Failure::NotFound) => {
                 self.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack))))
             }
@@ -119,7 +131,7 @@ async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readab
     let ((layout, object_bytes), pack) = (fetch::layout(objects, key).await?, key.pack);
     let (mut damaged, mut is_readable) = (Vec::new(), true);
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
-    if depth == Depth::Contents || object_bytes != layout.object_bytes() {
+    if depth != Depth::Headers || object_bytes != layout.object_bytes() {
         let mut known = Some(layout.clone().into());
         for index in 0..layout.block_count().div_ceil(SEGMENT_BLOCKS) {
             let id = SegmentId { pack, index };
@@ -137,12 +149,12 @@ async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readab
         }
     }
     let mut false_chunks = Vec::new();
-    if depth == Depth::Contents && pack.is_shared() && is_readable {
+    if depth != Depth::Headers && pack.is_shared() && is_readable {
         let contents = Contents::of_try(objects, key, shared::MAX_BYTES).await?;
         let is_false = |chunk: &Chunk| {
             contents.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)
         };
         false_chunks.extend(list_in(&contents).into_iter().flatten().filter(is_false));
     }
-    Ok(Readable { layout, damaged, false_chunks })
+    Ok(Readable { is_first: key.is_first(), layout, damaged, false_chunks })
 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::access;
-use crate::backend::{DISCARD_PATIENCE, Slice};
+use crate::backend::{DISCARD_PATIENCE, LISTING_INTERVAL, MARKS, MAX_LISTING_LAG, Slice};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
@@ -33,9 +34,6 @@ const MAX_FILE_THREADS: usize = 128;
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
 /// A mount's start waits no longer for a store that may be away.
 const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a store may take to list what it has confirmed, and how often it is asked meanwhile.
-const MAX_LISTING_LAG: Duration = Duration::from_secs(20);
-const LISTING_INTERVAL: Duration = Duration::from_millis(250);
 /// No collector is quick enough to delete so many objects in a row, each between its write and its read.
 const GARBAGE_ATTEMPTS: u32 = 3;
 
@@ -106,6 +104,7 @@ impl Store {
                 name,
                 cluster: id,
                 credentials,
+                has_stored_contents: false.into(),
                 expected: ExpectedStamp::default(),
             }),
             threads: Arc::new(threads),
@@ -135,6 +134,11 @@ impl Store {
     /// Whether any client of this cluster has a pack in the store. Blocks.
     pub fn has_packs(&self) -> Result<bool, StoreError> {
         self.runtime().block_on(self.objects.in_time(self.objects.has_packs()))?
+    }
+
+    /// Whether this server has written any file's bytes since it opened the store.
+    pub fn has_stored_contents(&self) -> bool {
+        self.objects.has_stored_contents.load(Relaxed)
     }
 
     /// What the packs of a cluster with this many shards take up, garbage included. Lists them all, and blocks.
@@ -183,6 +187,7 @@ pub(crate) struct Objects {
     name: String,
     cluster: String,
     credentials: Option<Credentials>,
+    has_stored_contents: AtomicBool,
     pub(crate) expected: ExpectedStamp,
 }
 
@@ -219,10 +224,8 @@ impl Objects {
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
-        if !key.is_first() && self.is_service() {
-            self.wait_until_listed(key).await?;
-        }
-        Ok(key)
+        self.has_stored_contents.fetch_or(key.pack.shard != MARKS && key.pack.session.0 != 0, Relaxed);
+        self.wait_until_listed(key, MAX_LISTING_LAG).await.map(|()| key)
     }
 
     /// Unlike a directory, that has late listings, and rights and limits for each user.
@@ -231,10 +234,13 @@ impl Objects {
     }
 
     /// Readers find a later try only by a listing, which may lag. It may also have been collected already.
-    async fn wait_until_listed(&self, key: Key) -> Result<(), StoreError> {
+    async fn wait_until_listed(&self, key: Key, patience: Duration) -> Result<(), StoreError> {
+        if key.is_first() || !self.is_service() {
+            return Ok(());
+        }
         let began = Instant::now();
         while !self.later_tries(key.pack).await?.contains(&key) && self.get(key, 0..1).await?.is_some() {
-            if began.elapsed() >= MAX_LISTING_LAG {
+            if began.elapsed() >= patience {
                 return Err(self.error(format!("it does not list {key}")));
             }
             tokio::time::sleep(LISTING_INTERVAL).await;
@@ -244,7 +250,9 @@ impl Objects {
 
     /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
     pub(crate) async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        self.name_in_error(self.write(new, parts, ReadBack::Samples).await)
+        let key = self.name_in_error(self.write(new, parts, ReadBack::Samples).await)?;
+        // Another try would be listed no sooner.
+        self.wait_until_listed(key, Duration::MAX).await.map(|()| key)
     }
 
     async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Key> {
@@ -335,6 +343,18 @@ impl Objects {
             Backend::Directory(directory) => in_thread(directory, move |it| it.list(shard)).await,
             Backend::Bucket(bucket) => bucket.list(shard).await,
         })
+    }
+
+    /// Up to `count` of a shard's objects that may be on other nodes of a service. A directory has none.
+    pub(crate) async fn scattered_objects(
+        &self,
+        shard: ShardId,
+        count: usize,
+    ) -> Result<Listing, StoreError> {
+        match &self.backend {
+            Backend::Directory(_) => Ok(Listing::default()),
+            Backend::Bucket(bucket) => self.name_in_error(bucket.list_start(shard, count).await),
+        }
     }
 
     /// Deletes the objects and temporary files with these `names`.

@@ -11,7 +11,7 @@ use crate::listing::{Listing, TempFile};
 use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
 use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
 use crate::tries::Failure;
-use crate::{Census, Key, Noticeboard, Store, StoreError, Tally};
+use crate::{Census, DamagedPacks, Key, Noticeboard, Store, StoreError, Tally};
 
 const CONCURRENT_REWRITES: usize = 4;
 /// No rewrite starts later in a round than this, so that deleting never falls far behind.
@@ -22,6 +22,7 @@ const DAMAGE_BELIEVED_FOR: Duration = Duration::from_secs(600);
 pub struct Sweeper {
     store: Store,
     board: Arc<Noticeboard>,
+    pub(crate) damaged_packs: Arc<DamagedPacks>,
     shard: ShardId,
     shards: u16,
     tally: Tally,
@@ -37,15 +38,25 @@ pub struct Sweeper {
 impl Sweeper {
     /// For `shard`, which is one of `shards`.
     pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
-        let (tally, sparse, damaged, garbage) = Default::default();
+        let (tally, sparse, damaged, garbage, damaged_packs) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, shard, shards, tally, sparse, damaged, garbage }
+        Sweeper { store, board, damaged_packs, shard, shards, tally, sparse, damaged, garbage }
     }
 
     /// In place of one that no other collector sees.
     #[must_use]
     pub fn with_board(self, board: Arc<Noticeboard>) -> Sweeper {
         Sweeper { board, ..self }
+    }
+
+    #[must_use]
+    pub fn with_damaged_packs(self, damaged_packs: Arc<DamagedPacks>) -> Sweeper {
+        Sweeper { damaged_packs, ..self }
+    }
+
+    /// Blocks while it reads some of those. `source` must be that of the rounds.
+    pub fn review_damage(&mut self, source: &mut impl Source) -> Result<(), StoreError> {
+        self.damaged_packs.review(&self.store, self.shard, (source, &mut self.tally))
     }
 
     pub(crate) fn shard(&self) -> ShardId {
@@ -102,6 +113,7 @@ impl Sweeper {
                 Err(Failure::Damaged(damage)) => {
                     tracing::error!(object = %objects.path(id), %damage, "a pack is damaged");
                     self.damaged.insert(id, Instant::now());
+                    self.damaged_packs.suspect(id);
                 }
             }
         }

@@ -4,10 +4,17 @@
 //! counts as damaged only if it goes on failing, in a way that [may be its own](MaybeDamage), between *witnesses*: new objects at least as
 //! large as the read, which the store takes and gives back whole. The marker would not do, since it is served without the disks that
 //! hold packs.
+//!
+//! A service that lacks one of its nodes puts witnesses on the others. But that node has had more than one object. So before a program
+//! gets an error, a *sample* of the old objects is read too.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use deputy_proto::PackId;
+use futures_util::{StreamExt, future, stream};
+
+use crate::StoreError;
 use crate::backend::{MARKS, MaybeDamage, SCRATCH, Slice};
 use crate::format::Damage;
 use crate::key::Key;
@@ -15,7 +22,7 @@ use crate::read_back::ReadBack;
 use crate::store::Objects;
 use crate::tester::filler;
 use crate::tries::Failure;
-use crate::verdicts::Witness;
+use crate::verdicts::{Sample, Witness};
 
 /// With the pauses, that is longer than a hiccup.
 const WITNESSES: usize = 8;
@@ -26,6 +33,12 @@ const SLOW_FAILURE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(500);
 /// For so long, one more failure is enough. A pack may have thousands of files.
 const BELIEVED_FOR: Duration = Duration::from_secs(60);
+/// A sample is drawn evenly from so many objects. One node among forty is likely to show in it.
+const LISTED: usize = 4000;
+const SAMPLED: usize = 256;
+const CONCURRENT_SAMPLES: usize = 32;
+/// Fewer may well be damaged too.
+const FAILURES_OF_A_NODE: usize = 3;
 
 impl Objects {
     /// Like `get`, but it takes some seconds over an error that may be damage. It always asks the store, so a verdict ends as soon as
@@ -57,6 +70,38 @@ impl Objects {
             })?;
             witnesses += 1;
         }
+    }
+
+    /// Fails if the store can't read other old objects either, so that the verdict on `pack` may be a node's absence.
+    pub(crate) async fn check_nodes(&self, pack: PackId) -> Result<(), StoreError> {
+        let mut latest = self.verdicts.sample.lock().await;
+        let judged_at =
+            self.verdicts.reached.lock().iter().filter(|it| it.0.pack == pack).map(|it| *it.1).max();
+        let is_current = |sample: &Sample| match sample.failures {
+            FAILURES_OF_A_NODE.. => sample.during.end.elapsed() < SLOW_FAILURE,
+            _ => Some(sample.during.start) >= judged_at,
+        };
+        if !latest.as_ref().is_some_and(is_current) {
+            let (began, failures) = (Instant::now(), self.failures_beside(pack).await?);
+            *latest = Some(Sample { during: began..Instant::now(), failures });
+        }
+        if latest.as_ref().is_some_and(|it| it.failures < FAILURES_OF_A_NODE) {
+            return Ok(());
+        }
+        Err(self
+            .error(format!("it cannot read {pack}, nor several other objects; is one of its nodes down?")))
+    }
+
+    async fn failures_beside(&self, pack: PackId) -> Result<usize, StoreError> {
+        let listed = self.scattered_objects(pack.shard, LISTED).await?.objects;
+        let stride = listed.len().div_ceil(SAMPLED).max(1);
+        let others =
+            Vec::from_iter(listed.into_iter().map(|it| it.0).filter(|key| key.pack != pack).step_by(stride));
+        let fails = |key| async move {
+            !tokio::time::timeout(SLOW_FAILURE, self.read(key, 0..1)).await.is_ok_and(|read| read.is_ok())
+        };
+        let failures = stream::iter(others).map(fails).buffer_unordered(CONCURRENT_SAMPLES).boxed();
+        Ok(failures.filter(|&it| future::ready(it)).take(FAILURES_OF_A_NODE).count().await)
     }
 
     async fn witness(&self, after: Instant, bytes: u64) -> Result<(), String> {

@@ -1,6 +1,7 @@
 //! What a process remembers while it tells unreadable objects from an outage.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::time::Instant;
 
 use lru::LruCache;
@@ -15,6 +16,13 @@ pub(crate) struct Verdicts {
     pub(crate) reached: Mutex<LruCache<Key, Instant>>,
     /// There is one at a time, and all who wait share it.
     pub(crate) witness: tokio::sync::Mutex<Option<Witness>>,
+    /// Likewise.
+    pub(crate) sample: tokio::sync::Mutex<Option<Sample>>,
+}
+
+pub(crate) struct Sample {
+    pub(crate) during: Range<Instant>,
+    pub(crate) failures: usize,
 }
 
 pub(crate) struct Witness {
@@ -25,6 +33,10 @@ pub(crate) struct Witness {
 
 impl Default for Verdicts {
     fn default() -> Verdicts {
-        Verdicts { reached: Mutex::new(LruCache::new(MAX_VERDICTS)), witness: None.into() }
+        Verdicts {
+            reached: Mutex::new(LruCache::new(MAX_VERDICTS)),
+            witness: None.into(),
+            sample: None.into(),
+        }
     }
 }

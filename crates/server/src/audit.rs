@@ -50,7 +50,7 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     let summary = Summary::of(&capture.snapshot, capture.moved);
     let depth = match &audit.focus {
         Focus::PackHeaders => Depth::Headers,
-        Focus::PackContents => Depth::Contents,
+        Focus::PackContents => Depth::Confirmed,
         Focus::Suspects(suspects) => {
             let inspection = Inspection::of(capture.snapshot.namespace(), suspects);
             return Ok(Examination { summary, inspection, packs: 0, unreadable: vec![], victims: vec![] });
@@ -74,6 +74,7 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     let faults = later.namespace().iter().filter_map(|(ino, inode)| {
         inode.extents().find_map(|extent| {
             let fault = conditions.get(&extent.pack)?.fault(extent.pack_offset, extent.len)?;
+            shared.damaged_packs[usize::from(summary.shard.0)].suspect(extent.pack);
             Some((ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
         })
     });

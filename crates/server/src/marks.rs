@@ -409,6 +409,7 @@ impl Marks {
         self.is_reading_wanted.fetch_or(known.iter().any(|(_, status)| status.is_reading_due), Relaxed);
         if *read_at <= Instant::now()
             || self.is_extra_reading_due()
+            || self.stamps.is_check_due()
             || known.iter().any(|(_, status)| status.mark.is_none())
         {
             let reading = self.read().inspect_err(|error| debug!(%error, "cannot read the marks"))?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
-use deputy_packs::{Noticeboard, Store};
+use deputy_packs::{DamagedPacks, Noticeboard, Store};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub(crate) shards: Vec<Handle<Shard>>,
     pub(crate) store: Store,
     pub(crate) noticeboard: Arc<Noticeboard>,
+    /// For each shard.
+    pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,
     pub(crate) marks: Arc<Marks>,
     pub(crate) twins: Arc<Twins>,
     pub(crate) mailboxes: Arc<Mailboxes>,

@@ -25,13 +25,21 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         answered
     };
     let pending: Vec<_> = shared.shards.iter().map(ask).collect();
-    let shards = shared.shards.iter().zip(pending).map(|(shard, answered)| {
-        let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (replica, core, obstacles, digests) =
-            answer.unwrap_or_else(|_| (shard.status(), None, Vec::new(), Vec::new()));
-        let digests = digests.into_iter().map(|(mark, digest)| (AuditId(mark), digest)).collect();
-        ShardStatus { digests, replica, core, obstacles, full: shard.is_full() }
-    });
+    let shards =
+        shared.shards.iter().zip(pending).zip(&shared.damaged_packs).map(|((shard, answered), damaged)| {
+            let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+            let (replica, core, obstacles, digests) =
+                answer.unwrap_or_else(|_| (shard.status(), None, Vec::new(), Vec::new()));
+            let digests = digests.into_iter().map(|(mark, digest)| (AuditId(mark), digest)).collect();
+            ShardStatus {
+                digests,
+                replica,
+                core,
+                obstacles,
+                damaged_packs: damaged.count() as u64,
+                full: shard.is_full(),
+            }
+        });
     let counters = &shared.counters;
     ServerStatus {
         id: shared.id,

@@ -53,7 +53,12 @@ impl Worker {
             index,
             poll,
             connections: Slab::new(),
-            feeds: shared.shards.iter().cloned().map(Feed::new).collect(),
+            feeds: shared
+                .shards
+                .iter()
+                .zip(&shared.damaged_packs)
+                .map(|(shard, damaged)| Feed::new(shard.clone(), damaged.clone()))
+                .collect(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
             watched: BTreeMap::new(),

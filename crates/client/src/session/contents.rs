@@ -109,14 +109,10 @@ impl Sessions {
         }
     }
 
-    /// Any leader passes it on to the index.
+    /// Files on any shard may be in a shared pack. Each leader passes that on to the index.
     pub(crate) fn report_damage(&self, rt: &mut Runtime, pack: PackId) {
-        if let Some(shard) = self.shards().find(|&shard| pack.is_shared() && self[shard].link.is_attached()) {
-            rt.emit(Event::Send {
-                server: self[shard].link.server(),
-                shard,
-                request: Request::Damaged { pack },
-            });
+        for shard in self.shards().filter(|&shard| pack.is_shared() || pack.shard == shard) {
+            self.send_if_attached(rt, shard, Request::Damaged { pack });
         }
     }
 

@@ -13,6 +13,7 @@ mod containers;
 mod contents;
 mod copies;
 mod crashes;
+mod damaged_packs;
 mod delegation;
 mod doubts;
 mod formats;

@@ -267,3 +267,17 @@ fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
     assert_eq!(newest(2), Ok(Some(2)));
     assert!(newest(u32::MAX).is_err());
 }
+
+#[test]
+fn an_upload_that_was_sent_again_counts_only_once_readers_can_find_it() {
+    let (site, listings) = (Site::garage(), AtomicU32::new(0));
+    let store = behind(&site, move |request, service| match request {
+        _ if request.starts_with("PUT") && !request.contains(".tries") => reply("503 Slow Down", ERROR),
+        _ if request.contains("list-type") && listings.fetch_add(1, SeqCst) < 12 => {
+            reply("200 OK", "<ListBucketResult></ListBucketResult>")
+        }
+        _ => service(),
+    });
+    wait(start_upload(&Packs::new(store.clone(), DEFAULT_CACHE_BYTES), pack(1), 10));
+    assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, 10), Ok(()));
+}

@@ -1,6 +1,7 @@
 //! A service may confirm a write and lose some of its bytes, as Garage 2.2 does once its disks are full.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sharer, Store, StoreTester, Sweeper};
@@ -8,7 +9,7 @@ use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, Resident, ServerId
 use parking_lot::Mutex;
 
 use crate::gateway::{behind, reply};
-use crate::site::{MIB, SHARD, SHARDS, Shard, Site, contents, pack, read, start_upload, wait};
+use crate::site::{MIB, SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_upload, wait};
 
 /// Neither the start nor the end of any object here.
 const MIDDLE: Range<u32> = 5000..5001;
@@ -42,6 +43,30 @@ fn an_upload_that_has_lost_any_of_its_blocks_is_deleted_and_made_again() {
         assert!(matches!(&site.tries(pack)[..], [only] if *only != site.name(pack)), "block {block}");
         assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack, 0, 2 * MIB), Ok(()));
     }
+}
+
+#[test]
+fn uploads_to_a_store_that_fills_up_and_loses_what_it_confirms_wait_and_all_can_be_read_afterwards() {
+    const LEN: u32 = 700_000;
+    let (site, room, lost) = (Site::garage(), Arc::new(Mutex::new(0..21)), Mutex::new(Vec::new()));
+    let left = room.clone();
+    let store = behind(&site, move |request, service| match request.split_once(' ').unwrap() {
+        ("PUT", target) if left.lock().next().is_none() => {
+            lost.lock().push(target.to_owned());
+            service()
+        }
+        ("GET", target) if lost.lock().iter().any(|it| it == target) => reply("500 Internal Error", ""),
+        _ => service(),
+    });
+    let writer = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
+    (0..21).for_each(|batch| wait(start_upload(&writer, pack(batch), LEN)));
+    let waiting = Vec::from_iter((21..30).map(|batch| start_upload(&writer, pack(batch), LEN)));
+    eventually(|| writer.counters().retries >= 27 || writer.counters().uploads > 21);
+    assert_eq!(writer.counters().uploads, 21);
+    *room.lock() = 0..u32::MAX;
+    waiting.into_iter().for_each(wait);
+    let reader = Packs::new(store, 0);
+    (0..30).for_each(|batch| assert_eq!(read(&reader, pack(batch), 0, LEN), Ok(()), "{batch}"));
 }
 
 #[test]

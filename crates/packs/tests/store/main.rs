@@ -2,6 +2,7 @@
 
 mod access;
 mod collection;
+mod damage;
 mod faults;
 mod forgery;
 mod gateway;

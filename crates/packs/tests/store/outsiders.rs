@@ -8,7 +8,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sweeper};
 use parking_lot::Mutex;
 
 use crate::gateway::behind;
-use crate::site::{MIB, SHARD, SHARDS, Shard, Site, pack, start_upload, wait};
+use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read, start_upload, wait};
 
 /// As `rsync` does, it lists first.
 #[test]
@@ -38,4 +38,32 @@ fn an_upload_does_not_count_if_only_another_bucket_at_that_address_has_the_marke
     site.drop_object(&format!("{}/deputy-store", site.cluster.id));
     let outcome = start_upload(&writer, pack(2), 10).recv_timeout(Duration::from_secs(120));
     assert!(outcome.is_err(), "known issue: two buckets at one address");
+}
+
+/// As above, but one answer has shown the other bucket. That takes uploads, and gives them back.
+#[test]
+fn a_writer_that_has_once_met_another_bucket_counts_no_upload_to_that() {
+    let (site, answers) = (Site::garage(), Mutex::new(Vec::new()));
+    let store = behind(&site, move |request, service| {
+        if !request.contains("/deputy-store") {
+            return service();
+        }
+        let (answer, mut answers) = (service(), answers.lock());
+        let has_missed = answers.iter().any(|it: &Vec<u8>| it.starts_with(b"HTTP/1.1 404"));
+        answers.push(answer.clone());
+        if has_missed { answers[0].clone() } else { answer }
+    });
+    let (writer, marker) =
+        (Packs::new(store.clone(), DEFAULT_CACHE_BYTES), format!("{}/deputy-store", site.cluster.id));
+    wait(start_upload(&writer, pack(1), 10));
+    site.drop_object(&marker);
+    assert_eq!([(); 2].map(|()| store.probe().is_ok()), [false, true]);
+
+    let upload = start_upload(&writer, pack(2), 10);
+    eventually(|| writer.counters().retries >= 3 || writer.counters().uploads == 2);
+    assert_eq!(writer.counters().uploads, 1);
+    site.garage.as_ref().unwrap().excuse(&marker);
+    site.store().create().unwrap();
+    wait(upload);
+    assert_eq!(read(&site.client(), pack(2), 0, 10), Ok(()));
 }

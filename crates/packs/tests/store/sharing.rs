@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::channel;
 
-use deputy_packs::{ReadError, Sharer, Sweeper};
+use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
 
 use crate::gateway::{behind, reply};
@@ -199,6 +199,10 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     };
     assert_eq!(checkup(&failing), Health::Unknown);
     let [unconfirmed] = &site.tries(shared())[..] else { panic!("it should be visible") };
+    let fault = |Sharer(store): &Sharer| {
+        store.scrub([shared()], Depth::Confirmed).unwrap()[&shared()].fault(list[0].offset, 9000)
+    };
+    assert_eq!(fault(&failing), Some(Fault::Unconfirmed));
 
     let (done, health) = channel();
     let inspection = Inspection { number: 0, pack: shared(), chunks: list.clone() };
@@ -206,4 +210,5 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     let verdicts = [wait(health), checkup(&working)];
     site.drop_object(unconfirmed);
     assert_eq!((verdicts, check(&site, list[0])), ([Health::Damaged(Vec::new()), Health::Sound], Ok(())));
+    assert_eq!(fault(&working), None);
 }

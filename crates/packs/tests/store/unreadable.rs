@@ -1,14 +1,14 @@
 //! A real service answers for a bad byte with an error, which must be told from an outage.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::channel;
 
 use deputy_packs::{Depth, Fault, MarksWriter, Packs, ReadError, Sharer, Store, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, ServerId};
 
 use crate::gateway::{behind, reply};
-use crate::site::{SHARD, SHARDS, Shard, Site, contents, pack, read, wait};
+use crate::site::{SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_read, wait};
 
 const LEN: u32 = 200_000;
 
@@ -88,6 +88,25 @@ fn a_read_that_takes_seconds_to_fail_is_no_damage() {
         reply("500 Internal Error", "")
     });
     assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+}
+
+#[test]
+fn a_reader_waits_for_a_node_whose_absence_is_reported_at_once_but_not_for_a_few_damaged_packs() {
+    let (site, absent) = (Site::garage(), Arc::new(AtomicUsize::new(4)));
+    (1..=8).for_each(|batch| site.write(pack(batch), 1000));
+    let (names, count) = (Vec::from_iter((1..=8).map(|it| site.name(pack(it)) + " ")), absent.clone());
+    let store = behind(&site, move |request, service| {
+        let is_absent = names[..count.load(SeqCst)].iter().any(|name| request.contains(name));
+        if is_absent { reply("500 Internal Error", "") } else { service() }
+    });
+    let reader = Packs::new(store, 0);
+    let [lost, returning] = [1, 4].map(|batch| start_read(&reader, pack(batch), 0, 1000));
+    eventually(|| {
+        assert_eq!(reader.counters().damaged_reads, 0);
+        reader.trouble().is_some_and(|why| why.contains("is one of its nodes down?"))
+    });
+    absent.store(3, SeqCst);
+    assert_eq!([lost, returning].map(wait), [Err(ReadError::Damaged), Ok(())]);
 }
 
 #[test]

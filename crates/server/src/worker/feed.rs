@@ -2,8 +2,11 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 use std::time::Instant;
 
+use deputy_packs::DamagedPacks;
+use deputy_proto::Request;
 use deputy_replica::ShardInput;
 use deputy_replica_host::Handle;
 use deputy_shard::{ConnId, Shard};
@@ -13,6 +16,7 @@ const BATCH_BYTES: usize = 256 << 10;
 
 pub(super) struct Feed {
     shard: Handle<Shard>,
+    damaged_packs: Arc<DamagedPacks>,
     batch: Vec<ShardInput>,
     batch_bytes: usize,
     /// Connections that have requests held for this shard, each once, in the order they will be served, and since when
@@ -24,8 +28,15 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new(shard: Handle<Shard>) -> Feed {
-        Feed { shard, batch: Vec::new(), batch_bytes: 0, waiting: VecDeque::new(), is_owed_a_turn: false }
+    pub(super) fn new(shard: Handle<Shard>, damaged_packs: Arc<DamagedPacks>) -> Feed {
+        Feed {
+            shard,
+            damaged_packs,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            waiting: VecDeque::new(),
+            is_owed_a_turn: false,
+        }
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -47,6 +58,9 @@ impl Feed {
     }
 
     pub(super) fn push(&mut self, input: ShardInput, bytes: usize) {
+        if let ShardInput::Request { request: Request::Damaged { pack }, .. } = input {
+            self.damaged_packs.suspect(pack);
+        }
         self.batch.push(input);
         self.batch_bytes += bytes;
         if self.batch_bytes >= BATCH_BYTES {
