@@ -167,6 +167,10 @@ impl Agent {
                     self.packs.upload_again(pack);
                     continue;
                 }
+                Event::Relay { pack } => {
+                    self.packs.relay(pack);
+                    continue;
+                }
                 Event::Expedite { shard, session } => {
                     self.packs.expedite(shard, session);
                     continue;

@@ -288,6 +288,9 @@ impl State {
                 DialEvent::Reply { reply: deputy_proto::Reply::Relayed { number, is_taken }, .. } => {
                     self.agent.packs().on_relayed(number, is_taken)
                 }
+                DialEvent::Reply { shard, reply: deputy_proto::Reply::Welcome { .. }, .. } => {
+                    self.agent.packs().on_welcomed(shard)
+                }
                 _ => {}
             }
             self.agent.tell(|core| match event {

@@ -11,6 +11,7 @@ use crate::Liveness;
 use crate::holdups::Extension;
 use crate::lease::Lease;
 use crate::output::{Output, StoreTest};
+use crate::store_watch::SLOW_WRITE;
 use crate::timer::Timer;
 use crate::view::ShardView;
 use crate::watchdog::{self, Finding, Watchdog};
@@ -54,6 +55,16 @@ impl Liveness {
         };
         let since = self.clock.now().min(asked + latest);
         self.outputs.push_back(Output::Extend { session: holder, timer: RecallTimer { since, ..timer } });
+    }
+
+    /// The leader is taking one of `holder`'s packs to the store, and has `waited` so long for that. Unless the store is what is slow,
+    /// this earns the holder no more time than a reader may wait.
+    pub fn on_relaying(&mut self, holder: SessionId, waited: Duration, shard: &impl ShardView) {
+        let (Some(asked), patience) = (shard.first_asked(holder), self.config.patience()) else { return };
+        let until = self.clock.now() + self.timers.span(Timer::Relaying(holder));
+        let until = if waited >= SLOW_WRITE { until } else { until.min(asked + 2 * patience) };
+        let earlier = self.timers.end(Timer::Relaying(holder)).unwrap_or_default();
+        self.timers.set(Timer::Relaying(holder), until.max(earlier));
     }
 
     /// Ends an [`Output::TestStore`].

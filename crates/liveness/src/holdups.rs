@@ -14,7 +14,7 @@ use crate::lease::LeaseClock;
 use crate::output::{Output, StoreTest};
 use crate::peer_watch::{self, PeerWatch};
 use crate::store_watch::{Blame, StoreWatch};
-use crate::timer::TimerTable;
+use crate::timer::{Timer, TimerTable};
 
 /// A shard that serves us may be out of its clients' reach. They wait this long before they say so, and it changes its leader.
 const STRANDING: Duration = Duration::from_secs(1);
@@ -69,7 +69,12 @@ impl Holdups {
             Progress::Done => return None,
             Progress::Purging => (Service::Up, Duration::ZERO),
             Progress::Answering => return Some(Extension { timer: working, reprieve: working.deadline }),
-            Progress::Uploading { age, bytes } => (self.test_store(clock.read_at(), holder, age, bytes), age),
+            Progress::Uploading { age, bytes } => {
+                match self.test_store(clock.read_at(), holder, age, bytes) {
+                    Service::Up if timers.end(Timer::Relaying(holder)) > Some(now) => (Service::Unknown, age),
+                    service => (service, age),
+                }
+            }
             Progress::AwaitingShard { shard, age } => {
                 // It gets as many laps through that shard's queues as it would through ours.
                 let queueing = self.peers.wait_at(shard).saturating_mul(LAPS_PER_PATIENCE);

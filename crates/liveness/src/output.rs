@@ -58,5 +58,5 @@ pub struct Renewal {
 pub struct StoreTest {
     pub bytes: u32,
     /// By the real clock.
-    pub(crate) began: Instant,
+    pub began: Instant,
 }

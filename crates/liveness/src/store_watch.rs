@@ -6,7 +6,7 @@
 //! - Nothing overtakes it. The store is down, slow or saturated for everybody. The holder gets more time, and sends
 //!   nothing twice.
 //! - Something does. Every store answers a few calls very late, so the holder is told to send its pack again.
-//! - That keeps happening. The holder alone lacks the store.
+//! - That keeps happening. The holder alone lacks the store, and keeps its session only by sending its packs through the leader.
 //!
 //! A store may never answer what it was sent during an outage, as Garage does when it is full. So while all tests are stuck, *scouts*
 //! of growing size look for the outage's end. If they reach the upload's size, there is another test.
@@ -19,7 +19,7 @@ use deputy_proto::{Instant, SessionId};
 use crate::output::StoreTest;
 
 /// A write that has taken this long is slow.
-const SLOW_WRITE: Duration = Duration::from_millis(250);
+pub(crate) const SLOW_WRITE: Duration = Duration::from_millis(250);
 /// The least by which an upload must have begun before a test. It is well under that, since reports of its age jitter.
 const HEAD_START: Duration = Duration::from_millis(125);
 /// A store that takes this long over its first test is down.

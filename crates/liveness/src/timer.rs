@@ -28,6 +28,8 @@ pub(crate) enum Timer {
     AllRegrouping,
     /// The holder's latest report protects it.
     Reprieve(SessionId),
+    /// The holder is not blamed for a slow upload, since this leader has lately been relaying its packs.
+    Relaying(SessionId),
     /// The pause before the holder of a wanted lock is inquired after again.
     InquiryPause(SessionId),
     /// Another shard has lately evicted this mount for its silence.
@@ -74,6 +76,7 @@ impl Timer {
         let millis = Duration::from_millis;
         match self {
             Timer::Promise(_) | Timer::Regrouping(_) | Timer::Reprieve(_) => (Lease, config.patience()),
+            Timer::Relaying(_) => (Lease, config.patience() / 2),
             Timer::AllRegrouping => (Lease, FINDING_A_LEADER + config.patience()),
             Timer::InquiryPause(_) => (Lease, millis(200)),
             Timer::GivenUp(_) => (Lease, config.recall_timeout),

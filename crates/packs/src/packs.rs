@@ -45,7 +45,7 @@ const MAX_URGENT_UPLOADS: usize = 48;
 const MAX_REPEATS: usize = 48;
 /// A try is stuck if it has taken this many times as long as a repeat of any pack took, for each byte if it has more.
 const STUCK_FACTOR: u32 = 4;
-/// So many uploads are repeated after one has been relayed.
+/// So many more uploads are relayed after one has been.
 const RELAYED_AHEAD: usize = 4;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
@@ -144,14 +144,14 @@ impl Packs {
         was_stored: bool,
         done: impl FnOnce() + Send + 'static,
     ) {
-        let (inner, repeat) = (self.inner.clone(), Arc::new(Notify::new()));
+        let (inner, orders) = (self.inner.clone(), Arc::<Orders>::default());
         let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
         let parts = Parts::new(parts);
-        state.uploading.insert(pack, Upload { repeat: repeat.clone(), bytes: parts.len(), tried_at: None });
+        state.uploading.insert(pack, Upload { orders: orders.clone(), bytes: parts.len(), tried_at: None });
         state.queued.insert(pack, is_urgent.clone());
         drop(state);
         self.inner.runtime.spawn(async move {
-            inner.upload(pack, parts, was_stored, &repeat, &is_urgent).await;
+            inner.upload(pack, parts, was_stored, &orders, &is_urgent).await;
             done();
         });
     }
@@ -163,16 +163,26 @@ impl Packs {
     ///
     /// If the repeat ends first, all other uploads that it shows to be stuck are repeated too. After an outage there may be dozens.
     pub fn upload_again(&self, pack: PackId) {
-        self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.repeat.notify_waiters());
+        self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.orders.repeat.notify_waiters());
     }
 
-    /// From now on a [repeat](Self::upload_again) that an S3 service refuses is given to `send`, part by part. Only the first call counts.
+    /// Has a server write a pack that is still uploading, unless one is at it. That also happens if an S3 service refuses a repeat.
+    pub fn relay(&self, pack: PackId) {
+        self.inner.state.lock().uploading.get(&pack).iter().for_each(|it| it.orders.relay.notify_one());
+    }
+
+    /// From now on what is to be [relayed](Self::relay) is given to `send`, part by part. Only the first call counts.
     pub fn relay_through(&self, send: impl Fn(RelayPart) + Send + Sync + 'static) {
         self.inner.relay.connect(Box::new(send));
     }
 
     pub fn on_relayed(&self, number: u64, is_taken: bool) {
         self.inner.relay.on_answer(number, is_taken);
+    }
+
+    /// No answer will come for the parts that were sent to an earlier leader of `shard`, or on an earlier connection.
+    pub fn on_welcomed(&self, shard: ShardId) {
+        self.inner.relay.fail_unanswered(shard);
     }
 
     /// Why some upload or fetch has been waiting for a while, if one has.
@@ -270,15 +280,21 @@ impl State {
         for upload in self.uploading.values() {
             let usual = took.mul_f64((upload.bytes as f64 / bytes.max(1) as f64).max(1.0));
             if upload.tried_at.is_some_and(|at| at.elapsed() >= STUCK_FACTOR * usual.max(REPEAT_AFTER)) {
-                upload.repeat.notify_waiters();
+                upload.orders.repeat.notify_waiters();
             }
         }
     }
 }
 
+/// The signals that have an upload written once more.
+#[derive(Default)]
+struct Orders {
+    repeat: Notify,
+    relay: Notify,
+}
+
 struct Upload {
-    /// The signal that has it written once more.
-    repeat: Arc<Notify>,
+    orders: Arc<Orders>,
     bytes: usize,
     /// When it had its turn, or its latest repeat began.
     tried_at: Option<Instant>,
@@ -296,7 +312,7 @@ impl Inner {
         pack: PackId,
         parts: Parts,
         was_stored: bool,
-        repeat: &Notify,
+        orders: &Orders,
         is_urgent: &Notify,
     ) {
         // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
@@ -316,8 +332,10 @@ impl Inner {
             Some(found) => found,
             None => {
                 let new = if was_stored { NewKey::later(pack, &[]) } else { NewKey::first(pack) };
-                let (put, again) = (pin!(self.put(new, &parts)), pin!(self.put_again(pack, &parts, repeat)));
-                select(put, again).await.factor_first().0
+                let (put, again) = (pin!(self.put(new, &parts)), pin!(self.put_again(pack, &parts, orders)));
+                let direct = select(put, again).map(|either| either.factor_first().0);
+                let relayed = pin!(self.put_through_a_server(pack, &parts, &orders.relay));
+                select(direct, relayed).await.factor_first().0
             }
         };
         let (key, segments) = (stored.key, stored.into_segments(&self.objects));
@@ -346,10 +364,9 @@ impl Inner {
         }
     }
 
-    /// Tries once each time that it is `asked`, if there is a free turn. Returns when one of those tries has worked.
-    async fn put_again(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
+    /// Tries once each time that it is asked, if there is a free turn. Returns when one of those tries has worked.
+    async fn put_again(&self, pack: PackId, parts: &Parts, orders: &Orders) -> Encoded {
         tokio::time::sleep(REPEAT_AFTER).await;
-        let relaying = Semaphore::new(1);
         let try_once = |()| async {
             let (turn, began) = (self.repeat_turns.try_acquire().ok()?, Instant::now());
             self.state.lock().counters.repeats += 1;
@@ -357,29 +374,28 @@ impl Inner {
             let stored = Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await;
             drop(turn);
             if stored.is_err() && self.objects.is_service() {
-                let _only_one = relaying.try_acquire().ok()?;
-                return self.put_through_a_server(pack, parts).await;
+                orders.relay.notify_one();
             }
             stored.ok().inspect(|_| self.state.lock().repeat_stuck_uploads(parts.len(), began.elapsed()))
         };
-        let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
+        let requests = stream::repeat(()).then(|()| orders.repeat.notified()).boxed();
         let mut stored = requests.map(try_once).buffer_unordered(MAX_REPEATS).filter_map(ready).boxed();
         stored.next().await.expect("requests never end")
     }
 
-    async fn put_through_a_server(&self, pack: PackId, parts: &Parts) -> Option<Encoded> {
-        self.relay.carry(pack, parts).await.then(|| {
-            // The next few are likely to be refused too, and whoever has waited for this one may need them.
-            let state = self.state.lock();
-            let mut later = Vec::from_iter(state.uploading.iter().filter(|(it, _)| {
-                (it.shard, it.session) == (pack.shard, pack.session) && it.whole().batch > pack.whole().batch
-            }));
-            later.sort_by_key(|(it, _)| it.whole().batch);
-            later.iter().take(RELAYED_AHEAD).for_each(|(_, upload)| upload.repeat.notify_waiters());
-            drop(state);
-            // Nothing has this key, so in a new era the pack is written again.
-            Encoded::new(&self.objects, NewKey::later(pack, &[]).key(), parts)
-        })
+    /// Likewise, but it makes one try at a time.
+    async fn put_through_a_server(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
+        while !asked.notified().then(|()| self.relay.carry(pack, parts)).await {}
+        // The next few are likely to fare no better, and whoever has waited for this one may need them.
+        let state = self.state.lock();
+        let mut later = Vec::from_iter(state.uploading.iter().filter(|(it, _)| {
+            (it.shard, it.session) == (pack.shard, pack.session) && it.whole().batch > pack.whole().batch
+        }));
+        later.sort_by_key(|(it, _)| it.whole().batch);
+        later.iter().take(RELAYED_AHEAD).for_each(|(_, upload)| upload.orders.relay.notify_one());
+        drop(state);
+        // Nothing has this key, so in a new era the pack is written again.
+        Encoded::new(&self.objects, NewKey::later(pack, &[]).key(), parts)
     }
 
     fn cached(self: &Arc<Inner>, state: &mut State, id: SegmentId) -> Option<Arc<Segment>> {

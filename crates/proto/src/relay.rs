@@ -1,4 +1,4 @@
-//! How a client that the object store refuses has its leader write a pack for it.
+//! How a client whose upload fails or is slow has its leader write a pack for it.
 //!
 //! It sends each part once the last has been taken, so a renewal is never behind a whole pack.
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Resident;
 
 /// The size of each [`RelayPart`] but the last.
-pub const RELAY_PART_BYTES: usize = 512 << 10;
+pub const RELAY_PART_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RelayPart {

@@ -36,12 +36,13 @@ impl Outbox {
         }
     }
 
-    /// Leases and signs of life wait for no disk. A holder's time runs from its recall, but that may not pass a grant.
+    /// Leases, signs of life and relayed packs wait for no disk. A holder's time runs from its recall, but that may not pass a grant.
     /// A part counts for nothing without its answer, which waits.
     fn must_wait(&self, output: &Output) -> bool {
         match output {
             Output::Reply {
-                reply: Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail,
+                reply:
+                    Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail | Reply::Relayed { .. },
                 ..
             } => false,
             Output::Reply {

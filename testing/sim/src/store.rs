@@ -11,8 +11,8 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, Extents, Health, Inspection, PackId, Record, Resident, Seq, SessionId,
-    ShardId, probe, stable_hash,
+    Checkup, Chunk, ChunkHash, Extents, Health, Inspection, PackId, RELAY_PART_BYTES, Record, RelayPart,
+    Resident, Seq, SessionId, ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 
@@ -84,12 +84,19 @@ pub(crate) struct Store {
     pub repeats: usize,
     pub is_stalled: bool,
     pub has_long_tail: bool,
-    /// The clients that alone can't reach it.
+    /// The clients whose packs can't reach it, not even through a leader.
     pub cut_off: Vec<ClientId>,
+    /// Those whose packs reach it only that way.
+    pub unanswered: Vec<ClientId>,
+    /// By their numbers, the parts that have been relayed: each as its pack, and where the next begins.
+    relayed: Vec<(PackId, usize)>,
+    /// The packs with a part that has yet to be answered.
+    relaying: BTreeSet<PackId>,
 }
 
 impl Store {
     pub(crate) fn note_welcome(&mut self, shard: ShardId, session: SessionId, era: u64) {
+        self.relaying.retain(|it| (it.shard, it.session) != (shard, session));
         let eras = self.eras.entry((shard, session)).or_default();
         eras.insert(era);
         if eras.len() > 1 {
@@ -151,6 +158,27 @@ impl Store {
         tries.push(key);
         self.uploads.insert(key, self.uploads[&tries[0]].clone());
         self.untimed.push(key);
+    }
+
+    /// The part of `pack` from `offset`, unless it is stored already or another part is under way.
+    pub(crate) fn part_to_relay(&mut self, pack: PackId, offset: usize) -> Option<RelayPart> {
+        let all = &self.uploads[&self.awaited.get(&pack)?[0]];
+        let (number, end) = (self.relayed.len() as u64, all.len().min(offset + RELAY_PART_BYTES));
+        let contents = Resident { pack, offset: offset as u32, bytes: all.slice(offset..end) };
+        self.relayed.push((pack, end));
+        self.relaying.insert(pack).then_some(RelayPart { number, pack_bytes: all.len() as u32, contents })
+    }
+
+    /// Returns the pack if that is now stored and was awaited, or else any next part.
+    pub(crate) fn on_relayed(&mut self, number: u64, is_taken: bool) -> Result<PackId, Option<RelayPart>> {
+        let (pack, end) = self.relayed[number as usize];
+        self.relaying.remove(&pack);
+        let tries = self.awaited.get(&pack).filter(|_| is_taken).ok_or(None)?;
+        if end < self.uploads[&tries[0]].len() {
+            return Err(self.part_to_relay(pack, end));
+        }
+        self.awaited.remove(&pack);
+        Ok(pack)
     }
 
     /// Returns whether this try was the first to end. The client has hung up on any other.

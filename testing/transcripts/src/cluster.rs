@@ -271,7 +271,7 @@ impl Cluster {
                         Message::Request { from: client, conn, to: shard, request },
                     );
                 }
-                Event::Expedite { .. } => {}
+                Event::Expedite { .. } | Event::Relay { .. } => {}
                 Event::Hash(job) => self.hash(client, job),
                 Event::UploadAgain { pack } => {
                     self.send(node, Node::Store, Message::Upload { from: client, pack })

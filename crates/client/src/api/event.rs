@@ -23,6 +23,8 @@ pub enum Event {
     Upload { pack: PackId, parts: Vec<Bytes>, was_stored: bool },
     /// Write a pack that is still uploading once more, beside the first try. Call `on_uploaded` when either has worked.
     UploadAgain { pack: PackId },
+    /// The same, but hand it to `relay` in parts, for its leader to write, unless that is under way.
+    Relay { pack: PackId },
     /// Another client is waiting for this session's uploads, so those that are queued should go first.
     Expedite { shard: ShardId, session: SessionId },
     /// The right on an open file is going. Have the kernel drop its pages, then call `on_purged`. Let none be filled from now on.

@@ -23,6 +23,8 @@ const STEADY_FOR: Duration = Duration::from_secs(2);
 const NEAR: Duration = Duration::from_millis(250);
 /// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
 const MAX_REPEATS: usize = 2;
+/// By then a first repeat has usually ended, unless this client's own way to the store is at fault.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
 /// No shard tells a client to repeat an upload that only its own reader waits for. It does so by itself after this long.
 const LATE_UPLOAD: Duration = Duration::from_secs(2);
 
@@ -202,9 +204,13 @@ impl Session {
     pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
         let now = rt.now();
         let slow = self.stream.uploads().filter(|upload| now.since(upload.since) >= older_than);
-        for pack in slow.filter_map(|upload| upload.pack).take(MAX_REPEATS) {
+        for (pack, since) in slow.filter_map(|upload| Some((upload.pack?, upload.since))).take(MAX_REPEATS) {
             probe::reached("repeated a slow upload");
             rt.emit(Event::UploadAgain { pack });
+            // From far away its parts would take long, and hold up the renewals.
+            if now.since(since) >= RELAY_AFTER && self.is_near() {
+                rt.emit(Event::Relay { pack });
+            }
         }
     }
 

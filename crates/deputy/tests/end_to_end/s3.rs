@@ -164,15 +164,24 @@ fn status_names_a_mount_that_the_store_refuses_until_its_keys_work_again() {
     eventually("status is healthy", || status().status.success());
 }
 
-/// The long timeout lets a starved machine do the relaying in time. Without that it only puts the eviction off.
 #[test]
 fn a_mount_that_the_store_alone_refuses_saves_through_a_server_when_another_needs_its_work() {
+    saves_through_a_server(|store| store.incoming().for_each(drop));
+}
+
+#[test]
+fn a_mount_whose_requests_to_the_store_hang_saves_through_a_server_when_another_needs_its_work() {
+    saves_through_a_server(|store| drop(Vec::from_iter(store.incoming().map_while(Result::ok))));
+}
+
+/// The long timeout lets a starved machine do the relaying in time. Without that it only puts the eviction off.
+fn saves_through_a_server(its_store: fn(TcpListener)) {
     let garage = Garage::start();
     let cluster = cluster_on(&garage, "--mounts 1 --shards 1 --recall-timeout 60s");
     let (refuser, mut description) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.description());
     let deputy_cluster::Store::S3 { endpoint, .. } = &mut description.store else { unreachable!() };
     *endpoint = Some(format!("http://{}", refuser.local_addr().unwrap()));
-    thread::spawn(move || refuser.incoming().for_each(drop));
+    thread::spawn(move || its_store(refuser));
     let own = cluster.layout.root().join("refused.toml");
     description.save(&own).unwrap();
     fs::create_dir(cluster.mount(1)).unwrap();

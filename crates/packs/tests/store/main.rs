@@ -9,6 +9,7 @@ mod gateway;
 mod lost_writes;
 mod outsiders;
 mod reading;
+mod relay;
 mod sharing;
 mod site;
 mod tries;

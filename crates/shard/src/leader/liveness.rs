@@ -86,6 +86,15 @@ impl Leader {
     ) {
         self.advance_clock(now, state, out);
         self.with_liveness(state, out, |liveness, _| liveness.on_store_tested(now, test, has_passed));
+        if has_passed {
+            self.relays.on_test_passed(self.liveness.now(), now.since(test.began), out);
+        }
+    }
+
+    pub(super) fn credit_relays(&mut self, state: &State, out: &mut VecDeque<Output>) {
+        for (holder, wait) in self.relays.under_way(self.liveness.now()) {
+            self.with_liveness(state, out, |liveness, shard| liveness.on_relaying(holder, wait, shard));
+        }
     }
 
     pub(crate) fn on_disconnect(&mut self, conn: ConnId, state: &State, out: &mut VecDeque<Output>) {

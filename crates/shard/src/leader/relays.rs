@@ -1,4 +1,4 @@
-//! Packs that the leader writes to the object store for clients that it refuses.
+//! Packs that the leader writes to the object store for clients whose own uploads fail or are slow.
 //!
 //! Each is a later try with a key of its own, like a client's repeat. So nothing is logged, and one that lands late is only garbage.
 
@@ -14,6 +14,10 @@ use crate::state::State;
 const MAX_BYTES: usize = 32 << 20;
 /// A pack whose next part takes longer is dropped.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Of one pack at a time. The store answers some of ours very late too.
+const MAX_WRITES: u32 = 3;
+/// By how much a write must have begun before a test of the store, to count as overtaken by that.
+const HEAD_START: Duration = Duration::from_millis(125);
 
 #[derive(Default)]
 pub(super) struct Relays(BTreeMap<PackId, Relay>);
@@ -28,10 +32,13 @@ enum Stage {
         parts: Vec<Resident>,
         until: Instant,
     },
-    /// With where its last part came from.
     Writing {
-        conn: ConnId,
-        number: u64,
+        parts: Vec<Resident>,
+        /// Where its last part came from, and that part's number, until it has been answered.
+        asker: Option<(ConnId, u64)>,
+        /// How many are under way, and when the latest began.
+        writes: u32,
+        since: Instant,
     },
 }
 
@@ -56,7 +63,9 @@ impl Relays {
             self.0.insert(pack, Relay { bytes, stage: Stage::Arriving { parts, until: now + PATIENCE } });
             return Some(Reply::Relayed { number, is_taken: true });
         }
-        self.0.insert(pack, Relay { bytes, stage: Stage::Writing { conn, number } });
+        let stage =
+            Stage::Writing { parts: parts.clone(), asker: Some((conn, number)), writes: 1, since: now };
+        self.0.insert(pack, Relay { bytes, stage });
         out.push_back(Output::Shelve { pack, is_first: false, contents: parts });
         None
     }
@@ -77,11 +86,42 @@ impl Relays {
         (fits && held.sum::<usize>() + bytes <= MAX_BYTES).then_some(parts)
     }
 
-    /// Returns the answer, if `pack` was being written for a client.
-    pub(super) fn on_written(&mut self, pack: PackId, is_durable: bool) -> Option<Output> {
-        let Stage::Writing { conn, number } = self.0.get(&pack)?.stage else { return None };
-        self.0.remove(&pack);
-        Some(Output::Reply { conn, reply: Reply::Relayed { number, is_taken: is_durable } })
+    /// Returns whether `pack` was being written for a client.
+    pub(super) fn on_written(&mut self, pack: PackId, is_taken: bool, out: &mut VecDeque<Output>) -> bool {
+        let Some(Relay { stage: Stage::Writing { asker, writes, .. }, .. }) = self.0.get_mut(&pack) else {
+            return false;
+        };
+        *writes -= 1;
+        if let Some((conn, number)) = asker.take_if(|_| is_taken || *writes == 0) {
+            out.push_back(Output::Reply { conn, reply: Reply::Relayed { number, is_taken } });
+        }
+        if *writes == 0 {
+            self.0.remove(&pack);
+        }
+        true
+    }
+
+    /// A test of the store has passed, and `took` so long. The writes that it has overtaken are made again.
+    pub(super) fn on_test_passed(&mut self, now: Instant, took: Duration, out: &mut VecDeque<Output>) {
+        for (&pack, relay) in &mut self.0 {
+            if let Stage::Writing { parts, asker: Some(_), writes: writes @ ..MAX_WRITES, since } =
+                &mut relay.stage
+                && now.since(*since) >= took + HEAD_START
+            {
+                (*writes, *since) = (*writes + 1, now);
+                out.push_back(Output::Shelve { pack, is_first: false, contents: parts.clone() });
+            }
+        }
+    }
+
+    /// Whose packs are under way, each with how long it has waited for the store. One that has been overtaken counts as having waited for ever.
+    pub(super) fn under_way(&self, now: Instant) -> Vec<(SessionId, Duration)> {
+        let wait = |relay: &Relay| match relay.stage {
+            Stage::Arriving { .. } => Some(Duration::ZERO),
+            Stage::Writing { asker, writes: 1, since, .. } => asker.map(|_| now.since(since)),
+            Stage::Writing { asker, .. } => asker.map(|_| Duration::MAX),
+        };
+        self.0.iter().filter_map(|(pack, relay)| Some((pack.session, wait(relay)?))).collect()
     }
 
     pub(super) fn tick(&mut self, now: Instant) {

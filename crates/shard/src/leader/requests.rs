@@ -78,7 +78,9 @@ impl Leader {
                 return None;
             }
             (Request::Relay(part), Some(session)) => {
-                return self.relays.on_part(self.liveness.now(), (conn, session), *part, state, out);
+                let answer = self.relays.on_part(self.liveness.now(), (conn, session), *part, state, out);
+                self.credit_relays(state, out);
+                return answer;
             }
             (Request::SentBefore(through), Some(session)) => {
                 self.shelving.on_sent_before(session, through);

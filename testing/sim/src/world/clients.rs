@@ -200,7 +200,10 @@ impl World {
 
     pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
         if let ClientEvent::Uploaded(key) = event {
-            if self.store.is_stalled || self.store.cut_off.contains(&client) {
+            if self.store.is_stalled
+                || self.store.cut_off.contains(&client)
+                || self.store.unanswered.contains(&client)
+            {
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
             if !self.store.end_upload(key) {
@@ -253,6 +256,14 @@ impl World {
                 self.oracle.note_renewal(self.now(), client, shard)
             }
             Reply::Ended { saved: None, .. } => self.oracle.note_doubt(self.now(), client),
+            Reply::Relayed { number, is_taken } => {
+                return match self.store.on_relayed(number, is_taken) {
+                    Ok(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
+                    Err(next) => {
+                        next.into_iter().for_each(|part| self.drive(client, |core, _| core.relay(part)))
+                    }
+                };
+            }
             Reply::Recall(_) => self.give_cue(client, Cue::Recall),
             _ => {}
         }
@@ -418,6 +429,14 @@ impl World {
         match event {
             Done { id, result } => self.finish(client, id, result),
             Expedite { .. } => {}
+            Relay { pack } => {
+                if self.clients[client.0].is_some()
+                    && !self.store.cut_off.contains(&client)
+                    && let Some(part) = self.store.part_to_relay(pack, 0)
+                {
+                    self.drive(client, |core, _| core.relay(part));
+                }
+            }
             Send { server, shard, request } => {
                 if let Some(cue) = self.cue.and_then(|_| Cue::of(&request)) {
                     self.give_cue(client, cue);

@@ -129,7 +129,13 @@ impl World {
         self.store.script = times.into_iter().collect();
     }
 
-    /// Stalls the uploads of one client alone.
+    /// Stalls the uploads of one client alone, but for those that a leader relays. That is no excuse for an eviction.
+    pub fn set_unanswered_by_store(&mut self, client: ClientId, is_unanswered: bool) {
+        self.store.unanswered.retain(|&other| other != client);
+        self.store.unanswered.extend(is_unanswered.then_some(client));
+    }
+
+    /// Stalls the uploads of one client alone, as on a link that carries no large message.
     pub fn set_cut_from_store(&mut self, client: ClientId, is_cut: bool) {
         trace!(self, "FAULT {client:?} cut from the store: {is_cut}");
         self.store.cut_off.retain(|&other| other != client);

@@ -327,14 +327,12 @@ fn evicts_the_writer(slow_down: impl FnOnce(&mut World)) -> bool {
 
 /// The throttle holds up only clients' uploads, and one client has any. Its pack takes 1.5 s, and then 3 s.
 #[test]
-#[should_panic(expected = "known issue: a slow link to the store")]
 fn a_mount_whose_own_link_needs_three_seconds_for_a_pack_is_not_evicted() {
     assert!(!evicts_the_writer(|world| world.throttle_store(2000)));
-    assert!(!evicts_the_writer(|world| world.throttle_store(1000)), "known issue: a slow link to the store");
+    assert!(!evicts_the_writer(|world| world.throttle_store(1000)));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow and uneven store")]
 fn a_store_whose_writes_take_anything_from_one_second_to_eight_evicts_nobody() {
     let evicts = |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -344,7 +342,54 @@ fn a_store_whose_writes_take_anything_from_one_second_to_eight_evicts_nobody() {
             world.script_store((0..100).map(|_| millis(rng.u64(1000..8000))));
         })
     };
-    assert!(!(0..300).any(evicts), "known issue: a slow and uneven store");
+    assert_eq!((0..300).position(evicts), None);
+}
+
+#[test]
+fn a_mount_whose_requests_to_the_store_hang_saves_through_its_leader_though_that_ones_first_write_hangs_too()
+{
+    // One of these is the leader's write of the pack.
+    for late in 0..10 {
+        let (mut world, a, b) = cluster();
+        world.set_unanswered_by_store(a, true);
+        world.script_store((0..10).map(|nth| if nth == late { secs(60) } else { QUICK }));
+        let waited = read_a_new_file(&mut world, (a, b));
+        assert!(waited < secs(2), "{late}: {waited:?}");
+        assert_eq!(evictions(&mut world), 0);
+        world.set_unanswered_by_store(a, false);
+        world.audit();
+    }
+}
+
+/// The first client's requests to the store hang, with a backlog of so many `packs`, of which the store takes each from the leader in 0.2 s.
+/// Returns for how long a listing waits, and whether it has every file.
+fn list_behind_a_backlog(packs: usize) -> (Duration, bool) {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.min_shared_bytes = usize::MAX);
+    world.set_unanswered_by_store(a, true);
+    for number in 0..packs {
+        must(&mut world, a, async move |fs| fs.put(&format!("d/{number}"), "bytes").await);
+        world.run_for(secs(4));
+    }
+    world.script_store([millis(200); 2000]);
+    let began = world.now();
+    let names = ls(&mut world, b, "d");
+    (world.now() - began, names.len() == packs + 1)
+}
+
+#[test]
+fn a_mount_is_not_evicted_while_its_backlog_is_relayed_for_longer_than_its_patience() {
+    let (waited, has_all) = list_behind_a_backlog(22);
+    assert!(has_all && (secs(3)..secs(5)).contains(&waited), "{waited:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backlog outlasts a reader's wait")]
+fn a_mount_whose_backlog_takes_over_five_seconds_by_any_way_is_not_evicted() {
+    let Err(panic) = catch_unwind(|| assert!(list_behind_a_backlog(40).1)) else { return };
+    let is_evicted =
+        panic.downcast_ref::<String>().is_some_and(|it| it.contains("was healthy, and shard 0 evicted it"));
+    assert!(!is_evicted, "known issue: the backlog outlasts a reader's wait");
+    resume_unwind(panic);
 }
 
 /// A store may never answer the upload that found it full, and the request takes a minute to time out. Later ones get through.
