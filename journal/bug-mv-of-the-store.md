@@ -15,6 +15,5 @@
 **Tests.** `moved_store::the_guides_way…` runs the guide's own lines under load. `a_file_that_is_saved_while_mv…` is expected to fail.
 
 **Since then,** servers notice that the copy [lacks their last marks](bug-old-copy-of-the-store.md), and wait for an operator. By then `mv` has deleted the packs.
-Two relatives have no cure in a node either. A copy of a store that is in use misses packs that move behind it, and no delay of deletions outlasts every copy, so the guide has backups made while all is stopped.
-An address that leads to two buckets by turns can pass each check by chance, since no plain request can be tied to the bucket that took the last.
-An upload in parts could be, with one part copied from the marker. That takes four requests for each pack, and is untried. The tests in `packs: outsiders` show both, and are expected to fail.
+A relative has no cure in a node either. A copy of a store that is in use misses packs that move behind it, and no delay of deletions outlasts every copy, so the guide has backups made while all is stopped.
+`packs: outsiders::a_copy_of_a_store_that_is_in_use…` shows that, and is expected to fail.

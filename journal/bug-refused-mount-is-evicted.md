@@ -11,6 +11,6 @@ Commit 73338cdf has a larger cure: it also relays late uploads, on a second conn
 
 **The cost.** Two more messages, and up to 32 MiB for each shard on its leader, with copies while it writes. `--memory-bytes` does not count that. A renewal may be behind 2 MiB.
 
-**What is left.** A mount is still evicted if its own requests hang or are slow, if it lacks a store that is a directory, or if relaying its backlog outlasts its patience. The simulator does not model relaying.
+**Since then,** [slow uploads are relayed too](bug-slow-upload-evicts.md).
 
 **The tests.** `a_mount_that_the_store_alone_refuses_saves_through_a_server…`, and `shard/tests/core/relays.rs`.

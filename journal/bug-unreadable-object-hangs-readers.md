@@ -17,7 +17,7 @@ Marks have [stricter rules](bug-bad-byte-in-the-marks.md).
 
 **The cost.** The first read takes 4 s or more to give `EIO`, and writes eight objects, which readers share.
 
-**What is left.** A store that also takes no writes gives no verdict, so readers wait and `fsck` stops. If a service has lost the only node with an object, says so at once and writes elsewhere, reads give `EIO` until that is back.
+**What is left.** A store that also takes no writes gives no verdict, so readers wait and `fsck` stops. An absent node [can pass for damage](bug-absent-node-passes-for-damage.md).
 The verdict on a directory's `EIO` has no test.
 
 **The tests.** `packs/tests/store/unreadable.rs`.

@@ -25,8 +25,8 @@ Each is *mended*, a *limit* that breaks no promise, or *open*. An open one names
 |---|---|---|
 | 5.1 | In the overloaded farm | [Its own file](bug-overloaded-server-evicts.md) |
 | 5.2 | A daemon that gets no processor for 2.2 s | **Open:** "a starved daemon is evicted". It is a paused mount, and no shard can tell it from a dead one. A longer recall timeout helps |
-| 5.3 | A store that is slow and uneven | **Open:** "a slow and uneven store", `a_store_whose_writes_take_anything_from_one_second_to_eight…`. An upload that three later writes overtake looks like one that will never end. To wait longer makes 6.11 worse ([the figures](slow-uploads.md)) |
-| 5.4 | A mount whose link needs over 2.2 s for one pack | **Open:** "a slow link to the store", `a_mount_whose_own_link_needs_three_seconds…`. It looks like one that alone lacks the store. [Pacing](pacing.md) makes its later packs smaller |
+| 5.3 | A store that is slow and uneven | [Mended](bug-slow-upload-evicts.md) |
+| 5.4 | A mount whose link needs over 2.2 s for one pack | [Mended](bug-slow-upload-evicts.md), unless its link to the servers is as slow |
 | 5.5 | A cut of just under 2 s | [Mended](bug-short-cut-outlasts-the-patience.md) |
 | 5.6 | A far mount that also pauses | **Open:** "distance comes out of the patience". The shard hears one silence, as long as a dead holder's. To forgive it would take two dead ones to 6.8 s |
 | 5.7 | One mount in many can't reach the leader | Limit: it is cut off from its shard. To [move the leader](unreachable-leader.md) for it would let one mount stall the rest |

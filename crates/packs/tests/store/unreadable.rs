@@ -110,6 +110,20 @@ fn a_reader_waits_for_a_node_whose_absence_is_reported_at_once_but_not_for_a_few
 }
 
 #[test]
+#[should_panic(expected = "known issue: an absent node passes for damage")]
+fn a_reader_waits_for_an_absent_node_that_has_only_its_pack() {
+    let site = Site::garage();
+    (1..=2).for_each(|batch| site.write(pack(batch), 1000));
+    let (name, failures) = (site.name(pack(1)) + " ", AtomicUsize::new(0));
+    let store = behind(&site, move |request, service| {
+        let is_absent = request.contains(&name) && failures.fetch_add(1, SeqCst) < 500;
+        if is_absent { reply("500 Internal Error", "") } else { service() }
+    });
+    let outcome = read(&Packs::new(store, 0), pack(1), 0, 1000);
+    assert_ne!(outcome, Err(ReadError::Damaged), "known issue: an absent node passes for damage");
+}
+
+#[test]
 fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let (site, shared) = (Site::garage(), PackId::shared(1, 0).signed());
     site.write(pack(1), LEN);

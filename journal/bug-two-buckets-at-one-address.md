@@ -1,0 +1,14 @@
+# An address that leads to two buckets takes uploads into the wrong one (narrowed)
+
+**How it showed.** Found by a reader of the journal, and staged with a gateway. An upload and its reading back go to one bucket, and the look for the marker to the other.
+
+**Cause.** No plain request can be tied to the bucket that took the last.
+
+**What was built.** A proof from two requests that each touch two keys. The writer has the service copy the marker to `<key>.proof`, which only a bucket with the marker can do. Then one listing must show both keys.
+It deletes the copy, or the collector does with the pack. A node does that for ten minutes after it has last missed the marker, and so for as long as the address alternates.
+
+**Why not always.** Each pack would take a second write, a listing and a deletion. Every sync would wait for a service that lists late, and mounts would have to delete more than their failed retries. A copy of the bucket has the marker too, and would still pass.
+
+**What is left.** A node's uploads before its first miss, and an address that alternates between the store and a copy.
+
+**Tests.** In `packs: outsiders`, `a_writer_that_has_once_met_another_bucket…` passes, and `an_upload_does_not_count_if_only_another_bucket…` is expected to fail.
