@@ -37,7 +37,7 @@ mod world;
 pub use network::{ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};
-pub use run::{Outcome, Summary, has_mounts, run_seed, run_seeds, try_seed};
+pub use run::{Outcome, SECOND_SERIES, Summary, has_mounts, run_seed, run_seeds, try_seed};
 pub use settings::Settings;
 pub use time::{Time, millis, secs};
 pub use world::{Damage, Sighting, Task, World};

@@ -17,6 +17,9 @@ use crate::time::{millis, secs};
 use crate::workload::Workload;
 use crate::world::World;
 
+/// From this seed on, those with mounts have overrides too, and the others store to pages that a reader has filled.
+pub const SECOND_SERIES: u64 = 1_000_000_000;
+
 /// Whether a seed's programs go through a model of the kernel, and not straight to the client core.
 pub fn has_mounts(seed: u64) -> bool {
     seed % 4 == 3
@@ -32,7 +35,9 @@ pub struct Outcome {
 pub fn run_seed(seed: u64) -> Outcome {
     let mut rng = Rng::with_seed(seed).fork();
     let (world_seed, mut settings) = (rng.u64(..), Settings::draw(&mut rng));
-    let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
+    let is_second = seed >= SECOND_SERIES;
+    let workloads = (0..rng.u8(1..=6)).map(|_| Workload::DRAWN[rng.usize(..Workload::DRAWN.len())]);
+    let workloads = workloads.chain(is_second.then_some(Workload::Mapper)).collect();
     let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
     let mounts = has_mounts(seed).then(|| Mix::draw(&mut rng));
     let mut crew = Crew::new(rng.fork(), workloads, mounts, rest);
@@ -46,7 +51,7 @@ pub fn run_seed(seed: u64) -> Outcome {
     if rng.u8(..4) == 0 {
         Drill { rng: rng.fork(), world: &mut world, crew: &mut crew }.run();
     }
-    if seed % 16 == 5 {
+    if seed % 16 == 5 || is_second && has_mounts(seed) {
         let lost = rng.choice(world.servers()).expect("there are servers");
         crew.rouse(&mut world);
         world.lose_a_server_and_override(lost);

@@ -1,17 +1,35 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
 use deputy_proto::probe::{self, Bug, Defence};
-use deputy_sim::{Promise, has_mounts, run_seed, run_seeds, try_seed};
+use deputy_sim::{Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
-    (0..u64::MAX).filter(move |&seed| has_mounts(seed) == with_mounts)
+    seeds_from(0, with_mounts)
+}
+
+fn seeds_from(first: u64, with_mounts: bool) -> impl Iterator<Item = u64> {
+    (first..u64::MAX).filter(move |&seed| has_mounts(seed) == with_mounts)
 }
 
 #[test]
 fn two_thousand_seeds_break_no_promise() {
+    assert_promises_hold(seeds(false).take(2000).chain(seeds(true).take(300)));
+}
+
+#[test]
+fn seeds_with_both_mounts_and_overrides_break_no_promise() {
+    assert_promises_hold(seeds_from(SECOND_SERIES, true).take(50));
+}
+
+#[test]
+fn seeds_that_store_to_pages_which_a_reader_filled_break_no_promise() {
+    assert_promises_hold(seeds_from(SECOND_SERIES, false).take(100));
+}
+
+fn assert_promises_hold(seeds: impl Iterator<Item = u64> + Send) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-    let summary = run_seeds(seeds(false).take(2000).chain(seeds(true).take(300)), threads);
+    let summary = run_seeds(seeds, threads);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.open_misses.is_empty(), "{}", summary.describe_open_misses());
 }
@@ -30,13 +48,17 @@ fn a_seed_replays_exactly() {
     assert!(first[1..].iter().all(|other| *other != first[0]));
 }
 
-/// A bug may show in several ways. Some seed must blame the promise that it was planted to break.
 fn assert_caught(bug: Bug, promise: Promise) {
+    assert_caught_from(0, bug, promise);
+}
+
+/// A bug may show in several ways. Some seed must blame the promise that it was planted to break.
+fn assert_caught_from(first: u64, bug: Bug, promise: Promise) {
     let is_caught = |&seed: &u64| {
         probe::plant(Some(bug));
         try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")))
     };
-    let seed = seeds(false).take(2000).par_bridge().find_any(is_caught);
+    let seed = seeds_from(first, false).take(2000).par_bridge().find_any(is_caught);
     println!("{bug:?} is caught by seed {}", seed.unwrap_or_else(|| panic!("no seed caught {bug:?}")));
 }
 
@@ -93,6 +115,11 @@ fn a_finished_directory_that_shows_the_present_is_caught() {
 #[test]
 fn open_modes_that_conflict_are_caught() {
     assert_caught(Bug::IgnoreOpenModes, Promise::Fresh);
+}
+
+#[test]
+fn the_write_back_of_a_stale_page_is_caught() {
+    assert_caught_from(SECOND_SERIES, Bug::WriteBackStalePage, Promise::Fresh);
 }
 
 #[test]

@@ -138,7 +138,7 @@ impl Health {
 
     /// Whether `client` has had a lease for long enough to have heard every size that was announced without it.
     pub(crate) fn hears_announcements(&self, now: Time, client: ClientId) -> bool {
-        self.outage.max(self.handover).max(self.own_trouble(client)).is_none_or(|at| at + RECOVERY <= now)
+        self.is_serving(now, client, || false)
     }
 
     /// When a change or a sync that `client` began at `began` must have ended, as things stand.

@@ -167,7 +167,7 @@ impl Oracle {
                 let counts = |tree: &Tree| {
                     self.open_modes.written_back(*client, tree, op.inos()[0], offset, data).is_some()
                 };
-                !self.history.since(pending.moment).all(counts)
+                pending.was_covered || !self.history.since(pending.moment).all(counts)
             }
             // What comes of it is judged as a sighting.
             (Call::Departed { .. }, Done::Departed(_)) => true,
@@ -308,10 +308,20 @@ impl Oracle {
     }
 
     fn may_be_locked(&self, pending: &Pending, lock: &Lock) -> bool {
-        // A lock that an interrupted call had asked for may be granted on its way out.
-        let since = pending.began.saturating_sub(secs(1));
-        let since = if self.health.is_calm(Time::ZERO) { since } else { Time::ZERO };
-        self.locks.may_conflict(pending.client, pending.op.inos()[0], lock, since)
+        self.locks.may_conflict(pending.client, pending.op.inos()[0], lock, pending.began)
+    }
+
+    fn may_miss_end(&self, pending: &Pending, position: Position) -> bool {
+        let ino = pending.op.inos()[0];
+        let expected = match position {
+            // That is a first try, which may not wait.
+            Position::IfEnd { .. } => return true,
+            Position::OnlyEnd(offset) => Some(offset),
+            Position::Next => self.accounts[&pending.client].write_ends.get(&ino).copied(),
+            Position::At(_) | Position::End | Position::Mapped(_) => return false,
+        };
+        let mut states = self.history.since(pending.moment).map(|tree| tree.get(ino));
+        states.any(|file| file.is_none_or(|file| Some(file.data.len() as u64) != expected))
     }
 
     fn judge_failure(&mut self, now: Time, pending: &Pending, error: FsError) {
@@ -348,12 +358,7 @@ impl Oracle {
             (FsError::StalePage, Call::Write { position: Position::Mapped(_), .. }) => {
                 self.open_modes.may_be_stale(*client, op.inos()[0])
             }
-            (
-                FsError::NotAtEnd,
-                Call::Write {
-                    position: Position::IfEnd { .. } | Position::OnlyEnd(_) | Position::Next, ..
-                },
-            ) => true,
+            (FsError::NotAtEnd, &Call::Write { position, .. }) => self.may_miss_end(pending, position),
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
             (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::NoSpace, call) => may_add(call) && pending.began < self.full_until,

@@ -1,13 +1,17 @@
 //! Advisory locks: who surely holds one, and who might.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use deputy_client::Handle;
 use deputy_proto::{Ino, Lock, LockFamily, LockOwner, MAX_LOCKS, Mode, ShardId};
 
 use super::broken;
 use crate::network::ClientId;
-use crate::time::Time;
+use crate::time::{Time, secs};
+
+/// A lock that an interrupted call had asked for may be granted on its way out, and must then be given back.
+const RELEASE_TIME: Duration = secs(1);
 
 /// One bit for each of the first bytes of a file. The last bit stands for all the rest.
 fn bytes(first: u64, last: u64) -> u16 {
@@ -70,7 +74,7 @@ struct Holder {
     calls: usize,
     /// Asked for at some time.
     wanted: u16,
-    /// When it last unlocked everything, if it has asked for nothing since.
+    /// When it last unlocked everything, if it has asked for nothing since. That moves on while the news is held up.
     left: Option<Time>,
 }
 
@@ -145,11 +149,11 @@ impl Locks {
         }
     }
 
-    /// Whether someone who had not let go by `since` may stand in the way of `lock`.
-    pub(crate) fn may_conflict(&self, client: ClientId, ino: Ino, lock: &Lock, since: Time) -> bool {
+    /// Whether someone may stand in the way of a call for `lock` that `began` then.
+    pub(crate) fn may_conflict(&self, client: ClientId, ino: Ino, lock: &Lock, began: Time) -> bool {
         let range = bytes(lock.first, lock.last);
         self.rivals(client, ino, lock.owner)
-            .any(|it| it.wanted & range != 0 && it.left.is_none_or(|at| at >= since))
+            .any(|it| it.wanted & range != 0 && it.left.is_none_or(|at| at + RELEASE_TIME >= began))
     }
 
     /// Whether a program has held something in the way of `lock` since the last patrol, on a client that `is_up`.
@@ -165,6 +169,22 @@ impl Locks {
     /// Whether `client` has made enough calls to have all the pieces of locks that it may. Each adds two at most.
     pub(crate) fn may_be_at_limit(&self, client: ClientId) -> bool {
         2 * self.0.iter().filter(|it| it.client == client).map(|it| it.calls).sum::<usize>() >= MAX_LOCKS
+    }
+
+    /// To be called at each patrol. A client that `is_gone` has left all its locks.
+    pub(crate) fn date_releases(
+        &mut self,
+        now: Time,
+        is_held_up: impl Fn(ClientId) -> bool,
+        is_gone: impl Fn(ClientId) -> bool,
+    ) {
+        for holder in &mut self.0 {
+            let is_under_way = match holder.left {
+                Some(at) => now <= at + RELEASE_TIME && is_held_up(holder.client),
+                None => is_gone(holder.client),
+            };
+            holder.left = holder.left.max(is_under_way.then_some(now));
+        }
     }
 
     pub(crate) fn end_patrol(&mut self) {

@@ -92,6 +92,8 @@ struct Pending {
     /// The batches with the other parts of the change that it is about to record.
     spans: Vec<PackId>,
     signal: Option<Signal>,
+    /// It is a write-back, of which nothing counted just before its page was filled again.
+    was_covered: bool,
 }
 
 struct Descriptor {
@@ -115,11 +117,14 @@ struct Account {
     /// The sessions that an operator has asked to have evicted.
     banished: Vec<(ShardId, SessionId)>,
     has_given_up: bool,
+    has_crashed: bool,
     /// When its process last went on after a pause. That is never, while it is paused.
     resumed: Option<Time>,
     descriptors: BTreeMap<Handle, Descriptor>,
     /// When the latest call began that led it to each inode by name.
     found: BTreeMap<Ino, Time>,
+    /// Where its last write to each open file ended, but for write-backs.
+    write_ends: BTreeMap<Ino, u64>,
     versions: Versions,
     losses: Losses,
     /// When each shard last evicted it.
@@ -232,6 +237,7 @@ impl Oracle {
                 recorded: None,
                 spans: Vec::new(),
                 signal: None,
+                was_covered: false,
             },
         );
     }
@@ -250,6 +256,7 @@ impl Oracle {
         }
         if was_last {
             self.account(client).losses.close(now, ino);
+            self.account(client).write_ends.remove(&ino);
         }
         self.open_modes.close(stamp, client, ino, handle, was_last);
     }
@@ -267,6 +274,7 @@ impl Oracle {
         self.calls.retain(|_, pending| pending.client != client);
         self.open_modes.crash(self.stamp, client);
         self.account(client).versions = Versions::default();
+        self.account(client).has_crashed = true;
     }
 
     /// It says goodbye with work unsaved, and has told its operator so.
@@ -327,6 +335,7 @@ impl Oracle {
                 };
                 let ino = op.inos()[0];
                 let data = self.history.current().get(ino).map(|it| it.data.clone()).unwrap_or_default();
+                self.prepare_for_fill(client, ino);
                 self.open_modes.fill(
                     client,
                     (ino, handle),
@@ -348,6 +357,28 @@ impl Oracle {
             }
             Witness::Left { shard } => self.leave(now, client, shard),
             other => unreachable!("only shards say {other:?}"),
+        }
+    }
+
+    /// A fill bears on calls that have taken effect, and not yet returned.
+    fn prepare_for_fill(&mut self, client: ClientId, ino: Ino) {
+        for pending in self.calls.values_mut().filter(|it| it.client == client) {
+            match pending.op.call {
+                Call::Create { mode, .. }
+                    if mode.reserves() && pending.recorded.is_some_and(|(_, made)| made == Some(ino)) =>
+                {
+                    self.open_modes.follow_pages(client, ino)
+                }
+                Call::Write { position: Position::Mapped(offset), ref data, .. }
+                    if pending.op.open == Some(ino) =>
+                {
+                    pending.was_covered |= self
+                        .open_modes
+                        .written_back(client, self.history.current(), ino, offset, data)
+                        .is_none();
+                }
+                _ => {}
+            }
         }
     }
 
@@ -451,6 +482,11 @@ impl Oracle {
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
+        if let (Call::Write { data, .. }, Some(ino)) = (&change.op.call, change.op.open)
+            && !losses::is_write_back(&change.op.call)
+        {
+            account.write_ends.insert(ino, change.print.offset + data.len() as u64);
+        }
         account.losses.check_change(&change);
         account.losses.stake(&change, unnamed.map(|old| old.ino));
         account.versions.follow(&before, self.history.current(), &change);

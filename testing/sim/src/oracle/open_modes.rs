@@ -158,6 +158,11 @@ impl OpenModes {
         }
     }
 
+    /// `client` has opened `ino` for stores, and has yet to say so.
+    pub(crate) fn follow_pages(&mut self, client: ClientId, ino: Ino) {
+        self.pages.entry((client, ino)).or_default();
+    }
+
     pub(crate) fn may_store(&self, client: ClientId, ino: Ino, handle: Handle) -> bool {
         self.pages.get(&(client, ino)).is_some_and(|pages| pages.storers.contains(&handle))
     }

@@ -11,15 +11,16 @@ use deputy_client::{Call, CallId};
 use deputy_proto::{Ino, Mode, NameRange, SessionId, Span};
 use deputy_shard::Shard;
 
-use super::health::{LONGEST_TURN, PATROL, RECALL_TIMEOUT};
+use super::health::{PATROL, RECALL_TIMEOUT};
 use super::tree::Op;
 use super::turns::{OpenMiss, Turns};
 use super::{Oracle, Pending, broken};
 use crate::network::ClientId;
-use crate::time::{Time, secs};
+use crate::time::{Time, millis, secs};
 
 /// For clocks that run slow, and the round trips before and after the wait.
 const MARGIN: Duration = secs(1);
+const LONGEST_ANNOUNCEMENT: Duration = millis(2200);
 
 fn is_read(call: &Call) -> bool {
     use Call::*;
@@ -61,6 +62,19 @@ impl Oracle {
             self.calls.entry(id).and_modify(|pending| pending.turns = turns);
         }
         self.locks.end_patrol();
+        let gone = Vec::from_iter(
+            self.accounts
+                .iter()
+                .filter(|(_, it)| it.has_crashed)
+                .map(|(&it, _)| it)
+                .filter(|&it| !self.has_session(it)),
+        );
+        // What was done under a lock is saved before that passes on.
+        let is_held_up = |client| {
+            !self.health.is_serving(now, client, || false)
+                || self.history.unsaved.iter().any(|change| change.client == client)
+        };
+        self.locks.date_releases(now, is_held_up, |client| gone.contains(&client));
     }
 
     /// A mount's call that has changed a size may then wait out a kernel that a starved thread holds up.
@@ -68,7 +82,7 @@ impl Oracle {
         let changed = self.calls[&id].recorded.and_then(|(_, ino)| ino);
         let announces =
             self.system_calls.has_made(id) && changed.is_some_and(|ino| self.sizes.is_changed_by(id, ino));
-        if announces { LONGEST_TURN } else { Duration::ZERO }
+        if announces { LONGEST_ANNOUNCEMENT } else { Duration::ZERO }
     }
 
     /// The clients that hold a right which `read` needs, and have been asked for something.

@@ -1,6 +1,6 @@
 //! Workloads with a shape: what a build farm does, and what it might do by accident.
 
-use deputy_client::{Call, Created, Done, NewInode, Position, Victim};
+use deputy_client::{Call, Created, Done, Handle, NewInode, Position, Victim};
 use deputy_proto::{Ino, Kind, OpenMode, Place};
 
 use super::Worker;
@@ -217,11 +217,7 @@ impl Worker {
 
     /// Writes to the first bytes of one file. Whoever fills a page first reserves it, and stores beside their own writes.
     async fn share_a_page(&mut self) -> FsResult<()> {
-        let (place, mode) = (place(self.top("logs").await?, "header"), OpenMode::MAP_WRITE);
-        let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: false, mode };
-        let Done::Created(Created { handle, .. }) = self.fs.call(call).await? else {
-            unreachable!("that is how a create ends")
-        };
+        let (_, handle) = self.open_header().await?;
         while self.goes_on().await && !self.one_in(10) {
             let (offset, data) = (self.rng.u64(..8), self.data());
             let call = match self.rng.u8(..4) {
@@ -233,6 +229,30 @@ impl Worker {
             self.fs.sleep(any_span(&mut self.rng, millis(100))).await;
         }
         self.fs.close(handle).await
+    }
+
+    /// Such a load reserves nothing, so another client's write can come between the two.
+    pub(super) async fn store_after_a_load(&mut self) -> FsResult<()> {
+        let (ino, handle) = self.open_header().await?;
+        let (offset, data) = (self.rng.u64(..8), self.data());
+        let _ = self.fs.call(Call::Write { handle, position: Position::At(offset), data }).await;
+        if let Ok((reader, _)) = self.fs.open_in(OpenMode::MAP_READ, ino).await {
+            let _ = self.fs.call(Call::Read { handle: reader, offset: 0, len: 64, fills_pages: true }).await;
+            let _ = self.fs.close(reader).await;
+            self.fs.sleep(any_span(&mut self.rng, millis(300))).await;
+            let data = self.data();
+            let _ = self.fs.call(Call::Write { handle, position: Position::Mapped(0), data }).await;
+        }
+        self.fs.close(handle).await
+    }
+
+    async fn open_header(&mut self) -> FsResult<(Ino, Handle)> {
+        let (place, mode) = (place(self.top("logs").await?, "header"), OpenMode::MAP_WRITE);
+        let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: false, mode };
+        let Done::Created(Created { found, handle, .. }) = self.fs.call(call).await? else {
+            unreachable!("that is how a create ends")
+        };
+        Ok((found.stat.ino, handle))
     }
 
     pub(super) async fn watch(&mut self) -> FsResult<()> {

@@ -51,10 +51,12 @@ pub(crate) enum Workload {
     Rival,
     /// Reads, changes or removes most of a tree that all share, by name and in any order.
     Passer,
+    /// Loads a page of a shared file through a descriptor that only reads, and later stores to it. Others write there.
+    Mapper,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 15] = [
+    pub(crate) const DRAWN: [Workload; 15] = [
         Workload::Scramble,
         Workload::PrivateScramble,
         Workload::Job,
@@ -105,6 +107,7 @@ impl Worker {
                 Workload::Claimer => self.claim().await,
                 Workload::Rival => self.vie().await,
                 Workload::Passer => self.pass_over_tree().await,
+                Workload::Mapper => self.store_after_a_load().await,
             };
             let _ = self.recover(result).await;
         }
