@@ -73,6 +73,9 @@ pub(crate) struct Retries {
     /// The last query for a right that it has waited for.
     pub(crate) awaited: Option<(Ino, QueryId)>,
     pub(crate) has_foreseen: bool,
+    /// Whether a write has had its file's right while the buffer was full, and has had to give that up.
+    pub(crate) has_had_right_without_room: bool,
+    pub(crate) has_lost_right_for_room: bool,
     pub(crate) shortage: Option<Shortage>,
 }
 

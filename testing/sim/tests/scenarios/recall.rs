@@ -208,3 +208,34 @@ fn a_deaf_holder_that_was_the_shards_only_client_costs_one_patience() {
     assert_eq!(ls(&mut world, b, "d"), ["old"]);
     assert!(world.now() - began < Duration::from_millis(2500));
 }
+
+#[test]
+fn a_write_to_a_contested_file_gets_its_turn_though_other_programs_keep_the_buffer_full() {
+    let settings = Settings { upload: millis(50), ..Settings::default() };
+    let (mut world, a, _) = cluster_with(settings, |config| config.max_backlog_bytes = 16);
+    let b = world.add_client_with(|_| ());
+    let (stop, written) = (Rc::new(Cell::new(false)), Rc::new([Cell::new(0), Cell::new(0)]));
+    let log = must(&mut world, a, async |fs| open_old(&fs).await);
+    for (index, client, path, rest) in [(0, a, "d/copy", Duration::ZERO), (1, b, "d/old", millis(1))] {
+        let (stopped, written) = (Rc::clone(&stop), Rc::clone(&written));
+        world.spawn(client, async move |fs| {
+            let file = fs.create(fs.locate(path).await.unwrap(), false).await.unwrap();
+            while !stopped.get() {
+                fs.append(file, format!("{:16}", written[index].get())).await.unwrap();
+                written[index].update(|count| count + 1);
+                fs.sleep(rest).await;
+            }
+            fs.close(file).await.unwrap();
+        });
+    }
+    world.run_for(secs(1));
+    assert!(written.iter().all(|count| count.get() > 5), "{written:?}");
+    for _ in 0..10 {
+        let began = world.now();
+        must(&mut world, a, async move |fs| fs.append(log, "line").await);
+        assert!(world.now() - began < secs(1), "a write took {:?}", world.now() - began);
+    }
+    stop.set(true);
+    must(&mut world, a, async move |fs| fs.close(log).await);
+    world.audit();
+}
