@@ -13,19 +13,21 @@ use std::{fmt, thread};
 
 use anyhow::{Context, ensure};
 
+use crate::judge::Excuses;
 use crate::load::Plan;
-use crate::record::{Clock, Fault, Harm, SECOND, Time, Worker};
+use crate::record::{Clock, Fault, SECOND, Time, Worker};
 use crate::rig::{Machine, Rig};
 
 /// One uploads everything, and the other takes small writes to the servers.
 const MOUNTS: [u16; 2] = [0, 1];
 const LOST: i32 = 125;
-/// A mount is not there at once when it has been started again, nor does a job hear at once of its eviction.
-const AFTERMATH: i64 = 10 * SECOND;
+/// Beyond a fault's usual aftermath: a mount is not there at once when it has been started again.
+const AFTERMATH: i64 = 5 * SECOND;
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Takes the number of files, the status to end with, and the file after which to kill something, and what.
 const SCRIPT: &str = r#"
+    echo 0
     for n in $(seq "$1"); do
         echo "${PWD##*/} $n" >new; mv new "$n"
         if [ $((n % 7)) = 0 ]; then sync -f .; echo "$n"; fi
@@ -49,6 +51,7 @@ struct Job {
     /// What its command ends with.
     own_status: i32,
     victim: Option<Victim>,
+    has_started: bool,
     /// How many of its files a sync has confirmed.
     confirmed: u32,
     status: Option<i32>,
@@ -111,6 +114,7 @@ fn run_jobs(machine: &Machine, mount: u16, plan: &Plan, clock: Clock, reports: &
             files: rng.u32(1..60),
             own_status: [0, 0, 0, 3][rng.usize(..4)],
             victim: [Victim::Daemon, Victim::Supervisor].get(rng.usize(..8)).copied(),
+            has_started: false,
             confirmed: 0,
             status: None,
             began: clock.now(),
@@ -138,7 +142,7 @@ impl Job {
         let log = File::options().create(true).append(true).open(&machine.jobs_log)?;
         let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
         for line in BufReader::new(child.stdout.take().context("no pipe")?).lines() {
-            self.confirmed = line?.parse()?;
+            (self.has_started, self.confirmed) = (true, line?.parse()?);
         }
         self.status = child.wait()?.code();
         Ok(())
@@ -146,12 +150,10 @@ impl Job {
 
     fn judge(&self, saved: u32, faults: &[Fault]) -> anyhow::Result<()> {
         ensure!(saved >= self.confirmed, "a sync confirmed {} files, but {saved} are saved", self.confirmed);
-        let is_harmed = faults.iter().any(|fault| {
-            fault.worker == Some(Worker(self.mount))
-                && matches!(fault.harm, Harm::MountKilled | Harm::MountSilenced)
-                && fault.start() <= self.ended
-                && self.began <= fault.end() + AFTERMATH
-        });
+        let (excuses, mount, since) = (Excuses::new(faults), Worker(self.mount), self.began - AFTERMATH);
+        // Only its start needs the machine's mount.
+        let is_harmed = excuses.may_be_evicted(mount, since, self.ended)
+            || !self.has_started && excuses.was_killed(mount, since, self.ended);
         match self.status {
             Some(status) if status == self.own_status => {
                 ensure!(saved == self.files, "only {saved} of its {} files are saved", self.files)
@@ -198,6 +200,7 @@ mod tests {
             files: 9,
             own_status: 3,
             victim,
+            has_started: true,
             confirmed: 7,
             status,
             began,
@@ -212,6 +215,15 @@ mod tests {
         );
         assert!(job(None, Some(Victim::Supervisor)).judge(7, &[]).is_ok());
         assert!(job(Some(LOST), Some(Victim::Daemon)).judge(6, &own).is_err());
+
+        let brief = |harm| serde_json::json!({"harm": harm, "worker": 1, "from": 100.2, "to": 100.5});
+        let [paused, killed] =
+            ["mount_silenced", "mount_killed"].map(|harm| [serde_json::from_value(brief(harm)).unwrap()]);
+        assert!(
+            job(Some(LOST), None).judge(7, &paused).is_err()
+                && job(Some(LOST), None).judge(7, &killed).is_err()
+        );
+        assert!(Job { has_started: false, confirmed: 0, ..job(Some(LOST), None) }.judge(0, &killed).is_ok());
     }
 
     #[test]

@@ -3,15 +3,17 @@
 use rustix::io::Errno;
 
 use super::excuses::Excuses;
-use super::op::Op;
+use super::op::{Op, may_have_had_effect};
 use super::round::Round;
 use super::story::{Promise, Violation};
-use crate::record::{Call, Kind, SECOND, Time};
+use crate::record::{Call, Entry, Ino, Kind, MILLISECOND, SECOND, Time};
 
 /// After this long, a file that was looked up but not opened may be gone.
 const LOOKUP_LIFETIME: i64 = 10 * SECOND;
 /// A mount that has not heard of a `close` after this long has been evicted.
 const RELEASE_TIME: i64 = 10 * SECOND;
+/// The same with no fault. It is a holder's patience.
+const CALM_RELEASE_TIME: i64 = 2200 * MILLISECOND;
 
 pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
     let error = op.error?;
@@ -43,9 +45,10 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         | (Errno::EXIST, Call::Create { .. } | Call::Link { .. } | Call::Rename { replace: false, .. })
         | (Errno::NOTEMPTY, Call::Rmdir { .. }) => return None,
         (Errno::INVAL, &Call::Rename { to, ino, kind: Kind::Directory, .. }) => (
-            // A kernel may still believe in any earlier parent.
-            ino.is_none_or(|moved| round.tree.was_ever_within(to.dir, moved, end)),
-            "EINVAL, though the new parent was never inside the directory",
+            ino.is_none_or(|moved| {
+                round.tree.may_be_within(to.dir, moved, end, |dir, at| has_left(round, dir, at, op))
+            }),
+            "EINVAL, though the new parent was not inside the directory",
         ),
         (Errno::NOENT, _) => (is_gone() || was_evicted(), "ENOENT, though nothing was removed or lost"),
         (Errno::STALE, call) => {
@@ -66,7 +69,7 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
             "EIO on a mount that was neither killed nor away long enough to be evicted, since its last syncfs",
         ),
         (Errno::TXTBSY, _) => {
-            (may_be_reserved(round, op), "ETXTBSY, though no other mount had the file mapped")
+            (may_be_reserved(round, op, excuses), "ETXTBSY, though no other mount had the file mapped")
         }
         (Errno::CANCELED, Call::AcceptLoss) => {
             (was_killed(), "`deputy loss --accept` failed on a live mount")
@@ -77,19 +80,39 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
 }
 
+/// Whether a kept rename had taken the name `at` from `dir` before `call`, and none can have given it back.
+fn has_left(round: &Round, dir: Ino, at: Entry, call: &Op) -> bool {
+    let precedes = |first: &Op, second: &Op| first.end + round.history.uncertainty < second.start;
+    let may_undo = |op: &Op, leaving: &Op| {
+        matches!(op.call, Call::Rename { to, ino, .. } if to == at && ino.is_none_or(|it| it == dir))
+            && may_have_had_effect(op)
+            && !precedes(call, op)
+            && (op.error.is_some() || !precedes(op, leaving))
+    };
+    round.ops.iter().enumerate().any(|(id, leaving)| {
+        matches!(leaving.call, Call::Rename { from, ino, .. } if from == at && ino == Some(dir))
+            && round.fates.is_kept(id)
+            && leaving.error.is_none()
+            && precedes(leaving, call)
+            && !round.ops.iter().any(|op| may_undo(op, leaving))
+    })
+}
+
 /// Whether another mount had mapped the call's file, and may not have heard of its last `close`.
-fn may_be_reserved(round: &Round, call: &Op) -> bool {
+fn may_be_reserved(round: &Round, call: &Op, excuses: Option<&Excuses>) -> bool {
     let end = call.end + round.history.uncertainty;
     let opened = if let Call::Lookup { at, .. } = call.call { Some(at) } else { None };
     round.ops.iter().any(|map| {
         let Call::Map { file } = map.call else { return false };
         let is_its_name = |at| round.tree.names(file, Time::NEVER).any(|name| name == at);
         let is_long_closed = |op: &Op| {
+            let is_calm = || excuses.is_some_and(|excuses| excuses.is_calm(op.start, end));
             op.actor == map.actor
                 && matches!(op.call, Call::Close { file: closed, .. } if closed == file)
-                && op.end + RELEASE_TIME < call.start
+                && op.end + if is_calm() { CALM_RELEASE_TIME } else { RELEASE_TIME } < call.start
         };
         map.actor.worker != call.actor.worker
+            && map.error.is_none()
             && map.start <= end
             && (call.call.open_file() == Some(file)
                 || opened.into_iter().chain(call.call.entries()).any(is_its_name))

@@ -8,6 +8,8 @@ use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
 /// doubled the gap by backing off.
 const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
+/// TCP's next try comes this long after the first, and then as long again as it has waited.
+const FIRST_RETRANSMISSION: i64 = 200 * MILLISECOND;
 /// A mount that has been in trouble for this long is due no more patience.
 const RECALL_TIMEOUT: i64 = 5 * SECOND;
 /// Time to elect, catch up and reconnect once a fault is healed.
@@ -16,9 +18,9 @@ const RECOVERY: i64 = 5 * SECOND;
 const FAILOVER: i64 = 10 * SECOND;
 
 #[derive(Default)]
-pub(super) struct Excuses {
-    pub servers: Vec<Span>,
-    pub store: Vec<Span>,
+pub(crate) struct Excuses {
+    pub(super) servers: Vec<Span>,
+    pub(super) store: Vec<Span>,
     /// Every time that a mount was killed, paused, cut off or far away.
     away: Vec<(Worker, Span)>,
     killed: Vec<(Worker, Span)>,
@@ -28,13 +30,32 @@ pub(super) struct Excuses {
     patience: Vec<(Worker, Span)>,
 }
 
+/// One mount's silences that follow each other closely.
+#[derive(Clone, Copy)]
+struct Silence {
+    from: Time,
+    to: Time,
+    /// Their sum, with each gap that is so short that TCP may have tried nothing in it.
+    length: i64,
+}
+
+impl Silence {
+    fn after(last: Option<Silence>, from: Time, to: Time) -> Silence {
+        let Some(last) = last.filter(|last| from - last.to < RECOVERY) else {
+            return Silence { from, to, length: to - from };
+        };
+        let to = to.max(last.to);
+        let counted_from = if from - last.to <= last.length + FIRST_RETRANSMISSION { last.to } else { from };
+        Silence { from: last.from, to, length: last.length + (to - counted_from) }
+    }
+}
+
 impl Excuses {
-    pub(super) fn new(faults: &[Fault]) -> Excuses {
+    pub(crate) fn new(faults: &[Fault]) -> Excuses {
         let mut excuses = Excuses::default();
         let mut faults: Vec<_> = faults.iter().collect();
         faults.sort_by_key(|fault| fault.start());
-        // Short silences that follow each other closely count as one long one.
-        let mut last_silence: FxHashMap<Worker, (Time, Time)> = FxHashMap::default();
+        let mut last_silence: FxHashMap<Worker, Silence> = FxHashMap::default();
         for fault in &faults {
             let (start, end) = (fault.start(), fault.end());
             let span = aftermath(start, end);
@@ -61,14 +82,10 @@ impl Excuses {
                     excuses
                         .patience
                         .push((worker, Span { from: start, to: end.min(start + RECALL_TIMEOUT) }));
-                    let silence = last_silence.entry(worker).or_insert((start, end));
-                    *silence = if start < silence.1 + RECOVERY {
-                        (silence.0, end.max(silence.1))
-                    } else {
-                        (start, end)
-                    };
-                    if silence.1 - silence.0 >= HARMLESS_SILENCE {
-                        excuses.evictable.push((worker, aftermath(silence.0, silence.1)));
+                    let silence = Silence::after(last_silence.get(&worker).copied(), start, end);
+                    last_silence.insert(worker, silence);
+                    if silence.length >= HARMLESS_SILENCE {
+                        excuses.evictable.push((worker, aftermath(silence.from, silence.to)));
                     }
                 }
                 _ => {}
@@ -95,11 +112,11 @@ impl Excuses {
         !self.servers.iter().chain(&self.store).chain(mounts).any(|span| span.meets(from, to))
     }
 
-    pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {
+    pub(crate) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.killed.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
     }
 
-    pub(super) fn may_be_evicted(&self, worker: Worker, from: Time, to: Time) -> bool {
+    pub(crate) fn may_be_evicted(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.evictable.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
     }
 }

@@ -33,7 +33,7 @@ mod whereabouts;
 
 use rayon::prelude::*;
 
-use self::excuses::Excuses;
+pub(crate) use self::excuses::Excuses;
 pub(crate) use self::history::History;
 use self::op::Op;
 use self::round::{MOST_STORIES, Round};

@@ -503,8 +503,22 @@ fn only_another_mounts_mapping_excuses_etxtbsy() {
     assert_eq!(broken(mapped(), B), HELD);
     assert_eq!(broken(mapped(), A2), [NothingFails]);
     assert_eq!(broken(created(), B), [NothingFails]);
-    let closed = mapped().ok(A, Call::Close { file: FILE, descriptor: 0 });
-    assert_eq!(broken(closed.at_second(20), B), [NothingFails]);
+    let closed = |harm| mapped().ok(A, Call::Close { file: FILE, descriptor: 0 }).fault(harm, None, 1.0);
+    assert_eq!(broken(closed(Harm::Servers).at_second(5), B), HELD);
+    assert_eq!(broken(closed(Harm::Nothing).at_second(5), B), [NothingFails]);
+    assert_eq!(broken(closed(Harm::Servers).at_second(20), B), [NothingFails]);
+    assert_eq!(broken(Script { faults: None, ..closed(Harm::Nothing) }.at_second(20), B), [NothingFails]);
+}
+
+#[test]
+fn short_silences_add_up_without_a_long_gap_between_them() {
+    let after_two = |seconds, second| {
+        let silence = |script: Script| script.fault(Harm::MountSilenced, Some(A), seconds);
+        silence(silence(Script::new()).at_second(second)).at_second(6).evicted(A).broken()
+    };
+    assert_eq!(after_two(0.1, 3), [NothingFails]);
+    assert_eq!(after_two(0.7, 4), HELD);
+    assert_eq!(after_two(0.5, 2), HELD);
 }
 
 #[test]
@@ -723,18 +737,24 @@ fn a_time_that_was_set_is_seen() {
 }
 
 #[test]
-fn einval_needs_a_new_parent_that_was_once_inside_the_directory() {
+fn einval_needs_a_new_parent_that_is_inside_the_directory() {
     let (outer, middle, inner) = (Ino(20), Ino(21), Ino(22));
     let inside = |dir| Entry { dir, name: Name::Hot(9) };
     let mkdir = |at, ino| Call::Create { at, kind: Kind::Directory, ino: Some(ino) };
-    let broken = |target| {
+    let broken = |moves: &[(Entry, Entry)], target| {
         let script = Script::new().ok(A, mkdir(at(0), outer)).ok(A, mkdir(inside(outer), middle));
         let (from, to) = (at(0), Entry { dir: target, name: Name::Hot(0) });
         let move_it = Call::Rename { from, to, ino: Some(outer), kind: Kind::Directory, replace: false };
-        script.ok(A, mkdir(inside(middle), inner)).fails(B, move_it, Errno::INVAL).broken()
+        let script = moves.iter().fold(script.ok(A, mkdir(inside(middle), inner)), |script, &(from, to)| {
+            script.ok(A, Call::Rename { from, to, ino: Some(middle), kind: Kind::Directory, replace: false })
+        });
+        script.syncs(A).fails(B, move_it, Errno::INVAL).broken()
     };
-    assert_eq!(broken(inner), HELD);
-    assert_eq!(broken(OTHER_DIR), [NothingFails]);
+    let (out, back) = ((inside(outer), at(1)), (at(1), inside(outer)));
+    assert_eq!(broken(&[], inner), HELD);
+    assert_eq!(broken(&[], OTHER_DIR), [NothingFails]);
+    assert_eq!(broken(&[out], inner), [NothingFails]);
+    assert_eq!(broken(&[out, back], inner), HELD);
 }
 
 #[test]

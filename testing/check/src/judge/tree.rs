@@ -41,13 +41,19 @@ impl Tree {
         self.0.iter().filter(move |(_, names)| names.iter().any(|(name, _)| *name == at)).map(|(ino, _)| *ino)
     }
 
-    /// Whether some chain of parents, each from any time up to `by`, leads from `ino` to `ancestor`.
-    pub(super) fn was_ever_within(&self, ino: Ino, ancestor: Ino, by: Time) -> bool {
+    /// Whether some chain of names, each from a time up to `by`, leads from `ino` to `ancestor`. None counts that its inode `has_left`.
+    pub(super) fn may_be_within(
+        &self,
+        ino: Ino,
+        ancestor: Ino,
+        by: Time,
+        has_left: impl Fn(Ino, Entry) -> bool,
+    ) -> bool {
         let mut found = vec![ino];
         let mut next = 0;
         while let Some(&child) = found.get(next) {
             for at in self.names(child, by) {
-                if !found.contains(&at.dir) {
+                if !found.contains(&at.dir) && !has_left(child, at) {
                     found.push(at.dir);
                 }
             }

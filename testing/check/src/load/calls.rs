@@ -292,11 +292,11 @@ impl Calls {
     /// Maps the first cell, if that is saved in one piece and the mount allows stores. The file must have it already.
     pub(super) fn map(&mut self, file: &Open) -> Answer<Mapping> {
         let size = cell_size(file.ino);
-        let map = || Mapping::new(&file.fd, size, ProtFlags::READ | ProtFlags::WRITE).ok();
-        let (times, mapping) = self.timed(|| (size <= PAGE_BYTES).then(map).flatten());
-        mapping.map_or(Ok(None), |mapping| {
-            self.note(file.round, times, Call::Map { file: file.ino }, Ok(mapping))
-        })
+        let map = || Mapping::new(&file.fd, size, ProtFlags::READ | ProtFlags::WRITE);
+        match self.timed(|| (size <= PAGE_BYTES).then(map)) {
+            (_, None | Some(Err(Errno::NODEV))) => Ok(None),
+            (times, Some(mapping)) => self.note(file.round, times, Call::Map { file: file.ino }, mapping),
+        }
     }
 
     /// A write of that cell, as far as the judge is concerned.
@@ -337,7 +337,7 @@ impl Calls {
     pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
         let (size, tries_mapping) = (cell_size(file.ino), self.count.is_multiple_of(MAPPED_READS));
         let (times, (is_refused, bytes)) =
-            self.timed(|| match tries_mapping.then(|| map_all(file)).flatten().map(|it| it.load()) {
+            self.timed(|| match tries_mapping.then(|| map_all(file)).flatten().map(|it| it.ok()?.load()) {
                 Some(Some(bytes)) => (false, Ok(bytes)),
                 loaded => (loaded.is_some(), read_all(&file.fd, CELLS * size)),
             });
@@ -451,8 +451,8 @@ fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u
     Ok(bytes)
 }
 
-/// `None` if the file is empty, or that is refused in any way, so that a `read` can say why.
-fn map_all(file: &Open) -> Option<Mapping> {
+/// `None` if the file is empty or can't be opened again, or the mount has no shared mappings.
+fn map_all(file: &Open) -> Option<rustix::io::Result<Mapping>> {
     let reader = match file.reader.get() {
         Some(reader) => reader,
         None => {
@@ -462,7 +462,9 @@ fn map_all(file: &Open) -> Option<Mapping> {
         }
     };
     let size = fs::fstat(reader).ok()?.st_size as usize;
-    Mapping::new(reader, size, ProtFlags::READ).ok()
+    (size > 0)
+        .then(|| Mapping::new(reader, size, ProtFlags::READ))
+        .filter(|it| !matches!(it, Err(Errno::NODEV)))
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
@@ -493,7 +495,7 @@ mod tests {
         fs::fcntl_lock(&file.fd, FlockOperation::LockExclusive).unwrap();
         assert!(is_locked());
 
-        assert_eq!(map_all(&file).unwrap().load().unwrap(), b"cells");
+        assert_eq!(map_all(&file).unwrap().unwrap().load().unwrap(), b"cells");
         assert!(is_locked());
     }
 }
