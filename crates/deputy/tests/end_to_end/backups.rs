@@ -172,16 +172,31 @@ fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted(
     assert!(fail(&mut cluster.command("fsck")).contains("/late"));
 }
 
-/// Runs the lines of the guide that begin with `first`, for each server where they name one.
+const BACK_UP: &str = "mkdir /backup/K";
+const PUT_BACK: &str = "cp -a /backup/K";
+
+fn restore_by_the_guide(cluster: &TestCluster) {
+    follow_the_guide(cluster, "mkdir /aside");
+    follow_the_guide(cluster, PUT_BACK);
+}
+
 fn follow_the_guide(cluster: &TestCluster, first: &str) {
+    steps_of_the_guide(cluster, first).iter().for_each(|step| drop(bash(cluster.layout.root(), step)));
+}
+
+/// The lines that begin with `first`, as scripts that run them for each server where they name one.
+fn steps_of_the_guide(cluster: &TestCluster, first: &str) -> Vec<String> {
+    let id = format!("/{}", cluster.description().id);
     let guide = include_str!("../../../../docs/OPERATIONS.md");
     let lines = guide.lines().skip_while(|line| !line.starts_with(&format!("    {first}")));
     let steps = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
     assert!(!steps.is_empty());
-    for step in steps {
+    let script = |step: &str| {
         let places = [
             ("/var/lib/deputy/K", "server-$K"),
-            ("/backup/K", "/backup/$K"),
+            ("/K", "/$K"),
+            ("/ID", &id),
+            (" /aside", " aside"),
             (" /backup", " backup"),
             (" /trial", " trial"),
             ("/srv/", ""),
@@ -190,25 +205,57 @@ fn follow_the_guide(cluster: &TestCluster, first: &str) {
         let step = places.iter().fold(step.to_owned(), |step, (from, to)| step.replace(from, to));
         assert!(!step.contains(" /"), "{step}");
         let servers = if step.contains("$K") { "0 1 2" } else { "any" };
-        bash(cluster.layout.root(), &format!("for K in {servers}; do {step}\ndone"));
-    }
+        format!("for K in {servers}; do {{ {step}\n}} || exit; done")
+    };
+    steps.into_iter().map(script).collect()
 }
 
 /// A cluster that has been backed up with the file `early`, and has started again.
 fn backed_up() -> TestCluster {
+    backed_up_after(":")
+}
+
+fn backed_up_after(script: &str) -> TestCluster {
     let cluster = TestCluster::empty();
     succeed(cluster.up_command().args("--mounts 2 --shards 1 --small-write-bytes 0".split(' ')));
-    bash(cluster.layout.root(), &format!("echo early >mnt0/early; {DEPUTY} down .; mkdir backup"));
-    follow_the_guide(&cluster, "cp -aT /var/lib/deputy/K");
+    bash(cluster.layout.root(), &format!("echo early >mnt0/early; {DEPUTY} down .; mkdir backup; {script}"));
+    follow_the_guide(&cluster, BACK_UP);
     cluster.revive();
     cluster
+}
+
+#[test]
+fn the_guides_backup_follows_links_and_its_restore_spares_another_cluster_in_the_store() {
+    let cluster = backed_up_after(
+        "for it in store/* store server-0; do mv $it moved-${it##*/}; ln -s $PWD/moved-${it##*/} $it; done",
+    );
+    let root = cluster.layout.root();
+    bash(
+        root,
+        &format!("echo late >mnt0/late; {DEPUTY} down .; mkdir store/other; echo theirs >store/other/pack"),
+    );
+    restore_by_the_guide(&cluster);
+    bash(root, "rm -r aside backup");
+    cluster.revive();
+    assert_eq!(bash(root, "cat mnt1/* store/other/pack"), "early\ntheirs\n");
+}
+
+#[test]
+fn the_guides_backup_is_not_merged_into_an_earlier_one() {
+    let cluster = backed_up();
+    let root = cluster.layout.root();
+    bash(root, &format!("echo late >mnt0/late; {DEPUTY} down .; cp -a backup first"));
+    for copy in &steps_of_the_guide(&cluster, BACK_UP)[..2] {
+        fail(Command::new("bash").args(["-c", copy]).current_dir(root));
+    }
+    bash(root, "diff -r first backup");
 }
 
 #[test]
 fn a_backup_that_is_tried_as_the_guide_says_serves_and_leaves_the_live_cluster_alone() {
     let cluster = backed_up();
     let root = cluster.layout.root();
-    follow_the_guide(&cluster, "cp -aT /backup /trial");
+    follow_the_guide(&cluster, "mkdir /trial");
     let store = deputy_cluster::Store::Directory { path: root.join("trial/store") };
     let trial = Cluster { store, ..Cluster::load(&root.join("trial/cluster.toml")).unwrap() };
     start_elsewhere(&cluster, trial, "trial/cluster.toml", "trial/");
@@ -231,7 +278,7 @@ fn a_mount_that_outlives_a_restore_of_disks_and_store_fails_until_it_is_mounted_
     let packs = || bash(root, "cd store/*/0; grep -lE 'lost|new' *");
     let (lost, lost_packs) = (File::open(cluster.mount(1).join("lost")).unwrap(), packs());
     cluster.kill(&[cluster.servers(), vec![Mount(0)]].concat());
-    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    restore_by_the_guide(&cluster);
     succeed(cluster.up_command().arg("--no-wait"));
 
     let said = || String::from_utf8(loss(&cluster.mount(1)).output().unwrap().stdout).unwrap();
@@ -255,7 +302,7 @@ fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() 
     admit(&cluster, "replace-server 2", 3);
     await_new_stamps(&cluster);
     bash(root, &format!("{DEPUTY} down .; cp cluster.toml later.toml"));
-    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    restore_by_the_guide(&cluster);
     start(&cluster, &[0, 1, 2]);
     cluster.start(Server(3), server(&cluster, 3, "later.toml", "server-"));
     eventually("it knows", || {
@@ -280,8 +327,8 @@ fn a_server_that_is_frozen_through_a_restore_of_the_others_and_the_store_takes_n
         status_of(&cluster, "later.toml").contains("deputy-store is missing")
     });
     cluster.pause(&[Server(3)]);
-    bash(root, "mkdir store");
-    follow_the_guide(&cluster, "rm -rf /var/lib/deputy/K");
+    bash(root, "mkdir store; rm -r server-[012]/*");
+    follow_the_guide(&cluster, PUT_BACK);
     start(&cluster, &[0, 1, 2]);
     eventually("the shards serve", || cluster.status()["available"] == true);
     cluster.resume(&[Server(3)]);
