@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use deputy_cluster::{Cluster, ClusterOption, Server};
 use deputy_net::{Addresses, Authority, Role, Roster};
 use deputy_proto::{ServerId, ShardId};
@@ -26,6 +26,10 @@ pub(crate) struct Change {
     /// The one that this change began from, or has announced since. A greater one ends it.
     roster: Roster,
     has_announced: bool,
+    /// Whether the servers have been seen to have no greater roster since the last announcement.
+    is_confirmed: bool,
+    /// The server that it has added to the description.
+    newcomer: Option<Server>,
     /// The operator means shards to have fewer replicas than they do, if the description says so.
     may_drop_replicas: bool,
     /// The highest id that any server has had.
@@ -56,6 +60,8 @@ impl Change {
             admin,
             roster,
             has_announced: false,
+            is_confirmed: true,
+            newcomer: None,
             may_drop_replicas,
             last_id,
             said: String::new(),
@@ -95,6 +101,7 @@ impl Change {
     pub(crate) fn admit(&mut self, server: Server) -> anyhow::Result<()> {
         let (id, address) = (server.id, server.address.clone());
         if self.cluster.server(id).is_none() {
+            self.newcomer = Some(server.clone());
             self.cluster.servers.push(server);
             self.cluster.validate()?;
         }
@@ -220,11 +227,28 @@ impl Change {
         if let Some(restated) = statuses.roster().filter(|newest| newest.restates(&self.roster)) {
             self.roster = self.roster.clone().max(restated.clone());
         }
-        ensure!(
-            statuses.roster().is_none_or(|newest| *newest <= self.roster),
-            "someone else has changed the cluster's servers; run this again once they have finished"
-        );
+        if let Some(winner) = statuses.roster().filter(|newest| **newest > self.roster) {
+            self.withdraw_newcomer(winner)?;
+            bail!("someone else has changed the cluster's servers; run this again once they have finished");
+        }
+        // A change that began at the same moment, and has lost, may have saved the same file.
+        if !std::mem::replace(&mut self.is_confirmed, true) {
+            self.cluster.save(&self.path)?;
+        }
         Ok(statuses)
+    }
+
+    /// Takes this change's newcomer out of the description, unless `winner` has it too. Its id may now be another server's.
+    fn withdraw_newcomer(&self, winner: &Roster) -> anyhow::Result<()> {
+        let has_lost = |it: &&Server| winner.addresses.get(&it.id) != Some(&it.address.to_string());
+        let mut saved = Cluster::load(&self.path)?;
+        if let Some(newcomer) =
+            self.newcomer.as_ref().filter(has_lost).filter(|it| saved.servers.contains(it))
+        {
+            saved.servers.retain(|server| server != newcomer);
+            saved.save(&self.path)?;
+        }
+        Ok(())
     }
 
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
@@ -233,8 +257,13 @@ impl Change {
         self.cluster.save(&self.path)?;
         let addresses: Addresses =
             self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
-        self.roster = Roster { generation: self.roster.generation + 1, addresses, last_id: self.last_id };
-        self.has_announced = true;
+        self.roster = Roster {
+            generation: self.roster.generation + 1,
+            addresses,
+            last_id: self.last_id,
+            author: fastrand::u64(1..),
+        };
+        (self.has_announced, self.is_confirmed) = (true, false);
         let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
         ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))
     }

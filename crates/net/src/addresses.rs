@@ -24,6 +24,9 @@ pub struct Roster {
     pub addresses: Addresses,
     /// The highest id that any server has had. Each newcomer gets a higher one, so no server past it has been removed.
     pub last_id: ServerId,
+    /// A random number from the command that announced it, so that two commands never take one roster for their own.
+    #[serde(default)]
+    pub author: u64,
 }
 
 impl Roster {
@@ -37,7 +40,7 @@ impl Roster {
 
     /// Whether only overrides have come since `earlier`, and have changed no server.
     pub fn restates(&self, earlier: &Roster) -> bool {
-        self.addresses == earlier.addresses
+        (&self.addresses, self.author) == (&earlier.addresses, earlier.author)
             && self.generation.abs_diff(earlier.generation).is_multiple_of(Self::GENERATIONS_PER_OVERRIDE)
     }
 }

@@ -24,6 +24,7 @@ pub(crate) struct Peers {
 }
 
 struct Senders {
+    address: String,
     urgent: Sender,
     bulk: Sender,
 }
@@ -36,12 +37,14 @@ impl Peers {
     /// Keeps links to exactly these servers, and tells them `roster` now and whenever a link is made.
     pub(crate) fn connect(&self, addresses: &Addresses, roster: &Roster) {
         let mut senders = self.senders.write().unwrap();
-        senders.retain(|peer, _| addresses.contains_key(peer));
+        senders.retain(|peer, senders| addresses.get(peer) == Some(&senders.address));
         for (&peer, address) in addresses {
             let sender = |name| Sender::start(name, peer, address, &self.credentials, &self.counters);
-            let senders = senders
-                .entry(peer)
-                .or_insert_with(|| Senders { urgent: sender("to"), bulk: sender("bulk-to") });
+            let senders = senders.entry(peer).or_insert_with(|| Senders {
+                address: address.clone(),
+                urgent: sender("to"),
+                bulk: sender("bulk-to"),
+            });
             senders.urgent.announce(roster);
         }
     }

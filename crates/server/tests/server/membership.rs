@@ -9,7 +9,8 @@ use std::time::{self, Duration};
 
 use deputy_admin::commands::servers::{self, AddArgs, Consent, Newcomer, RemoveArgs, ReplaceArgs};
 use deputy_admin::{AdminError, Call, Declined, LeaderCall};
-use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose};
+use deputy_cluster::Address;
+use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose, Roster};
 use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
 
 use crate::harness::{FIRST, PATIENCE, TestCluster, eventually};
@@ -205,7 +206,7 @@ fn replace(cluster: &mut TestCluster, old: u32, new: u32) {
     cluster.running.remove(&ServerId(old));
 }
 
-fn await_roster(cluster: &TestCluster, servers: [u32; 3]) {
+fn await_roster<const N: usize>(cluster: &TestCluster, servers: [u32; N]) {
     let has_it = || cluster.status(FIRST).roster.addresses.into_keys().eq(servers.map(ServerId));
     eventually("it has the roster", || has_it().then_some(()));
 }
@@ -312,6 +313,46 @@ fn a_change_that_another_has_overtaken_gives_up() {
     eventually("the first command ends", || first.is_finished().then_some(()));
     assert!(first.join().unwrap().unwrap_err().to_string().contains("someone else has changed"));
     assert!(placements(&cluster).iter().all(|it| !it.contains(&2)));
+}
+
+#[test]
+fn a_change_gives_up_for_another_that_has_announced_the_same_servers_at_the_same_moment() {
+    let cluster = TestCluster::start(3, 1);
+    let address = cluster.free_address();
+    overtake_the_addition_of(&cluster, address.clone(), &address);
+    assert_eq!(cluster.option.load().unwrap().servers.len(), 4);
+}
+
+#[test]
+fn of_two_newcomers_that_are_given_one_id_the_winner_joins() {
+    let mut cluster = TestCluster::start(3, SHARDS);
+    let mut addresses = [cluster.free_address(), cluster.free_address()];
+    addresses.sort_by_key(|address| address.to_string());
+    let [losers, winners] = addresses;
+    overtake_the_addition_of(&cluster, losers, &winners);
+    assert_eq!(cluster.option.load().unwrap().servers.len(), 3);
+    let adding = begin_to_add(&cluster, winners);
+    eventually("it is described", || cluster.option.load().unwrap().server(ServerId(3)).map(drop));
+    cluster.restart(ServerId(3));
+    eventually("it has joined", || adding.is_finished().then_some(()));
+    adding.join().unwrap().unwrap();
+    assert!(placements(&cluster).iter().any(|it| it.contains(&3)));
+}
+
+fn begin_to_add(cluster: &TestCluster, address: Address) -> JoinHandle<anyhow::Result<()>> {
+    let (option, newcomer) = (cluster.option.clone(), Newcomer { address, listen: None, metrics: None });
+    thread::spawn(|| servers::add(AddArgs { consent: Consent::default(), cluster: option, newcomer }))
+}
+
+/// Announces what a second `add-server` would that had begun at the same moment, and sees the first give up.
+fn overtake_the_addition_of(cluster: &TestCluster, first: Address, second: &Address) {
+    let adding = begin_to_add(cluster, first);
+    await_roster(cluster, [0, 1, 2, 3]);
+    let mut roster = Roster { author: u64::MAX, ..cluster.status(FIRST).roster };
+    roster.addresses.insert(ServerId(3), second.to_string());
+    cluster.admin().with_timeout(PATIENCE).call::<()>(FIRST, &Call::Adopt(roster)).unwrap();
+    eventually("the first command ends", || adding.is_finished().then_some(()));
+    assert!(adding.join().unwrap().unwrap_err().to_string().contains("someone else has changed"));
 }
 
 #[test]
