@@ -117,7 +117,7 @@ impl Health {
             }
         }
         for node in statuses.answers().filter_map(|server| server.refused_node.as_ref()) {
-            let advice = "Start it again with this cluster's cluster.toml, or raise the servers' limit (--max-connections)";
+            let advice = "Start it again with the servers' release and this cluster's cluster.toml, or raise the servers' limit (--max-connections)";
             health.report(format!("the servers refuse {node}"), None, advice);
         }
         health

@@ -117,7 +117,7 @@ impl Acceptor {
         let outcome = match outcome {
             Err(LinkError::Refused(refusal)) => {
                 self.shared.counters.refused(address, &refusal);
-                if let Refusal::OtherCluster { .. } | Refusal::Limit(_) = refusal
+                if let Refusal::OtherCluster { .. } | Refusal::Version { .. } | Refusal::Limit(_) = refusal
                     && let Some((role @ (Role::Client | Role::Server(_)), _)) = self.callers[slot].link.peer()
                     // A server that redials quickly meets a limit for a moment.
                     && (role == Role::Client || !matches!(refusal, Refusal::Limit(_)))

@@ -116,6 +116,7 @@ fn a_bad_greeting_is_refused_with_the_reason() {
         }
     };
     assert_eq!(verdict(&framed(b"deputy\x63\x00 and more")), Refusal::Version { theirs: 99, ours: VERSION });
+    assert!(cluster.status(FIRST).refused_node.unwrap().contains("version 99"));
     assert!(matches!(verdict(&framed(b"hello")), Refusal::Malformed(_)));
     assert!(matches!(verdict(&framed(&[0; 5000])), Refusal::Oversized { .. }));
 }
