@@ -31,6 +31,8 @@ pub struct Client {
     spreading: Spreading,
     reclaimer: Reclaimer,
     is_synchronous: bool,
+    /// How many calls go on for callers that were killed. A synchronous client shows their changes unsaved too.
+    abandoned_calls: usize,
     closes_late: bool,
     /// From when a renewal has all waiting calls retried, if ever.
     retries_all_from: Option<Instant>,
@@ -70,6 +72,7 @@ impl Client {
             spreading: Spreading::new(&config),
             reclaimer: Reclaimer::default(),
             is_synchronous: config.synchronous,
+            abandoned_calls: 0,
             closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
         }
@@ -114,6 +117,7 @@ impl Client {
     pub fn abandon(&mut self, now: Now, id: CallId) {
         self.base.rt.set_now(now);
         if self.calls.abandon(&mut self.base.rt, id) {
+            self.abandoned_calls += 1;
             self.base.rt.emit(Event::Done { id, result: Err(FsError::Interrupted) });
             self.resume_waiters();
         }
@@ -254,7 +258,8 @@ impl Client {
         let Base { sessions, handles, .. } = &self.base;
         let mut locks = handles.held_locks().at_stake(|shard| sessions[shard].lease_expires_at());
         Stakes {
-            has_unsaved_changes: !self.is_synchronous && sessions.has_unsaved_work(),
+            has_unsaved_changes: (!self.is_synchronous || self.abandoned_calls > 0)
+                && sessions.has_unsaved_work(),
             has_claims: handles.may_have_stores() || locks.next().is_some(),
             has_loss: self.losses.any(),
         }

@@ -69,6 +69,7 @@ impl Client {
 
     fn retry(&mut self, mut call: Box<PendingCall>) {
         if call.state().is_abandoned() && self.try_cancel(&call) {
+            self.abandoned_calls -= 1;
             return;
         }
         let result = match self.attempt(&mut call) {
@@ -78,8 +79,10 @@ impl Client {
             Err(OpError::WouldBlock(wait)) => return self.calls.sleep(&mut self.base.rt, call, wait),
         };
         if !call.state().is_abandoned() {
-            self.base.rt.emit(Event::Done { id: call.state().id(), result });
-        } else if let Some(handle) = result.ok().and_then(|done| done.opened_file()) {
+            return self.base.rt.emit(Event::Done { id: call.state().id(), result });
+        }
+        self.abandoned_calls -= 1;
+        if let Some(handle) = result.ok().and_then(|done| done.opened_file()) {
             self.base.writeback().close(handle);
         }
     }

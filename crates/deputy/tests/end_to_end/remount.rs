@@ -301,3 +301,21 @@ fn no_sync_reaches_the_bare_mount_point_while_a_dead_mount_is_replaced() {
     });
     assert_eq!(successes.into_inner(), 0);
 }
+
+#[test]
+fn a_synchronous_mount_that_crashes_with_a_killed_calls_change_unsaved_passes_a_loss_on() {
+    let cluster = TestCluster::up_uploading_all("--mounts 1 --shards 1 --sync");
+    let mount = cluster.mount(0);
+    bash(&mount, "mkdir p; touch p/part1");
+    without_store(&cluster, || {
+        let mut writer =
+            Command::new("sh").args(["-c", "echo 1 1<>p/part1"]).current_dir(&mount).spawn().unwrap();
+        eventually("its upload fails", || cluster.metric(MOUNT, "deputy_mount_store_retries_total") > 0.0);
+        writer.kill().unwrap();
+        writer.wait().unwrap();
+        assert_eq!(fs::read(mount.join("p/part1")).unwrap(), b"1\n");
+        cluster.kill(&[MOUNT]);
+    });
+    cluster.revive();
+    assert_follows_crash(&cluster, &mount);
+}
