@@ -20,6 +20,7 @@ pub mod format;
 mod hedge;
 mod http;
 mod key;
+mod lineage;
 mod listing;
 mod marks;
 mod notary;

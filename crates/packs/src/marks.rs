@@ -4,7 +4,7 @@
 //! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
 //! A slow listing may miss both. So before it deletes any, a server leaves an empty *sign* for good, which shows that it has some.
 //!
-//! The contents end with a server's signature. Those without count as damaged, unless nothing shows that the cluster has left format 7.
+//! The contents end with their [`Lineage`] and a server's signature. Those without count as damaged, unless nothing shows that the cluster has left format 7.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use futures_util::future::join_all;
 use crate::backend::{MARKS, pack_name};
 use crate::format::Layout;
 use crate::key::{Key, NewKey, nonce};
+use crate::lineage::Lineage;
 use crate::store::Objects;
 use crate::tries::Failure;
 use crate::whole::{self, Contents};
@@ -41,7 +42,7 @@ pub(crate) const NUMBERS: u64 = 1 << 30;
 pub struct MarksName {
     server: ServerId,
     number: u64,
-    /// The number alone would not do: the write that a dead process has left under way is in no listing.
+    /// Each process has its own. The number alone would not do: the write that a dead process has left under way is in no listing.
     random: SessionId,
 }
 
@@ -114,13 +115,48 @@ impl Objects {
         self.put(NewKey::first(name.pack()), vec![Bytes::new()]).await.map(drop)
     }
 
-    /// Takes them off, and empties the objects that don't count.
+    /// Whether some marks come after those called `earlier`, and were written in the knowledge of those.
+    pub(crate) async fn has_successor_of(&self, earlier: MarksName) -> Result<bool, StoreError> {
+        for _ in 0..MAX_LISTINGS {
+            let names =
+                self.list(MARKS).await?.objects.into_iter().filter_map(|(key, _)| MarksName::of(key.pack));
+            let later =
+                Vec::from_iter(names.filter(|&it| !it.is_sign() && (it == earlier || it.outdoes(earlier))));
+            if later.is_empty() || later.iter().any(|it| it.random == earlier.random) {
+                return Ok(!later.is_empty());
+            }
+            let read = join_all(later.into_iter().map(|name| self.lineage_in(name))).await;
+            let known = Vec::from_iter(read.iter().flatten().flatten());
+            if known.iter().any(|it| it.allows(earlier.number, earlier.random)) {
+                return Ok(true);
+            }
+            match read.iter().find_map(|it| it.as_ref().err()) {
+                Some(Failure::Store(error)) => return Err(error.clone()),
+                Some(_) => {}
+                // Damaged ones have only their numbers to show.
+                None => return Ok(known.is_empty()),
+            }
+        }
+        Err(self.error("it does not have the marks that it lists"))
+    }
+
+    /// `None` if those marks are damaged or unsigned.
+    async fn lineage_in(&self, name: MarksName) -> Result<Option<Lineage>, Failure> {
+        let key = Key::first(name.pack());
+        let bytes = match Contents::of_try(self, key, MAX_BYTES).await {
+            Err(Failure::Damaged(_)) => None,
+            contents => contents.map(|it| it.slice(0, it.len()))?,
+        };
+        Ok(bytes.and_then(|bytes| Some(Lineage::at_end_of(self.notary(key)?.verify(&bytes)?)?.0)))
+    }
+
+    /// Takes them off with the lineages, and empties the objects that don't count.
     fn check_signatures(&self, objects: &mut [MarksObject]) {
         let (mut unsigned, mut must_be_signed) = (Vec::new(), self.expected.stamp.lock().is_some());
         for (name, bytes) in objects {
             let (Ok(bytes), Some(notary)) = (bytes, self.notary(Key::first(name.pack()))) else { continue };
-            match notary.verify(bytes).map(<[u8]>::len) {
-                Some(len) => {
+            match notary.verify(bytes).and_then(Lineage::at_end_of) {
+                Some((_, len)) => {
                     bytes.truncate(len);
                     must_be_signed = true;
                 }
@@ -198,9 +234,16 @@ pub struct MarksWriter {
     server: ServerId,
     /// The highest that has been tried or read.
     number: u64,
+    random: SessionId,
+    /// From the first write on.
+    lineage: Option<Lineage>,
     confirmed: Option<MarksName>,
     /// The next write has all that these have.
     read: BTreeSet<MarksName>,
+    /// Those that were there before the first write.
+    inherited: BTreeSet<MarksName>,
+    /// Those of the last reading that were not damaged.
+    whole: BTreeSet<MarksName>,
     /// The writes since the confirmed one, the latest first. They may have landed.
     failed: VecDeque<MarksName>,
     has_sign: bool,
@@ -212,8 +255,12 @@ impl MarksWriter {
             store,
             server,
             number: 0,
+            random: SessionId((nonce() as u32).max(TICKETS.0 + 1)),
+            lineage: None,
             confirmed: None,
             read: BTreeSet::new(),
+            inherited: BTreeSet::new(),
+            whole: BTreeSet::new(),
             failed: VecDeque::new(),
             has_sign: false,
         }
@@ -224,18 +271,49 @@ impl MarksWriter {
         let own = || objects.iter().filter(|(name, _)| name.server == self.server);
         self.number = own().map(|(name, _)| name.number).fold(self.number, u64::max);
         self.read = own().filter(|(_, bytes)| bytes.is_ok()).map(|(name, _)| *name).collect();
+        if self.confirmed.is_none() {
+            self.inherited.clone_from(&self.read);
+        }
+        // Any other may be a twin's stamp. Without that it would take the store to be away, and never read that it must stop.
+        self.read.retain(|it| it.random == self.random || self.inherited.contains(it));
+        self.whole = own().filter(|it| it.1.as_ref().is_ok_and(|it| !it.is_empty())).map(|it| it.0).collect();
         // A store may keep every write, and confirm none.
         let landed = self.failed.iter().copied().filter(|it| self.read.contains(it));
         _ = self.store.delete_marks(landed.skip(1));
     }
 
+    /// It goes on from this server's stamp, even if a listing lacks that, or has a later write of a process before.
+    fn inherit(&mut self) -> Result<Lineage, StoreError> {
+        let objects = &self.store.objects;
+        let stamp = match *objects.expected.stamp.lock() {
+            Some(Stamp::Marks(pack)) => MarksName::of(pack).filter(|it| it.server == self.server),
+            _ => None,
+        };
+        self.number = self.number.max(stamp.map_or(0, |it| it.number));
+        let mut names = Vec::from_iter(self.read.iter().copied().chain(stamp));
+        names.sort_by_key(|&name| (stamp.is_some_and(|it| it.random == name.random), name));
+        for name in names.into_iter().rev() {
+            match self.store.runtime().block_on(objects.in_time(objects.lineage_in(name)))? {
+                Ok(Some(lineage)) => return Ok(lineage),
+                Err(Failure::Store(error)) if self.whole.contains(&name) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(Lineage::default())
+    }
+
     pub fn write(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {
+        let (mut lineage, random) = (
+            self.lineage.take().filter(|_| self.confirmed.is_some()).map_or_else(|| self.inherit(), Ok)?,
+            self.random,
+        );
         self.number = (self.number + 1) % NUMBERS;
-        let random = SessionId((nonce() as u32).max(TICKETS.0 + 1));
+        lineage.add(self.number, random);
+        let signed = [&bytes[..], &self.lineage.insert(lineage).trailer()].concat();
         let (name, objects) =
             (MarksName { server: self.server, number: self.number, random }, &self.store.objects);
-        let signature = objects.notary(Key::first(name.pack())).map(|it| it.sign(&bytes).to_vec());
-        let parts = vec![bytes, signature.unwrap_or_default().into()];
+        let signature = objects.notary(Key::first(name.pack())).map(|it| it.sign(&signed).to_vec());
+        let parts = signature.map_or(vec![bytes], |signature| vec![signed.into(), signature.into()]);
         let write = objects.in_time(whole::write(objects, NewKey::first(name.pack()), parts));
         if let Err(error) = self.store.runtime().block_on(write).flatten() {
             self.failed.push_front(name);

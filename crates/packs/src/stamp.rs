@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use deputy_proto::Stamp;
 use futures_util::future::try_join_all;
 
-use crate::backend::MARKS;
 use crate::key::Key;
 use crate::store::{ExpectedStamp, Objects};
 use crate::{MarksName, Store, StoreError};
@@ -33,9 +32,7 @@ impl Objects {
             return Ok(true);
         }
         let Some(wanted) = MarksName::of(pack) else { return Ok(false) };
-        let listed = self.list(MARKS).await?.objects;
-        let mut names = listed.iter().filter_map(|(key, _)| MarksName::of(key.pack));
-        Ok(names.any(|name| name.server() == wanted.server() && name >= wanted && !name.is_sign()))
+        self.has_successor_of(wanted).await
     }
 
     fn gone_back(&self) -> StoreError {

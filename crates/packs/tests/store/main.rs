@@ -12,6 +12,7 @@ mod reading;
 mod relay;
 mod sharing;
 mod site;
+mod stamps;
 mod tries;
 mod unreadable;
 
