@@ -5,7 +5,7 @@
 
 **Cause.** Only the marker was checked, and a copy has that. Servers did see that their marks had gone, and wrote them again, which erased the evidence. `status` counted only failed writes.
 
-**Fix.** A server's last marks are its *stamp*. It keeps that on its disk, and tells its peers and clients. A store has the stamp if it has that object, or lists a later one of that server. So a late listing does no harm, and an error is only an outage.
+**Fix.** A server's last marks are its *stamp*. It keeps that on its disk, and tells its peers and clients. A store has the stamp if it has that object, or a later one that [descends from it](bug-abandoned-store-is-ahead.md). So a late listing does no harm, and an error is only an outage.
 Every write to the store checks the stamp, and so does a read before it takes a pack for missing. Until a server has written, the count of spent tickets stands in, since a cold start raises that first.
 
 A server whose store lacks its own stamp, or most of its peers', treats it as away, and writes nothing there. That ends when the right store is back, or with `deputy accept-store`. `status` reports it, and failed readings too. The guide's move syncs both disks.
