@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, Weak};
-use std::thread::sleep;
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
@@ -23,7 +23,7 @@ use tracing::{debug, warn};
 use crate::stamps::Stamps;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// What was saved in about this long before every disk went back in time leaves no trace in the store.
+/// What was saved in about this long before every server crashed leaves no trace in the store.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// How soon servers that an override has passed over find that out, if they reach only the store.
 const READ_INTERVAL: Duration = Duration::from_secs(10);
@@ -77,6 +77,10 @@ impl Record {
         for (shard, mark) in marks {
             self.shards.insert(shard, self.of(shard).join(mark));
         }
+    }
+
+    fn has_news_for(&self, stored: &Record) -> bool {
+        self.shards.iter().any(|(shard, mark)| mark.has_served() && *mark != stored.of(*shard))
     }
 }
 
@@ -392,6 +396,35 @@ impl Marks {
         }
     }
 
+    /// Tells the store all that the `replicas` have applied, for a server that answers no more clients.
+    pub(crate) fn finish(self: Arc<Marks>, replicas: &[Handle<Shard>], patience: Duration) {
+        // A replica's status may be a tick behind what it has confirmed.
+        let (tell, told) = mpsc::channel();
+        for (shard, replica) in (0..).map(ShardId).zip(replicas) {
+            if replica.status().role != Role::Loading {
+                let tell = tell.clone();
+                replica.with(move |replica| _ = tell.send(replica.mark().map(|mark| (shard, mark))));
+            }
+        }
+        drop(tell);
+        let (done, outcome) = mpsc::channel();
+        let write = move || done.send(self.write_news(told.iter().flatten().collect()));
+        _ = thread::Builder::new().name("last-marks".into()).spawn(write);
+        if outcome.recv_timeout(patience) != Ok(Ok(())) {
+            warn!("the object store has not taken this server's last marks");
+        }
+    }
+
+    fn write_news(&self, marks: Vec<(ShardId, Mark)>) -> Result<(), StoreError> {
+        if !self.knows_own_object.load(Relaxed) {
+            return Ok(());
+        }
+        let stored = self.stored.lock().unwrap().clone();
+        let mut new = stored.clone();
+        new.add(marks);
+        if new.has_news_for(&stored) { self.write(|record| record.add(new.shards)) } else { Ok(()) }
+    }
+
     fn exchange(
         &self,
         replicas: &[Handle<Shard>],
@@ -438,10 +471,9 @@ impl Marks {
             let added = self.add_ticket(&new).inspect_err(|error| debug!(%error, "cannot write a ticket"));
             *stock_at = Instant::now() + added.map_or(READ_INTERVAL, |()| Duration::ZERO);
         }
-        let is_news = |(shard, mark): (&ShardId, &Mark)| mark.has_served() && *mark != stored.of(*shard);
         let has_new_era = new.shards.iter().any(|(shard, mark)| mark.era > stored.of(*shard).era);
         let is_due = has_new_era || *write_at <= Instant::now();
-        if new.shards.iter().any(is_news) && is_due && self.knows_own_object.load(Relaxed) {
+        if new.has_news_for(&stored) && is_due && self.knows_own_object.load(Relaxed) {
             *write_at = Instant::now() + WRITE_INTERVAL;
             let written = self.write(|record| record.add(new.shards.clone()));
             written.inspect_err(|error| debug!(%error, "cannot write the marks"))?;

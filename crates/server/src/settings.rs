@@ -26,6 +26,8 @@ pub struct Settings {
     pub limits: Limits,
     /// About how often the replicas of a small shard are compared.
     pub compare_interval: Duration,
+    /// How long a stop waits for the store to take the last marks.
+    pub stop_patience: Duration,
 }
 
 impl Settings {
@@ -42,6 +44,7 @@ impl Settings {
             release_free_memory: || (),
             limits: Limits::default(),
             compare_interval: Duration::from_secs(600),
+            stop_patience: Duration::from_secs(3),
         }
     }
 

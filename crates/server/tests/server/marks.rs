@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_admin::commands::overrule;
 use deputy_net::Credentials;
 use deputy_packs::{MarksWriter, Store};
-use deputy_proto::{ServerId, ShardId, encode};
+use deputy_proto::{Ino, ServerId, ShardId, encode};
 use deputy_replica::{Mark, Position, Role, Waiting};
 use deputy_server::Server;
 
 use crate::harness::{FIRST, ROOT_SHARD, TestCluster, eventually};
+use crate::wire::Writer;
 
 fn await_leader(cluster: &TestCluster, shard: ShardId) {
     let leads = |id: &ServerId| cluster.status(*id).shards[usize::from(shard.0)].replica.role == Role::Leader;
@@ -157,4 +159,27 @@ fn a_short_store_lease_has_the_store_read_more_often_than_every_ten_seconds() {
         (0..2).for_each(|_| await_reading());
         (began.elapsed() < Duration::from_secs(8)).then_some(())
     });
+}
+
+/// Marks have just been written, so the next are not due before the stop.
+#[test]
+fn a_disk_from_the_last_moment_before_a_clean_stop_waits_for_what_was_saved_since() {
+    let mut cluster = TestCluster::start(1, 1);
+    let (disk, mut writer) = (cluster.settings(FIRST).data, Writer::open(&cluster));
+    let (backup, store) = (disk.with_extension("backup"), Store::open(&cluster.description).unwrap());
+    let newest = || store.marks(ServerId(9)).unwrap().pop().map(|(name, _)| name);
+    let before = newest();
+    writer.mkdir(Ino::ROOT, "backed up");
+    eventually("it has written marks", || (newest() != before).then_some(()));
+    assert!(Command::new("cp").arg("-aT").args([&disk, &backup]).status().unwrap().success());
+    writer.mkdir(Ino::ROOT, "saved since");
+    cluster.stop(FIRST);
+
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(backup, disk)).unwrap();
+    cluster.restart(FIRST);
+    let replica = eventually("it has made up its mind", || {
+        Some(cluster.status(FIRST).shards[0].replica.clone())
+            .filter(|it| it.role == Role::Leader || matches!(it.waiting, Some(Waiting::Lost { .. })))
+    });
+    assert_eq!(replica.role, Role::Recovering);
 }
