@@ -12,6 +12,7 @@ use deputy_admin::{AdminError, Call, Declined, LeaderCall};
 use deputy_cluster::Address;
 use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose, Roster};
 use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
+use deputy_server::Server;
 
 use crate::harness::{FIRST, PATIENCE, TestCluster, eventually};
 
@@ -393,4 +394,22 @@ fn a_description_with_fewer_replicas_erases_none_without_consent() {
     assert_eq!(placed(), 3);
     remove(true).unwrap();
     assert_eq!(placed(), 1);
+}
+
+/// It would call the newcomer at the address on its disk, which is that of a live server.
+#[test]
+fn a_copy_at_other_addresses_does_not_start_unless_its_description_lists_every_server() {
+    let mut cluster = TestCluster::start(3, 1);
+    replace(&mut cluster, 2, 3);
+    let file = cluster.settings(FIRST).data.join("roster.json");
+    eventually("it is saved", || fs::read_to_string(&file).ok().filter(|text| text.contains("\"3\":")));
+    cluster.stop(FIRST);
+    let start_elsewhere = |mut description: deputy_cluster::Cluster| {
+        description.servers.iter_mut().for_each(|server| server.address = cluster.free_address());
+        Server::start(&description, cluster.settings(FIRST)).map(drop)
+    };
+    let complaint = start_elsewhere(cluster.description.clone()).unwrap_err().to_string();
+    assert!(complaint.contains("does not list server 3"), "{complaint}");
+    start_elsewhere(cluster.option.load().unwrap()).unwrap();
+    cluster.restart(FIRST);
 }
