@@ -139,7 +139,7 @@ pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<I
         let is_short = shards.iter().any(|shard| shard.status.lock().is_disk_short);
         if has_garbage && live.is_some_and(|live| log.is_cramped(live)) {
             has_garbage = false;
-            log.compact();
+            log.compact().unwrap_or_else(|error| error.stop());
         } else if is_trimmed || live.is_some_and(|live| log.is_crowded(live, is_short)) {
             log.purge().unwrap_or_else(|error| error.stop());
         }

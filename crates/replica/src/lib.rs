@@ -75,7 +75,7 @@ pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
 pub use message::PeerMessage;
 pub use overriding::{Choice, Order, Override, Refusal, Servers, Survey};
-pub use panics::is_panic_contained;
+pub use panics::{contain, is_panic_contained};
 pub use placement::{initial_placement, rebalance};
 pub use replica::{Action, PlaceError, Replica};
 pub use shard::ShardInput;

@@ -7,13 +7,13 @@ thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Whether a panic on this thread would now stop only a replica.
+/// Whether a panic on this thread would now be caught by [`contain`].
 pub fn is_panic_contained() -> bool {
     IS_CONTAINED.get()
 }
 
 /// An error has the panic's message. Whatever `work` was changing must then be thrown away.
-pub(crate) fn contain<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     IS_CONTAINED.set(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));
     IS_CONTAINED.set(false);

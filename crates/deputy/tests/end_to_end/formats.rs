@@ -180,3 +180,18 @@ fn collects_its_packs(cluster: TestCluster) {
     bash(&cluster.mount(0), "rm -r ./*; sync -f .");
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
 }
+
+/// It names no cluster, and is ahead of every log of this one.
+#[test]
+fn another_clusters_checkpoint_of_an_old_format_replaces_no_shard() {
+    for archive in ["6.tar.xz", "7.tar.xz"] {
+        let (cluster, other) = (TestCluster::up("--servers 3 --shards 2 --mounts 0"), recorded(archive));
+        cluster.kill(&cluster.layout.started_nodes());
+        let [ours, theirs] = [&cluster, &other].map(|it| it.layout.disk(0).join("checkpoints/0"));
+        fs::copy(theirs, ours).unwrap();
+        cluster.revive();
+        let report = cluster.command("fsck --quick").output().unwrap().stdout;
+        let report = String::from_utf8_lossy(&report);
+        assert!(report.contains("Checked 1 inodes, 0 entries, 0 packs and 6 replicas"), "{report}");
+    }
+}

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use deputy_proto::{ShardId, decode, encode};
-use deputy_replica::{Entry, HardState, LogWrite, Payload, Position};
+use deputy_replica::{Entry, HardState, LogWrite, Payload, Position, contain};
 use parking_lot::RwLock;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::{Entry as Record, EntryType};
@@ -54,8 +54,8 @@ struct Shared {
     writers: GroupCommit,
     /// The engine can panic if a read meets a purge, so a purge holds this for writing.
     reading: RwLock<()>,
-    /// A compaction could delete a batch that the engine has yet to index, so it holds this for writing.
-    appending: RwLock<()>,
+    /// A compaction could delete a batch that the engine has yet to index, so it holds this for writing. It is set if one has failed.
+    appending: RwLock<bool>,
     /// The disk's directory, locked.
     disk: File,
 }
@@ -110,11 +110,16 @@ impl Log {
             && files::usage(&self.0.path) > (2 * live_bytes).max(LEAST_FREE_BYTES / 4)
     }
 
-    /// Moves all that is live to new files, and deletes the old. Writers wait meanwhile. The engine panics if the disk fails.
-    pub(crate) fn compact(&self) {
-        let _alone = (self.0.reading.write(), self.0.appending.write());
-        self.0.engine.purge_manager().must_rewrite_append_queue(None, None);
-        self.0.engine.purge_manager().must_rewrite_rewrite_queue();
+    /// Moves all that is live to new files, and deletes the old. Writers wait meanwhile. After an error nothing more is written.
+    pub(crate) fn compact(&self) -> Result<(), DiskError> {
+        let (_no_reads, mut is_broken) = (self.0.reading.write(), self.0.appending.write());
+        // The engine panics if the disk fails here.
+        let outcome = contain(|| {
+            self.0.engine.purge_manager().must_rewrite_append_queue(None, None);
+            self.0.engine.purge_manager().must_rewrite_rewrite_queue();
+        });
+        *is_broken |= outcome.is_err();
+        outcome.map_err(io::Error::other).at(&self.0.path)
     }
 
     /// Frees the files that trimming has emptied, moving what idle shards have left in them. The engine moves more than a
@@ -190,7 +195,10 @@ impl LogWriter {
         batch.put(self.group, STATE_KEY.to_vec(), state).at(path)?;
         writers
             .commit(batch, |merged| {
-                let _no_compaction = appending.read();
+                let is_broken = appending.read();
+                if *is_broken {
+                    return Err(io::Error::other("a compaction of the log has failed").into());
+                }
                 engine.write(merged, true)
             })
             .at(path)
@@ -222,6 +230,11 @@ impl LogReader {
             }
         }
         (state, entries)
+    }
+
+    /// Whether an earlier log, which may have had more, has been set aside.
+    pub(super) fn is_salvaged(&self) -> bool {
+        self.log.0.path.parent().is_some_and(|disk| salvage::logs_aside(disk).is_ok_and(|it| !it.is_empty()))
     }
 
     pub(super) fn read(&self, first: u64, last: u64) -> Result<Vec<Entry>, DiskError> {

@@ -34,7 +34,7 @@ use std::path::Path;
 
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::checkpoint::Owner;
-use deputy_replica::{Finished, Job, LogWrite, Machine, Stored, initial_placement};
+use deputy_replica::{Finished, Job, LogWrite, Machine, Position, Stored, initial_placement};
 
 pub(crate) use self::checkpoints::Checkpoints;
 pub use self::error::DiskError;
@@ -98,8 +98,25 @@ pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints, owner
         tracing::error!(%error, "the checkpoint is damaged; the shard must be fetched from another server");
         None
     });
+    let checkpoint = checkpoint.filter(|it| it.owner.is_some() || is_borne_out(it.header.position, log));
     let (state, entries) = log.load(checkpoint.as_ref().map_or(0, |found| found.header.position.index));
     Stored { state, checkpoint, entries }
+}
+
+/// A checkpoint of format 6 or 7 names no cluster. Another's would pass for the best copy if it were ahead of this disk's log.
+/// One that is not ahead fails the digest in the first entry that is applied to it.
+fn is_borne_out(checkpoint: Position, log: &LogReader) -> bool {
+    let entry = log.read(checkpoint.index, checkpoint.index).unwrap_or_default();
+    let mut reached = entry.iter().map(|entry| entry.position).chain([log.load(u64::MAX).0.commit]);
+    let is_borne_out =
+        reached.any(|it| it.term >= checkpoint.term && it.index >= checkpoint.index) || log.is_salvaged();
+    if !is_borne_out {
+        tracing::error!(
+            index = checkpoint.index,
+            "a checkpoint is ahead of the log, and may be another cluster's; the shard must be fetched from another server"
+        );
+    }
+    is_borne_out
 }
 
 pub(crate) fn run<M: Machine>(

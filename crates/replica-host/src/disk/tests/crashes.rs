@@ -36,7 +36,7 @@ pub(super) fn watch_for_crashes(root: &Path, mut disk: Disk) -> impl Fn() -> BTr
     move || mem::take(&mut images.borrow_mut())
 }
 
-/// Reopens the log now and then, as after a crash at a new file or in a batch. Then writes and purges.
+/// Reopens the log now and then, as after a crash at a new file or in a batch. Then writes and purges, and may compact.
 fn take_turn(
     disk: &Path,
     log: &mut Option<Log>,
@@ -56,7 +56,8 @@ fn take_turn(
         None => log.insert(open(disk)?),
     };
     workload.write(log, turn)?;
-    log.purge()
+    log.purge()?;
+    if turn % 30 == 29 { log.compact() } else { Ok(()) }
 }
 
 #[test]
@@ -71,7 +72,6 @@ fn a_log_keeps_all_that_it_confirmed_through_a_kill_or_a_power_cut_at_any_step()
         let mut interrupted = workload.clone();
         interrupted.attempt(turn);
         take_turn(&disk, &mut log, &mut workload, turn).unwrap();
-        log.iter().filter(|_| turn % 30 == 29).for_each(Log::compact);
         for image in take_crashes() {
             image.restore(&crashed);
             assert_usable(&crashed, interrupted.clone());
