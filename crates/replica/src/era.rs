@@ -140,6 +140,13 @@ pub(crate) fn given_up_at(position: Position, cuts: &[Cut]) -> Option<&Cut> {
     next.filter(|cut| position.index > cut.kept.index || position.term > cut.kept.term)
 }
 
+/// Whether the override numbered `setback`, which is known to have given up something, has gone on without the entry at `last`.
+/// That may then have been committed, though its holder never heard so.
+pub(crate) fn may_have_given_up(last: Position, cuts: &[Cut], setback: u64) -> bool {
+    setback > overrides(last.term)
+        && given_up_at(last, cuts).is_some_and(|cut| last > cut.kept && overrides(cut.era) == setback)
+}
+
 /// Whether two histories have begun the same era from different entries.
 pub(crate) fn have_forked(ours: &[Cut], theirs: &[Cut]) -> bool {
     ours.iter().any(|our| theirs.iter().any(|their| our.era == their.era && our.kept != their.kept))

@@ -85,6 +85,8 @@ pub(crate) struct Report {
     pub proposed: Vec<Membership>,
     /// Those among the entries that it has applied.
     pub cuts: Vec<Cut>,
+    /// The greatest [`Mark::setback`](crate::Mark::setback) that it has heard of.
+    pub setback: u64,
     pub leader: Option<ServerId>,
     /// Its disk was found neither blank nor damaged, or has been made good since.
     pub is_intact: bool,

@@ -174,16 +174,17 @@ impl Override {
             return Err(Refusal::BestHasStopped(from));
         }
         let last = copy.last();
+        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
         let can_follow = |status: &Status| {
             status.role != Role::Stopped
                 && status.waiting != Some(Waiting::Diverged)
                 && status.commit() <= last
                 && status.commit_index <= last.index
+                && (status.last() <= last || known.commit <= last)
         };
         let able = answers(survey).filter(|(server, status)| *server == from || can_follow(status));
         let mut able = Vec::from_iter(able.map(|(server, _)| server));
         able.sort_by_key(|server| (*server != from, !members.contains(*server)));
-        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
         Ok(Choice {
             from,
             last,
