@@ -1,7 +1,8 @@
 //! Whether this replica's state is the same as the others', by the digests that each takes at marks in the log.
 //!
 //! A digest does not say who is right. So a replica may go on only if its own is the commonest. It stops at once if most voters
-//! share another, and otherwise when no further digest has broken the tie in time.
+//! share another, and otherwise when no further digest has broken the tie in time. One that was outvoted notes that on its disk,
+//! and after a restart it follows, but does not lead until it has agreed with most.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -51,16 +52,24 @@ impl Comparisons {
         self.latest.iter().find_map(|it| Some(*it.others.get(&server)? != it.own)) == Some(true)
     }
 
-    pub(crate) fn must_stop(&mut self, tick: u64, members: &Membership) -> bool {
-        let Some(Comparison { own, others, .. }) = self.latest.iter().find(|it| !it.others.is_empty()) else {
-            return false;
-        };
+    /// At the last comparison, how many replicas had this one's digest, and how many the commonest other.
+    fn tally(&self) -> Option<(usize, usize)> {
+        let Comparison { own, others, .. } = self.latest.iter().find(|it| !it.others.is_empty())?;
         let holders = |digest: &u64| others.values().filter(|it| *it == digest).count();
-        let rivals = others.values().filter(|it| *it != own).map(holders).max().unwrap_or(0);
-        if holders(own) >= rivals {
+        Some((holders(own) + 1, others.values().filter(|it| *it != own).map(holders).max().unwrap_or(0)))
+    }
+
+    /// Whether most voters shared another digest than this replica's. `None` if they shared none.
+    pub(crate) fn is_outvoted(&self, members: &Membership) -> Option<bool> {
+        let (own, rivals) = self.tally()?;
+        (own != rivals && own.max(rivals) >= members.majority()).then_some(rivals > own)
+    }
+
+    pub(crate) fn must_stop(&mut self, tick: u64, members: &Membership) -> bool {
+        if self.tally().is_none_or(|(own, rivals)| own > rivals) {
             self.tied_since = None;
             return false;
         }
-        rivals >= members.majority().max(2) || tick - *self.tied_since.get_or_insert(tick) >= TIE_TICKS
+        self.is_outvoted(members) == Some(true) || tick - *self.tied_since.get_or_insert(tick) >= TIE_TICKS
     }
 }

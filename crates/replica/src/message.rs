@@ -106,6 +106,8 @@ pub(crate) struct Report {
     pub refusal: Option<u64>,
     /// See [`Replica::digests`](crate::Replica::digests).
     pub digests: Vec<(u64, u64)>,
+    /// See [`HardState::has_differed`](crate::HardState::has_differed).
+    pub has_differed: bool,
 }
 
 impl Report {

@@ -5,7 +5,7 @@
 //! The two orders are independent.
 
 use bytes::Bytes;
-use deputy_proto::{ServerId, probe};
+use deputy_proto::{ServerId, decode_next, encode, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Header};
@@ -14,7 +14,7 @@ use crate::era::era_start;
 use crate::machine::Machine;
 use crate::membership::Membership;
 
-/// What a replica remembers besides its log: Raft's hard state, and two things that the start-up rule needs.
+/// What a replica remembers besides its log: Raft's hard state, and what it must know of itself at a start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
     pub term: u64,
@@ -25,6 +25,21 @@ pub struct HardState {
     pub members: Membership,
     /// False from when the disk is found blank or damaged until the replica has caught up.
     pub is_intact: bool,
+    /// Most voters had another state than this replica when it was last compared.
+    #[serde(skip)]
+    pub has_differed: bool,
+}
+
+impl HardState {
+    /// Formats 6 and 7 have no `has_differed`, so that takes a byte only if it is set.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self).into_iter().chain(self.has_differed.then_some(1)).collect()
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Option<HardState> {
+        let state = decode_next(&mut bytes).ok()?;
+        matches!(bytes, [] | [1]).then_some(HardState { has_differed: bytes == [1], ..state })
+    }
 }
 
 /// Numbers a replica's log writes, in order.
@@ -50,7 +65,7 @@ impl LogWrite {
         let position = Position { term: 1, index: 1 };
         let members = Membership::initial(placement);
         let entries = vec![Entry { position, payload: Payload::Members(Box::new(members.clone())) }];
-        let state = HardState { term: 1, vote: None, commit: position, members, is_intact: true };
+        let state = HardState { term: 1, commit: position, members, is_intact: true, ..HardState::default() };
         LogWrite { state, entries, ..LogWrite::default() }
     }
 }

@@ -29,7 +29,7 @@ pub(crate) fn entry(term: u64, index: u64) -> Entry {
 }
 
 fn hard_state() -> HardState {
-    HardState { term: 1, vote: None, commit: BASE, members: members(), is_intact: true }
+    HardState { term: 1, commit: BASE, members: members(), is_intact: true, ..HardState::default() }
 }
 
 pub(crate) fn raft_with_entries(count: u64) -> Raft {

@@ -151,6 +151,13 @@ impl Writes {
         self.write(LogWrite::default());
     }
 
+    /// Writes it at once, since a restart is what such a replica needs.
+    pub(crate) fn write_has_differed(&mut self, has_differed: bool) {
+        if std::mem::replace(&mut self.state.has_differed, has_differed) != has_differed {
+            self.write(LogWrite::default());
+        }
+    }
+
     /// Discards the entries up to and including `index`.
     pub(crate) fn trim(&mut self, index: u64, raft: &Raft) {
         self.copy_state(raft);

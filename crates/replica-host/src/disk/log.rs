@@ -149,14 +149,14 @@ fn mark_damaged(engine: &Engine<LogFiles>) -> raft_engine::Result<()> {
     let mut batch = LogBatch::default();
     for group in engine.raft_groups() {
         if let Some(state) = hard_state(engine, group) {
-            batch.put(group, STATE_KEY.to_vec(), encode(&HardState { is_intact: false, ..state }))?;
+            batch.put(group, STATE_KEY.to_vec(), HardState { is_intact: false, ..state }.encode())?;
         }
     }
     engine.write(&mut batch, true).map(drop)
 }
 
 fn hard_state(engine: &Engine<LogFiles>, group: u64) -> Option<HardState> {
-    decode(&engine.get(group, STATE_KEY)?).ok()
+    HardState::decode(&engine.get(group, STATE_KEY)?)
 }
 
 pub(crate) struct LogWriter {
@@ -179,7 +179,7 @@ impl LogWriter {
     /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
     pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
         let Shared { path, engine, writers, appending, .. } = &*self.log.0;
-        let Some(state) = writes.last().map(|write| encode(&write.state)) else { return Ok(()) };
+        let Some(state) = writes.last().map(|write| write.state.encode()) else { return Ok(()) };
         let mut batch = LogBatch::default();
         for write in writes {
             if write.clear {

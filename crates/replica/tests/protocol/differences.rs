@@ -59,3 +59,37 @@ fn a_replica_that_has_differed_is_given_leadership_back_only_when_it_has_agreed(
     compare(&mut cluster, 2, &[9, 9, 9]);
     cluster.until("it leads again", |cluster| cluster.leader() == Some(0));
 }
+
+/// Every server restarts, so only its own disk can remember. It has the best log, and is the preferred leader.
+#[test]
+fn a_replica_that_has_differed_leads_after_no_restart_until_it_has_agreed() {
+    let mut cluster = Cluster::of(3);
+    compare(&mut cluster, 1, &[7, 8, 8]);
+    cluster.start(0);
+    cluster.save(10);
+    cluster.settle();
+    (0..3).for_each(|number| cluster.start(number));
+    assert!(cluster.until("one leads", |cluster| cluster.leader().is_some()).as_secs() < 3);
+    cluster.run_ms(60_000);
+    assert_eq!(cluster.status(0).counters.elections_won, 0);
+    assert!(cluster.replica(cluster.leader().unwrap()).is_comparison_urgent());
+
+    compare(&mut cluster, 2, &[9, 9, 9]);
+    (0..3).for_each(|number| cluster.start(number));
+    cluster.until("it leads again", |cluster| cluster.leader() == Some(0));
+}
+
+#[test]
+fn a_replica_that_has_differed_passes_on_the_entries_that_the_next_leader_needs() {
+    let mut cluster = Cluster::of(3);
+    compare(&mut cluster, 1, &[8, 7, 8]);
+    cluster.start(1);
+    cluster.settle();
+    cluster.isolate(2);
+    cluster.save(10);
+    cluster.crash(0);
+    cluster.cut.clear();
+    assert!(cluster.until("one leads", |cluster| cluster.leader().is_some()).as_secs() < 4);
+    assert_eq!(cluster.leader(), Some(2));
+    cluster.save(10);
+}

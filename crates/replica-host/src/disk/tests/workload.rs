@@ -62,7 +62,8 @@ impl Workload {
     pub(super) fn attempt(&mut self, turn: u64) -> (usize, LogWrite) {
         let shard = if turn % 40 < 3 { IDLE } else { BUSY };
         let (state, mut entries) = self.confirmed[shard].clone();
-        let state = HardState { term: state.term + 1, is_intact: true, ..state };
+        let state =
+            HardState { term: state.term + 1, is_intact: true, has_differed: turn % 40 == 38, ..state };
         let index = entries.last().map_or(1, |last| last.position.index + u64::from(turn % 7 != 6));
         let mut data = vec![0; 400];
         fastrand::Rng::with_seed(state.term).fill(&mut data);
