@@ -29,10 +29,13 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
     links().for_each(|it| names.entry(it.entry.ino).or_default().push(&it.entry));
     let homes = BTreeMap::from_iter(shards.iter().flat_map(|(it, _)| &it.forwards).copied());
     let kept = names_to_keep(links(), |dir| copies.get(&dir)?[0].1.parent);
+    let is_unsettled = |ino| shards.iter().any(|(it, _)| it.unsettled.contains(&ino));
+    let is_any_moving = shards.iter().any(|(it, _)| !it.unsettled.is_empty());
 
     let mut plan = Plan::default();
     for &ino in suspects {
-        if shards.iter().any(|(it, _)| it.unsettled.contains(&ino)) {
+        // Moves that are under way can feign a cycle.
+        if is_unsettled(ino) || is_any_moving && kept.get(&ino) == Some(&None) && names.contains_key(&ino) {
             plan.unsettled.insert(ino);
             continue;
         }
@@ -55,10 +58,12 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
             }
             [(shard, &Instance { parent: Some(from), nlink, .. })] => {
                 let Some(&kept) = kept.get(&ino) else { continue };
-                if from != kept.dir || nlink == 0 {
-                    plan.repairs.push((shard, Repair::Parent { dir: ino, from, to: kept.dir }));
+                let to = kept.map_or(Ino::ROOT, |it| it.dir);
+                let is_wrong = if nlink == 0 { kept.is_some() } else { from != to };
+                if is_wrong {
+                    plan.repairs.push((shard, Repair::Parent { dir: ino, from, to }));
                 }
-                for spare in names.iter().filter(|&&it| it != kept) {
+                for spare in names.iter().filter(|&&it| Some(it) != kept) {
                     let (place, from) = (Place { dir: spare.dir, name: spare.name.clone() }, target(spare));
                     let shard = homes.get(&spare.dir).copied().unwrap_or(spare.dir.origin());
                     plan.repairs.push((shard, Repair::Entry { place, from: Some(from), to: None }));
@@ -69,28 +74,52 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
     plan
 }
 
-/// One name for each directory that can be reached from the root, by which it then still can. The one in its parent is preferred.
+/// One name for each directory, by which it can still be reached from the root if it could. The one in its parent is preferred.
+/// What is cut off from the root becomes a tree too. Its top keeps no name.
 fn names_to_keep<'a>(
     links: impl Iterator<Item = &'a Link>,
     parent_of_suspect: impl Fn(Ino) -> Option<Ino>,
-) -> BTreeMap<Ino, &'a Entry> {
-    let mut below = BTreeMap::<_, Vec<_>>::new();
-    for link in links.filter(|it| it.entry.kind == Kind::Dir) {
-        below.entry(link.below).or_default().push(&link.entry);
+) -> BTreeMap<Ino, Option<&'a Entry>> {
+    let (mut below, mut above) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (top, entry) in
+        links.filter_map(|it| Some((it.below?, &it.entry))).filter(|it| it.1.kind == Kind::Dir)
+    {
+        below.entry(top).or_default().push(entry);
+        above.insert(entry.ino, top);
     }
-    let (mut kept, mut ahead, mut reached) = (BTreeMap::new(), VecDeque::new(), Some(Ino::ROOT));
-    while reached.is_some() {
-        for entry in below.remove(&reached).unwrap_or_default() {
-            match parent_of_suspect(entry.ino).is_none_or(|parent| parent == entry.dir) {
-                true => ahead.push_front(entry),
-                false => ahead.push_back(entry),
+    let (mut kept, mut tops) = (BTreeMap::new(), vec![Ino::ROOT]);
+    while let Some(&top) = tops.last() {
+        let (mut ahead, mut reached) = (VecDeque::new(), Some(top));
+        while let Some(dir) = reached {
+            for entry in below.remove(&dir).unwrap_or_default() {
+                match parent_of_suspect(entry.ino).is_none_or(|parent| parent == entry.dir) {
+                    true => ahead.push_front(entry),
+                    false => ahead.push_back(entry),
+                }
             }
+            let is_new = |it: &&Entry| it.ino != top && !kept.contains_key(&it.ino);
+            let next = std::iter::from_fn(|| ahead.pop_front()).find(is_new);
+            kept.extend(next.map(|it| (it.ino, Some(it))));
+            reached = next.map(|it| it.ino);
         }
-        let next = std::iter::from_fn(|| ahead.pop_front()).find(|it| !kept.contains_key(&it.ino));
-        kept.extend(next.map(|it| (it.ino, it)));
-        reached = next.map(|it| it.ino);
+        let Some(&unreached) = below.keys().next() else { break };
+        tops.push(top_above(unreached, &above, |dir| parent_of_suspect(dir).is_some()));
     }
+    tops.into_iter().skip(1).for_each(|top| _ = kept.entry(top).or_default());
     kept
+}
+
+/// The directory above `dir` that has no name, or else one of the cycle above it. Only a suspect can lose its name.
+fn top_above(mut dir: Ino, above: &BTreeMap<Ino, Ino>, is_suspect: impl Fn(Ino) -> bool) -> Ino {
+    let mut visits = BTreeMap::new();
+    while let Some(&up) = above.get(&dir) {
+        match *visits.entry(dir).and_modify(|count| *count += 1).or_insert(1) {
+            2 if is_suspect(dir) => break,
+            3 => break,
+            _ => dir = up,
+        }
+    }
+    dir
 }
 
 /// For a directory whose origin has forgotten that it left. The copy that has left gets the other's entries, and then stands alone.

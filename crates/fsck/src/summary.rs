@@ -23,7 +23,7 @@ pub struct Summary {
     pub violations: Vec<Violation>,
     pub(crate) outbound: Vec<Outbound>,
     pub(crate) inbound: Vec<Inbound>,
-    /// Inodes here whose numbers are another shard's, unless they are removed.
+    /// Inodes here whose numbers are another shard's. Their origins note that until they are freed.
     pub(crate) relocated: Vec<Ino>,
     pub(crate) forwards: Vec<(Ino, ShardId)>,
     /// Inodes about which other shards' snapshots may rightly disagree with this one.
@@ -125,7 +125,7 @@ impl Summary {
                 found,
             });
         }
-        if ino.origin() != self.shard && nlink > 0 {
+        if ino.origin() != self.shard {
             self.relocated.push(ino);
         }
         for extent in inode.extents() {

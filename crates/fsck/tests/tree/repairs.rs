@@ -213,3 +213,41 @@ fn a_directory_that_its_origin_has_forgotten_stays_whole() {
     assert_eq!(farm.repair(), []);
     assert!(farm.find("b/new/file").is_some());
 }
+
+/// Its first writer would move it to that shard again, and meet the removed copy there.
+#[test]
+fn a_directory_that_its_origin_has_again_loses_its_removed_copy() {
+    let make = |farm: &mut Farm| _ = farm.create(0, place(Ino::ROOT, "new"), Kind::Dir);
+    let mut farm = after_forgetting(0, make, |farm| {
+        let removed = Removal { target: farm.find("new").unwrap(), retained: true };
+        farm.transact(Farm::relocation(removed.target.ino, Ino::ROOT, &[]));
+        farm.transact(Change::Unlink { place: place(Ino::ROOT, "new"), removed, time: TIME });
+    });
+    let dir = farm.find("new").unwrap().ino;
+    assert_eq!(farm.shards[1].namespace().get(dir).unwrap().attr.nlink, 0);
+    assert_eq!(farm.repair(), []);
+    assert_eq!(farm.shards.each_ref().map(|it| it.namespace().get(dir).is_some()), [true, false]);
+    assert_eq!(farm.shards[1].leftovers().orphans, 0, "it would be freed if it came again");
+}
+
+/// A program may still have its working directory there.
+#[test]
+fn directories_that_are_cut_off_in_a_cycle_become_a_tree() {
+    let put_b_in_a =
+        |farm: &mut Farm| farm.transact(rename(place(Ino::ROOT, "b"), place(farm.a.ino, "b"), farm.b));
+    let (mut earlier, mut farm) = (Farm::new(), Farm::new());
+    earlier.transact(rename(place(Ino::ROOT, "a"), place(earlier.b.ino, "a"), earlier.a));
+    earlier.release_all();
+    let lost = farm.create(0, place(Ino::ROOT, "lost"), Kind::Dir);
+    farm.transact(Farm::relocation(lost.ino, Ino::ROOT, &[]));
+    put_b_in_a(&mut farm);
+    farm.transact(rename(place(Ino::ROOT, "a"), place(lost.ino, "a"), farm.a));
+    farm.release_all();
+    farm.take_back(1, &earlier.snapshots());
+    assert!(check(&farm.snapshots()).iter().any(|it| matches!(it, Violation::Cycle(_))));
+
+    let left = farm.repair();
+    let [Violation::Orphan(top)] = left[..] else { panic!("{left:?}") };
+    let top = farm.shards.iter().find_map(|shard| shard.namespace().get(top)).unwrap();
+    assert_eq!(top.dir().unwrap().parent, Ino::ROOT);
+}

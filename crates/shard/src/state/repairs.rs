@@ -57,6 +57,7 @@ impl State {
                 let copy = self.tree.get(dir).and_then(Inode::dir).filter(|_| self.check_peer(home).is_ok());
                 if copy.is_some_and(|it| it.entries.iter().eq(stated)) {
                     self.tree.remove(dir);
+                    self.orphans.forget(dir);
                     self.tree.set_forward(dir, (dir.origin() == self.id).then_some(home));
                     self.rights.forget_inode(dir);
                     self.moved.push(dir);
