@@ -51,6 +51,8 @@ pub trait Machine: Send + Sized + 'static {
     }
     /// This replica does not lead. It believes that `leader` does, or is about to.
     fn follow(&mut self, leader: Option<ServerId>);
+    /// A follower that hears the leader, while this spare does not.
+    fn set_detour(&mut self, _follower: Option<ServerId>) {}
     fn tick(&mut self, now: Instant);
     /// The next entry, never empty. The machine limits how far it proposes ahead of what it has applied.
     fn propose(&mut self, now: Instant) -> Option<Vec<u8>>;

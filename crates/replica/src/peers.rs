@@ -223,6 +223,13 @@ impl Peers {
         latest.map(|(_, leader)| leader).filter(|leader| *leader != self.server)
     }
 
+    /// If the reported leader has been silent for so many `ticks`, one of its followers that has not.
+    pub(crate) fn way_around_silence(&self, ticks: u64) -> Option<ServerId> {
+        let leader = self.reported_leader().filter(|leader| self.silence(*leader) >= ticks)?;
+        let followers = self.reports().filter(|(_, report)| report.leader == Some(leader));
+        followers.map(|(server, _)| server).find(|server| self.silence(*server) < ticks)
+    }
+
     /// Notes that `server` has taken part in Raft.
     pub(crate) fn note_active(&mut self, server: ServerId) {
         self.by_id.entry(server).or_default().active_at = Some(self.tick);

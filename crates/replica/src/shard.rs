@@ -11,7 +11,7 @@ use crate::machine::Machine;
 /// What reaches a shard from the network.
 pub enum ShardInput {
     Request { conn: ConnId, who: Principal, request: Request },
-    Note { from: ShardId, note: Note, may_relay: bool },
+    Note { from: ShardId, note: Note, hops: u8 },
     Disconnect(ConnId),
     SlowRoute(ConnId),
     Backlog(ConnId),
@@ -81,6 +81,10 @@ impl Machine for Shard {
         Shard::follow(self, leader);
     }
 
+    fn set_detour(&mut self, follower: Option<ServerId>) {
+        Shard::set_detour(self, follower);
+    }
+
     fn tick(&mut self, now: Instant) {
         Shard::tick(self, now);
     }
@@ -136,11 +140,9 @@ impl Machine for Shard {
     fn on_input(&mut self, now: Instant, input: ShardInput) {
         match input {
             ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
-            ShardInput::Note { from, note, may_relay } => {
+            ShardInput::Note { from, note, hops } => {
                 self.on_note(now, from, note.clone());
-                if may_relay {
-                    self.relay(from, note);
-                }
+                self.relay(from, note, hops);
             }
             ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
             ShardInput::Listed { pack, list } => self.on_listed(pack, list),

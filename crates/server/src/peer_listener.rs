@@ -63,9 +63,9 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
                 shard.on_message(peer, message);
             }
         }
-        PeerFrame::Note { from, to, note, may_relay } => {
+        PeerFrame::Note { from, to, note, hops } => {
             if let Some(shard) = shared.shard(to) {
-                shard.offer(ShardInput::Note { from, note, may_relay });
+                shard.offer(ShardInput::Note { from, note, hops });
             }
         }
         PeerFrame::Census { shard, census, may_relay } => {

@@ -12,6 +12,7 @@ use std::sync::{Arc, RwLock};
 
 use deputy_net::{Addresses, Credentials, Roster};
 use deputy_proto::{Note, ServerId, ShardId};
+use deputy_shard::Shard;
 
 pub(crate) use self::frame::PeerFrame;
 use self::sender::Sender;
@@ -81,7 +82,7 @@ impl Peers {
                 from,
                 to: *to,
                 note: note.clone(),
-                may_relay: true,
+                hops: Shard::NOTE_HOPS,
             }));
         }
     }

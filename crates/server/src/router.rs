@@ -73,8 +73,8 @@ impl Sink<Shard> for Router {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
             Output::Note { to, note } => self.notes.push((to, note)),
-            Output::Relay { leader, from, note } => {
-                self.frames.push((leader, PeerFrame::Note { from, to: self.shard, note, may_relay: false }))
+            Output::Relay { to, from, note, hops } => {
+                self.frames.push((to, PeerFrame::Note { from, to: self.shard, note, hops }))
             }
             Output::TestStore(test) => self.tester.test(
                 test.bytes,
@@ -130,7 +130,7 @@ impl Sink<Shard> for Router {
             self.peers.broadcast(self.shard, &self.notes);
             for (to, note) in self.notes.drain(..) {
                 if let Some(sibling) = self.siblings.get().and_then(|all| all.get(usize::from(to.0))) {
-                    sibling.offer(ShardInput::Note { from: self.shard, note, may_relay: false });
+                    sibling.offer(ShardInput::Note { from: self.shard, note, hops: 0 });
                 }
             }
         }

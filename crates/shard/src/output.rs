@@ -11,8 +11,8 @@ pub enum Output {
     Reply { conn: ConnId, reply: Reply },
     /// For the leader of another shard. It may be dropped: the shard repeats it until it is heard.
     Note { to: ShardId, note: Note },
-    /// Pass another shard's note on to this shard's replica on `leader`, which must not [relay](crate::Shard::relay) it again.
-    Relay { leader: ServerId, from: ShardId, note: Note },
+    /// Pass another shard's note on to this shard's replica on `to`, which may [relay](crate::Shard::relay) it for so many more `hops`.
+    Relay { to: ServerId, from: ShardId, note: Note, hops: u8 },
     /// Write an object to the object store and delete it, then call
     /// [`on_store_tested`](crate::Shard::on_store_tested).
     TestStore(StoreTest),

@@ -31,6 +31,7 @@ pub struct Shard {
     leader: Option<Leader>,
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
+    detour: Option<ServerId>,
     headroom: Headroom,
     lookout: Lookout,
     /// On their way to the `outbox`.
@@ -43,6 +44,9 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// How often a note may be passed on: by a server that its sender reaches, and by a follower.
+    pub const NOTE_HOPS: u8 = 2;
+
     pub fn new(config: Config) -> Shard {
         Shard::restore(config, Snapshot::of(&State::new(config.id, config.shards)))
     }
@@ -54,6 +58,7 @@ impl Shard {
             state: snapshot.into_state(),
             leader: None,
             hint: None,
+            detour: None,
             headroom: Headroom::UNLIMITED,
             lookout: Lookout::new(config.liveness()),
             outputs: VecDeque::new(),
@@ -151,11 +156,18 @@ impl Shard {
         }
     }
 
-    /// Call too for a note that has come straight from its sender, whose link to this shard's leader may be dead.
-    pub fn relay(&mut self, from: ShardId, note: Note) {
-        if let (None, Some(leader)) = (&self.leader, self.hint) {
-            self.outputs.push_back(Output::Relay { leader, from, note });
+    /// Call too for each note, which may take so many more `hops`. Its sender's link to this shard's leader may be dead.
+    pub fn relay(&mut self, from: ShardId, note: Note, hops: u8) {
+        let (None, Some(leader), 1..) = (&self.leader, self.hint, hops) else { return };
+        if let (Some(to), 2..) = (self.detour, hops) {
+            self.outputs.push_back(Output::Relay { to, from, note: note.clone(), hops: 1 });
         }
+        self.outputs.push_back(Output::Relay { to: leader, from, note, hops: 0 });
+    }
+
+    /// A follower that hears the leader, while this replica does not.
+    pub fn set_detour(&mut self, follower: Option<ServerId>) {
+        self.detour = follower;
     }
 
     /// Ends an [`Output::TestStore`].

@@ -11,7 +11,7 @@ use crate::capacity;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
-    Note { from: ShardId, to: ShardId, note: Note, may_relay: bool },
+    Note { from: ShardId, to: ShardId, note: Note, hops: u8 },
     Roster(Roster),
     Capacity(capacity::Report),
     Stamp(Stamp),

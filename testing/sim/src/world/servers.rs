@@ -63,7 +63,7 @@ struct Hosted {
 #[derive(Debug, Serialize, Deserialize)]
 enum PeerFrame {
     Replica(PeerMessage),
-    Note { from: ShardId, note: Note, may_relay: bool },
+    Note { from: ShardId, note: Note, hops: u8 },
 }
 
 impl Server {
@@ -344,8 +344,8 @@ impl World {
                 let replica = &mut self.hosted(server, shard).replica;
                 match frame {
                     PeerFrame::Replica(message) => replica.on_message(peer, message),
-                    PeerFrame::Note { from, note, may_relay } => {
-                        replica.machine_mut().on_input(now, ShardInput::Note { from, note, may_relay })
+                    PeerFrame::Note { from, note, hops } => {
+                        replica.machine_mut().on_input(now, ShardInput::Note { from, note, hops })
                     }
                 }
                 self.wake(server, shard);
@@ -564,17 +564,17 @@ impl World {
             Output::Note { to, note } => {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
                 for peer in self.servers() {
-                    let may_relay = peer != server;
+                    let hops = if peer == server { 0 } else { Shard::NOTE_HOPS };
                     self.send_to_peer(
                         server,
                         peer,
                         to,
-                        PeerFrame::Note { from: shard, note: note.clone(), may_relay },
+                        PeerFrame::Note { from: shard, note: note.clone(), hops },
                     );
                 }
             }
-            Output::Relay { leader, from, note } => {
-                self.send_to_peer(server, leader, shard, PeerFrame::Note { from, note, may_relay: false })
+            Output::Relay { to, from, note, hops } => {
+                self.send_to_peer(server, to, shard, PeerFrame::Note { from, note, hops })
             }
             Output::DroppedCommit { batch, why } => broken!(Saved, "{batch} was committed, but {why}"),
             Output::Evicted { label, reason: reason @ EvictionReason::Overstepped(_), .. } => {

@@ -296,7 +296,6 @@ fn a_dead_link_between_two_leaders_leaves_no_transaction_in_doubt() {
 
 /// Each leader reaches only its own followers, and those reach each other.
 #[test]
-#[should_panic(expected = "known issue: a note gets only two hops")]
 fn leaders_that_no_one_server_links_commit_a_move_between_them() {
     let (mut world, a, _) = two_trees(Settings::default().latency);
     for shard in 0..2 {
@@ -310,7 +309,7 @@ fn leaders_that_no_one_server_links_commit_a_move_between_them() {
     let is_in_time = world.run_until(secs(10), |_| sync.is_done());
     world.heal();
     world.join(sync).unwrap();
-    assert!(is_in_time, "known issue: a note gets only two hops");
+    assert!(is_in_time);
 }
 
 /// The session with the lost change ends only once it has saved the upload before that.
