@@ -355,9 +355,6 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
         Waiting::Diverged | Waiting::Differs | Waiting::Stopped { .. } => {
             "Keep its disk, which may have the only right copy. See \"When replicas disagree\" in OPERATIONS.md"
         }
-        Waiting::Doubt => {
-            "Run that build on one server until the shard serves. If that can't be done: deputy override"
-        }
         Waiting::Disk => "Free some space on that disk, or replace it: a server may start with an empty one",
     })
 }

@@ -123,7 +123,7 @@ impl<M: Machine> Runner<M> {
             && old.waiting.as_ref().map(discriminant) != Some(discriminant(waiting))
         {
             match waiting {
-                Waiting::Stopped { .. } | Waiting::Differs | Waiting::Diverged | Waiting::Doubt => {
+                Waiting::Stopped { .. } | Waiting::Differs | Waiting::Diverged => {
                     tracing::error!(%shard, "{waiting}")
                 }
                 _ => tracing::info!(%shard, "waiting: {waiting}"),

@@ -1,6 +1,6 @@
 //! The state machine's side: telling it who leads, taking its proposals, and applying what is committed.
 //!
-//! The machine is told to lead only when it has applied the whole log, and is not in doubt.
+//! The machine is told to lead only when it has applied the whole log, and has refused nothing alone.
 //! Entries are applied in order, and none is skipped.
 
 use deputy_proto::{Instant, ServerId};
@@ -30,8 +30,6 @@ pub(crate) struct Applier<M: Machine> {
     /// The entry after `applied` could not or must not be applied, so no later one may be.
     has_failed: bool,
     has_panicked: bool,
-    /// The operator has accepted whatever the machine's present doubt may cost.
-    is_doubt_waived: bool,
     /// The machine's unchecked refusal, once another replica has shown the same.
     seconded: Option<u64>,
     /// A checkpoint with such a refusal in it, which waits for the entry that checks it.
@@ -76,7 +74,6 @@ impl<M: Machine> Applier<M> {
             cuts,
             has_failed: false,
             has_panicked: false,
-            is_doubt_waived: false,
             seconded: None,
             unchecked: None,
             served: applied.term,
@@ -112,11 +109,7 @@ impl<M: Machine> Applier<M> {
     pub(crate) fn poll_checkpoint(&mut self, is_wanted: bool) -> Option<(Header, M::Snapshot)> {
         let kept = self.unchecked.take();
         // Nor would it show that the shard has yet to serve after an override.
-        if !is_wanted
-            || self.has_failed
-            || self.is_in_doubt()
-            || !self.has_served_since_override(self.applied.term)
-        {
+        if !is_wanted || self.has_failed || !self.has_served_since_override(self.applied.term) {
             return None;
         }
         if self.machine.unchecked_refusal().is_none() {
@@ -151,23 +144,14 @@ impl<M: Machine> Applier<M> {
         mark.unfenced > overrides(self.served)
     }
 
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        self.machine.is_in_doubt() && !self.is_doubt_waived
-    }
-
     /// Whether it may be the only replica to have refused something. A sole voter has nobody to give way to.
     pub(crate) fn refuses_alone(&self) -> bool {
         self.members.voters.len() > 1
-            && !self.is_doubt_waived
             && self.machine.unchecked_refusal().is_some_and(|it| Some(it) != self.seconded)
     }
 
     pub(crate) fn on_peers_refusal(&mut self, refusal: Option<u64>) {
         self.seconded = refusal.filter(|_| refusal == self.machine.unchecked_refusal()).or(self.seconded);
-    }
-
-    pub(crate) fn waive_doubt(&mut self) {
-        self.is_doubt_waived = true;
     }
 
     /// Tells the machine of a change of leader.
@@ -184,8 +168,7 @@ impl<M: Machine> Applier<M> {
             return false;
         }
         self.follow(leader);
-        let may_lead =
-            raft.is_leader() && self.applied == raft.last() && !self.is_in_doubt() && !self.refuses_alone();
+        let may_lead = raft.is_leader() && self.applied == raft.last() && !self.refuses_alone();
         if may_lead {
             self.role = MachineRole::Leader { term: raft.term() };
             self.machine.lead(now, era(raft.term()));
@@ -263,7 +246,6 @@ impl<M: Machine> Applier<M> {
                 self.cuts.drain(..self.cuts.len().saturating_sub(MAX_CUTS));
             }
             self.applied = position;
-            self.is_doubt_waived &= self.machine.is_in_doubt();
         }
         raft.on_applied(self.applied.index, cached_bytes);
         Ok(())

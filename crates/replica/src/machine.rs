@@ -60,13 +60,7 @@ pub trait Machine: Send + Sized + 'static {
     /// So does a panic, after which an empty machine takes this one's place.
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>>;
 
-    /// Whether it may have dropped something that an earlier leader confirmed. A later entry will show.
-    /// Until then it is not saved, and not told to lead.
-    fn is_in_doubt(&self) -> bool {
-        false
-    }
-
-    /// A lesser doubt: a digest that ends it if another replica has the same. Until then it is not told to lead.
+    /// A digest of what it has refused in entries that no later one has checked. It is not told to lead unless another replica has the same.
     fn unchecked_refusal(&self) -> Option<u64> {
         None
     }

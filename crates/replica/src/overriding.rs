@@ -36,8 +36,6 @@ pub trait Servers {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Lead though [in doubt](Waiting::Doubt).
-    WaiveDoubt,
     /// Take no more part in any history before the era of this mark.
     Fence(Mark),
     /// Begin that era as the only voter, if the log still ends at `last`.
@@ -107,31 +105,24 @@ impl Choice {
 }
 
 impl Override {
-    /// What [`run`](Self::run) would go on with. `None` if it would only waive a doubt.
-    pub fn plan(&self, survey: &Survey) -> Result<Option<Choice>, Refusal> {
-        let reasons = answers(survey).filter_map(|(_, status)| status.waiting.as_ref());
-        let reasons = Vec::from_iter(reasons.filter(|reason| reason.can_be_overridden()));
+    /// What [`run`](Self::run) would go on with.
+    pub fn plan(&self, survey: &Survey) -> Result<Choice, Refusal> {
+        let mut reasons = answers(survey).filter_map(|(_, status)| status.waiting.as_ref());
         // Where there is a leader, a replica that waits will catch up by itself.
         let is_led = |status: &Status| {
             status.role == Role::Leader
                 || matches!(status.waiting, Some(Waiting::Notice | Waiting::Majority | Waiting::StoreLease))
         };
-        if reasons.is_empty() || answers(survey).any(|(_, status)| is_led(status)) {
+        if !reasons.any(Waiting::can_be_overridden) || answers(survey).any(|(_, status)| is_led(status)) {
             return Err(Refusal::NotWaiting);
         }
-        let is_doubt = reasons.iter().all(|reason| **reason == Waiting::Doubt);
-        (!is_doubt).then(|| self.choose(survey)).transpose()
+        self.choose(survey)
     }
 
     /// Returns once the new era has begun, which is before the shard serves.
-    pub fn run<S: Servers>(&self, servers: &mut S) -> Result<Option<Choice>, S::Error> {
+    pub fn run<S: Servers>(&self, servers: &mut S) -> Result<Choice, S::Error> {
         let survey = servers.survey();
-        let Some(mut choice) = self.plan(&survey)? else {
-            for (server, _) in answers(&survey) {
-                servers.order(server, Order::WaiveDoubt)?;
-            }
-            return Ok(None);
-        };
+        let mut choice = self.plan(&survey)?;
         // Two servers could each give the same mark to one of two overrides at once. So all ask the same.
         let recorder = answers(&survey).next().map_or(choice.from, |(server, _)| server);
         let mark = loop {
@@ -152,7 +143,7 @@ impl Override {
         };
         let order = Order::GoOn { mark, last: choice.last, placement: choice.placement.clone() };
         if servers.order(choice.from, order)? {
-            Ok(Some(choice))
+            Ok(choice)
         } else {
             Err(Refusal::Changed(choice.from).into())
         }

@@ -97,10 +97,6 @@ impl Machine for Shard {
         Ok(Shard::apply(self, now, entry)?)
     }
 
-    fn is_in_doubt(&self) -> bool {
-        Shard::is_in_doubt(self)
-    }
-
     fn unchecked_refusal(&self) -> Option<u64> {
         Shard::unchecked_refusal(self)
     }

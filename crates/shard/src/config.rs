@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use deputy_proto::{PART_BYTES, ShardId, Timestamp};
 
-use crate::entry::Build;
 use crate::limits::Limits;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub id: ShardId,
     pub shards: u16,
-    /// [`Build::THIS`], unless a test stands in for another.
-    pub build: Build,
     /// The longest that a reader should wait for holders.
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.

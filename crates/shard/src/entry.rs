@@ -39,17 +39,6 @@ pub(crate) struct Basis {
     pub(crate) digest: u64,
 }
 
-/// Equal for two programs that apply the log with the same code.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Build(pub u64);
-
-impl Build {
-    pub const THIS: Build = match u64::from_str_radix(env!("DEPUTY_SHARD_BUILD"), 10) {
-        Ok(hash) => Build(hash),
-        Err(_) => panic!("build.rs writes a number"),
-    };
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct NewRecall {
     pub(crate) holder: SessionId,
@@ -114,7 +103,8 @@ pub(crate) enum Command {
     /// A leader's first command, after any [`Upgrade`](Command::Upgrade).
     Lead {
         era: u64,
-        build: Build,
+        /// Formats 6 and 7 had a hash of the program here. Nothing goes by it.
+        build: u64,
         patience: Duration,
         limits: Limits,
         started: Timestamp,

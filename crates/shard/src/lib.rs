@@ -25,7 +25,7 @@ mod surveys;
 pub use audit::Capture;
 pub use config::{Config, Policy};
 pub use deputy_liveness::Reachability;
-pub use entry::{AuditId, Build, Mark, Repair};
+pub use entry::{AuditId, Mark, Repair};
 pub use leader::Headroom;
 pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};

@@ -292,7 +292,7 @@ impl Shard {
     pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), ApplyError> {
         let (entry, mut events): (Entry, _) = (decode(entry)?, Events::new(self.leader.is_some()));
         let marks = marks_in(&entry.commands);
-        let claims = Claims::of(&entry, &self.state, self.config.build, self.leader.is_some());
+        let claims = Claims::of(&entry, self.leader.is_some());
         if probe::planted(Bug::ApplyOwnLimits) {
             self.state.override_limits(self.config.policy.limits);
         }
@@ -313,13 +313,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Whether it has refused a batch that a leader of another build may have confirmed. If so, it must neither lead nor
-    /// be saved as a checkpoint.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_open()
-    }
-
-    /// A digest of its verdicts, if it has refused a batch that the leader may have confirmed. It should
+    /// A digest of its verdicts, if it has refused a batch that the leader may have taken. It should
     /// not lead unless another replica has the same.
     pub fn unchecked_refusal(&self) -> Option<u64> {
         self.doubt.unchecked_refusal()

@@ -66,7 +66,7 @@ pub use self::survey::Survey;
 use self::txns::Txns;
 pub use self::verdicts::ApplyError;
 use self::verdicts::Verdicts;
-use crate::entry::{Basis, Build, Command, Decision, Entry, Mark};
+use crate::entry::{Basis, Command, Decision, Entry, Mark};
 use crate::limits::Limits;
 use crate::output::{ConnId, EvictionReason, Output};
 use crate::right::Right;
@@ -99,7 +99,8 @@ pub(crate) struct State {
     /// What was kept of the sessions that overrides have ended. Those may be more at once than there are tombstones.
     #[serde(skip)]
     set_back: Arc<BTreeMap<SessionId, Seq>>,
-    leaders_build: Build,
+    /// Only stored.
+    leaders_build: u64,
     limits: Limits,
     lease_bound: LeaseBound,
     #[serde(skip, default = "no_tree")]
@@ -265,11 +266,6 @@ impl State {
         self.verdicts.basis()
     }
 
-    /// The build of the leader that wrote the latest entry.
-    pub(crate) fn leaders_build(&self) -> Build {
-        self.leaders_build
-    }
-
     pub(crate) fn moved(&self) -> &[Ino] {
         &self.moved
     }
@@ -297,7 +293,7 @@ impl State {
             kept_batches: Arc::default(),
             foretold: None,
             set_back: Arc::default(),
-            leaders_build: Build::default(),
+            leaders_build: 0,
             limits: Limits::default(),
             lease_bound: LeaseBound::default(),
             tree: Namespace::new(id),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::ServerId;
 use deputy_replica::Limits;
-use deputy_shard::{Build, Policy};
+use deputy_shard::Policy;
 use fastrand::Rng;
 
 use crate::oracle::RECALL_TIMEOUT;
@@ -30,8 +30,6 @@ pub struct Settings {
     /// Of each hundred questions to the index, how many come just after a lie about their hashes.
     pub lies: u32,
     pub limits: Limits,
-    /// What the servers say that they run.
-    pub build: Build,
     /// One way.
     pub latency: Duration,
     pub disk_sync: Duration,
@@ -63,7 +61,6 @@ impl Default for Settings {
             cramps_residents: false,
             lies: 0,
             limits: Limits::default(),
-            build: Build::default(),
             latency: Duration::from_micros(250),
             disk_sync: millis(1),
             upload: millis(5),
@@ -89,7 +86,6 @@ impl Settings {
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),
-            build: Build::default(),
             latency: any_span(rng, millis(16)),
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),

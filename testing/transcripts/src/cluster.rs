@@ -71,7 +71,6 @@ impl Cluster {
         let config = |id| deputy_shard::Config {
             id: ShardId(id),
             shards,
-            build: deputy_shard::Build::THIS,
             recall_timeout,
             reconnect_window,
             policy: Default::default(),

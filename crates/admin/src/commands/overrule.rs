@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(_) => waiting.push(shard),
         }
         describe(shard, &survey);
-        if let Ok(Some(choice)) = asked.plan(&survey) {
+        if let Ok(choice) = asked.plan(&survey) {
             println!("Shard {shard} would {}", going_on(&choice));
         }
     }
@@ -84,11 +84,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     announce_roster(&mut admin, &statuses)?;
     for &shard in &waiting {
         match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
-            Ok(Some(choice)) => {
+            Ok(choice) => {
                 longer_notice = longer_notice.max(choice.longer_notice());
                 println!("Shard {shard} will {}", going_on(&choice));
             }
-            Ok(None) => println!("Shard {shard} will go on without the changes that this build refuses."),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
             Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
         }

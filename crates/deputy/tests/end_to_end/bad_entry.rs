@@ -1,5 +1,4 @@
-//! A committed entry that can't be applied stops its own replica, loudly, and no other. So does one that another
-//! build may have applied differently.
+//! A committed entry that can't be applied stops its own replica, loudly, and no other.
 
 use std::error::Error;
 
@@ -8,9 +7,9 @@ use deputy_local::Node::Server;
 use deputy_proto::{Batch, Instant, Principal, Request, Seq, ServerId, ShardId};
 use deputy_replica::{Limits, Machine, PeerMessage, Role, ShardInput};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
-use deputy_shard::{Build, Config, ConnId, Shard};
+use deputy_shard::{Config, ConnId, Shard};
 
-use crate::harness::{TestCluster, bash, eventually, fail, succeed};
+use crate::harness::{TestCluster, bash, eventually, fail};
 
 /// Stands for a faulty build: it accepts any entry, and proposes the one that it was given.
 struct Vandal(Option<Vec<u8>>);
@@ -104,17 +103,18 @@ fn the_other_shards_of_the_same_server_go_on() {
     assert_eq!(bash(&cluster.mount(0), "echo after >> f; sync f; cat f"), "before\nafter\n");
 }
 
-fn other_build(cluster: &TestCluster) -> Host<Shard> {
+fn bare_shards(cluster: &TestCluster) -> Host<Shard> {
     let Cluster { shards, recall_timeout, reconnect_window, .. } = cluster.description();
     let policy = Default::default();
-    host(cluster, |id| Config { id, shards, build: Build(1), recall_timeout, reconnect_window, policy })
+    host(cluster, |id| Config { id, shards, recall_timeout, reconnect_window, policy })
 }
 
-/// Another build leaves a log that ends in a batch which this one can't decode. Nothing says whether it was confirmed.
-fn waiting_in_doubt() -> TestCluster {
+/// No later entry has the leader's verdict on that batch, so nobody can have been told that it is saved.
+#[test]
+fn a_log_that_ends_in_a_refused_batch_needs_no_operator_after_a_crash() {
     let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 0");
     cluster.kill(&[Server(0)]);
-    let host = other_build(&cluster);
+    let host = bare_shards(&cluster);
     let shard = &host.handles()[0];
     let mut index = await_commit(shard, 0);
     for request in [
@@ -131,28 +131,5 @@ fn waiting_in_doubt() -> TestCluster {
         index = await_commit(shard, index);
     }
     drop(host);
-
-    let complaint = "this build refuses changes that the last leader, another build, may have confirmed";
-    assert!(fail(&mut cluster.up_command()).contains(complaint));
-    let status = fail(&mut cluster.command("status"));
-    assert!(status.contains("UNAVAILABLE") && status.contains(complaint), "{status}");
-    assert!(cluster.log(Server(0)).lines().any(|line| line.contains("ERROR") && line.contains(complaint)));
-    cluster
-}
-
-#[test]
-fn a_build_that_refuses_the_last_batch_of_another_waits_until_that_one_has_spoken() {
-    let cluster = waiting_in_doubt();
-    cluster.kill(&[Server(0)]);
-    await_commit(&other_build(&cluster).handles()[0], 0);
-    cluster.revive();
-}
-
-#[test]
-fn the_operator_can_let_it_go_on_without_that_batch() {
-    let cluster = waiting_in_doubt();
-    succeed(&mut cluster.command("override --accept-data-loss"));
-    cluster.revive();
-    cluster.kill(&[Server(0)]);
     cluster.revive();
 }

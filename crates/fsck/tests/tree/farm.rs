@@ -50,7 +50,6 @@ pub(crate) fn config(shard: u16) -> Config {
     Config {
         id: ShardId(shard),
         shards: 2,
-        build: deputy_shard::Build::THIS,
         recall_timeout: Duration::from_secs(5),
         reconnect_window: Duration::from_secs(45),
         policy: Default::default(),

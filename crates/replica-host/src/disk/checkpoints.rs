@@ -247,7 +247,7 @@ impl Write for Paced<'_> {
 mod tests {
     use deputy_proto::ServerId;
     use deputy_replica::Membership;
-    use deputy_shard::{Build, Config, Shard};
+    use deputy_shard::{Config, Shard};
 
     use super::*;
     use crate::disk::tmpfs::Tmpfs;
@@ -288,14 +288,7 @@ mod tests {
 
     fn save_shard_0(checkpoints: &Checkpoints) -> u64 {
         let (recall_timeout, reconnect_window, policy) = Default::default();
-        let config = Config {
-            id: ShardId(0),
-            shards: 1,
-            build: Build::THIS,
-            recall_timeout,
-            reconnect_window,
-            policy,
-        };
+        let config = Config { id: ShardId(0), shards: 1, recall_timeout, reconnect_window, policy };
         let header = Header {
             position: Position::default(),
             members: Membership {

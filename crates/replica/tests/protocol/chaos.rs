@@ -147,7 +147,7 @@ fn run_with_losses(seed: u64, longest_ms: u64) -> Vec<u64> {
         let asked = Override { from: (from < SERVERS as u32).then_some(ServerId(from)), stopped: Vec::new() };
         let outcome = cluster.try_override(&all, &asked).or_else(|_| cluster.override_among(&all));
         let kept = match outcome {
-            Ok(choice) => cluster.replica(choice.unwrap().from.0 as usize).machine().numbers.clone(),
+            Ok(choice) => cluster.replica(choice.from.0 as usize).machine().numbers.clone(),
             Err(_) if all.iter().all(|&number| cluster.status(number).last_index == 0) => break,
             Err(refusal) => {
                 assert_eq!(refusal, Refusal::NotWaiting);

@@ -170,16 +170,12 @@ impl Cluster {
     }
 
     /// Does what `deputy override` does, where only `numbers` answer it.
-    pub(crate) fn try_override(
-        &mut self,
-        numbers: &[usize],
-        asked: &Override,
-    ) -> Result<Option<Choice>, Refusal> {
+    pub(crate) fn try_override(&mut self, numbers: &[usize], asked: &Override) -> Result<Choice, Refusal> {
         asked.run(&mut Operator::new(self, numbers))
     }
 
     /// The same, with all others named as stopped, whether they are or not.
-    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Option<Choice>, Refusal> {
+    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Choice, Refusal> {
         let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
         self.try_override(numbers, &Override { from: None, stopped: ids(&others) })
     }

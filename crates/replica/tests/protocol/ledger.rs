@@ -17,8 +17,6 @@ pub(crate) struct Ledger {
     pub longest_lease: Duration,
     /// It fails to apply whatever comes next.
     pub is_broken: bool,
-    /// It doubts what it has applied until it has this many numbers.
-    pub doubts_until: usize,
     pub queue_wait: Duration,
     /// Its unchecked refusal, which lasts until the next number.
     pub refusal: Option<u64>,
@@ -106,10 +104,6 @@ impl Machine for Ledger {
             self.confirmed.push_back(number);
         }
         Ok(())
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.numbers.len() < self.doubts_until
     }
 
     fn unchecked_refusal(&self) -> Option<u64> {

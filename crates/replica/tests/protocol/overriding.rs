@@ -47,7 +47,7 @@ fn an_override_passes_over_only_servers_that_are_named_as_stopped() {
 #[test]
 fn an_override_takes_the_most_complete_copy() {
     let (mut cluster, _) = with_an_older_and_a_newer_copy(3);
-    let choice = cluster.try_override(&[0, 1], &without_2(None)).unwrap().unwrap();
+    let choice = cluster.try_override(&[0, 1], &without_2(None)).unwrap();
     assert_eq!(choice.from, ServerId(0));
     cluster.save(10);
     cluster.settle();

@@ -38,14 +38,7 @@ fn damage(cluster: &TestCluster, server: ServerId, edit: impl FnOnce(&mut Namesp
         let mut snapshot = replica.machine().snapshot();
         edit(snapshot.namespace_mut());
         let mut core = Shard::restore(
-            Config {
-                id: ROOT_SHARD,
-                shards,
-                build: deputy_shard::Build::THIS,
-                recall_timeout,
-                reconnect_window,
-                policy: Default::default(),
-            },
+            Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window, policy: Default::default() },
             snapshot,
         );
         if replica.is_leading() {

@@ -1,37 +1,12 @@
-//! A replica whose build is not the leader's.
+//! Verdicts that no later entry has checked yet.
 
 use deputy_proto::{Batch, Ino, Instant, PackId, Record, Request, Seq, ShardId, encode};
-use deputy_shard::{Build, Config, Shard, Survey};
+use deputy_shard::{Shard, Survey};
 
 use crate::rig::{Rig, SECOND, config};
 
-/// Whether a replica of `build` is in doubt after each entry of the leader's log.
-fn doubts(rig: &Rig, build: Build) -> Vec<bool> {
-    let mut replica = Shard::new(Config { build, ..config(5 * SECOND) });
-    let apply = |entry: &Vec<u8>| {
-        replica.apply(Instant::default(), entry).unwrap();
-        replica.is_in_doubt()
-    };
-    rig.log.iter().map(apply).collect()
-}
-
 #[test]
-fn only_another_build_doubts_only_a_refusal_and_only_until_the_next_entry() {
-    let mut rig = Rig::new();
-    let client = rig.join();
-    rig.take_root(client);
-    rig.create(client, "accepted");
-    rig.stream(client, vec![Record::Pin { ino: Ino(u64::MAX), mode: Default::default() }]);
-    let refusal = rig.log.len() - 1;
-    rig.join();
-
-    assert!(!doubts(&rig, Build::THIS).contains(&true));
-    let expected: Vec<_> = (0..rig.log.len()).map(|index| index == refusal).collect();
-    assert_eq!(doubts(&rig, Build(1)), expected);
-}
-
-#[test]
-fn a_replica_of_the_same_build_says_what_it_has_refused_until_the_next_entry() {
+fn a_replica_says_what_it_has_refused_until_the_next_entry() {
     let mut rig = Rig::new();
     let client = rig.join();
     rig.take_root(client);
@@ -46,24 +21,6 @@ fn a_replica_of_the_same_build_says_what_it_has_refused_until_the_next_entry() {
         replica.apply(Instant::default(), entry).unwrap();
         assert_eq!(replica.unchecked_refusal().is_some(), index == refusal);
     }
-}
-
-/// A replica of `build` that has applied a log whose last entry has a batch that all refuse.
-fn after_a_refusal(build: Build) -> Shard {
-    let mut rig = Rig::new();
-    let client = rig.join();
-    rig.stream(client, vec![Record::Pin { ino: Ino(u64::MAX), mode: Default::default() }]);
-    let mut replica = Shard::new(Config { build, ..config(5 * SECOND) });
-    rig.log.iter().for_each(|entry| replica.apply(Instant::default(), entry).unwrap());
-    replica
-}
-
-/// In an upgrade, the last replica of the old build has no others to agree with it, and they wait for it to lead.
-#[test]
-fn another_build_says_so_too() {
-    let [old, new] = [Build::THIS, Build(1)].map(after_a_refusal);
-    assert!(new.is_in_doubt() && old.unchecked_refusal().is_some());
-    assert_eq!(new.unchecked_refusal(), old.unchecked_refusal());
 }
 
 /// A replica that starts from a checkpoint knows of no refusal, so none may be saved before this.

@@ -8,7 +8,7 @@ use deputy_proto::{
     PackId, Place, Principal, Progress, Query, QueryId, Question, Record, Reply, Request, Seq, SessionId,
     Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot, StoreTest};
+use deputy_shard::{Config, ConnId, IndexJob, Output, Shard, Snapshot, StoreTest};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const TICK: Duration = Duration::from_millis(50);
@@ -17,7 +17,6 @@ pub(crate) fn config(recall_timeout: Duration) -> Config {
     Config {
         id: ShardId(0),
         shards: 2,
-        build: Build::THIS,
         recall_timeout,
         reconnect_window: 45 * SECOND,
         policy: Default::default(),

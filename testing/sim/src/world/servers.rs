@@ -11,7 +11,7 @@ use deputy_replica::{
     Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, PeerMessage, Replica, Role, ShardInput,
     initial_placement,
 };
-use deputy_shard::{Build, ConnId, EvictionReason, Headroom, Output, Policy, Shard};
+use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Policy, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -133,7 +133,7 @@ impl World {
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
         for shard in self.shards() {
-            let Settings { shards, recall_timeout, reconnect_window, build, .. } = self.settings;
+            let Settings { shards, recall_timeout, reconnect_window, .. } = self.settings;
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { self.settings.policy };
@@ -152,18 +152,13 @@ impl World {
             let replica = Replica::start(
                 clock.instant(self.now()),
                 deputy_replica::Config { shard, server: id, servers, seed, limits },
-                deputy_shard::Config { id: shard, shards, build, recall_timeout, reconnect_window, policy },
+                deputy_shard::Config { id: shard, shards, recall_timeout, reconnect_window, policy },
                 self.server(id).disks[usize::from(shard.0)].load(),
             );
             let (writes, jobs, alarm) = Default::default();
             self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
             self.wake(id, shard);
         }
-    }
-
-    /// Takes effect on each server when it next starts.
-    pub fn set_build(&mut self, build: Build) {
-        self.settings.build = build;
     }
 
     pub fn back_up_disk(&mut self, server: ServerId) {

@@ -2,7 +2,6 @@
 
 use deputy_proto::ServerId;
 use deputy_proto::probe::{self, Bug};
-use deputy_shard::Build;
 
 use super::*;
 
@@ -22,12 +21,10 @@ fn a_build_that_would_drop_the_last_confirmed_batch_waits_for_the_one_that_wrote
     for settings in [Settings::default(), Settings::default().checkpointing_constantly()] {
         let (mut world, reader) = confirm_and_crash(settings);
         probe::plant(Some(Bug::RefuseRemovals));
-        world.set_build(Build(1));
         restart_servers(&mut world);
         assert!(!world.run_until(secs(100), |world| world.leader(SHARD).is_some()));
 
         probe::plant(None);
-        world.set_build(Build::default());
         restart_servers(&mut world);
         assert!(ls(&mut world, reader, "d").is_empty());
         world.audit();
@@ -35,24 +32,10 @@ fn a_build_that_would_drop_the_last_confirmed_batch_waits_for_the_one_that_wrote
 }
 
 #[test]
-fn another_build_that_accepts_it_goes_on_without_the_leader() {
+fn a_build_that_accepts_it_goes_on_without_the_leader() {
     let (mut world, reader) = confirm_and_crash(Settings::default());
-    world.set_build(Build(1));
     restart_servers(&mut world);
     assert!(world.run_until(secs(2), |world| world.leader(SHARD) == Some(ServerId(0))));
-    assert!(ls(&mut world, reader, "d").is_empty());
-    world.audit();
-}
-
-/// So only the leader took the batch, as after a fault of its memory.
-#[test]
-fn so_does_a_build_that_passes_for_the_leaders() {
-    let (mut world, reader) = confirm_and_crash(Settings::default());
-    probe::plant(Some(Bug::RefuseRemovals));
-    restart_servers(&mut world);
-    assert!(!world.run_until(secs(100), |world| world.leader(SHARD).is_some()));
-    probe::plant(None);
-    restart_servers(&mut world);
     assert!(ls(&mut world, reader, "d").is_empty());
     world.audit();
 }

@@ -68,7 +68,6 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
     let mut shard = Shard::new(deputy_shard::Config {
         id: ShardId(0),
         shards: 1,
-        build: deputy_shard::Build::THIS,
         recall_timeout: secs(5),
         reconnect_window: secs(45),
         policy: Default::default(),
