@@ -14,7 +14,7 @@ use deputy_proto::{Ino, ServerId, ShardId, encode};
 use deputy_replica::{Mark, Position, Role, Waiting};
 use deputy_server::Server;
 
-use crate::harness::{FIRST, ROOT_SHARD, TestCluster, eventually};
+use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::Writer;
 
 fn await_leader(cluster: &TestCluster, shard: ShardId) {
@@ -164,7 +164,7 @@ fn a_short_store_lease_has_the_store_read_more_often_than_every_ten_seconds() {
 /// Marks have just been written, so the next are not due before the stop.
 #[test]
 fn a_disk_from_the_last_moment_before_a_clean_stop_waits_for_what_was_saved_since() {
-    let mut cluster = TestCluster::start(1, 1);
+    let mut cluster = TestCluster::start_with(1, 1, |settings| settings.stop_patience = PATIENCE);
     let (disk, mut writer) = (cluster.settings(FIRST).data, Writer::open(&cluster));
     let (backup, store) = (disk.with_extension("backup"), Store::open(&cluster.description).unwrap());
     let newest = || store.marks(ServerId(9)).unwrap().pop().map(|(name, _)| name);

@@ -1,8 +1,8 @@
 //! A batch applies whole or not at all.
 
 use deputy_proto::{
-    Batch, Change, Edit, Handback, Ino, Kind, Note, PackId, Place, Portion, Record, Refusal, Removal, Reply,
-    Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
+    Batch, Change, Edit, Handback, Ino, Kind, Name, Note, PackId, Place, Portion, Record, Refusal, Removal,
+    Reply, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
 };
 use deputy_shard::{AuditId, Mark};
 
@@ -185,28 +185,42 @@ fn a_committed_batch_is_applied_though_its_session_is_evicted_for_the_rest_of_it
     commit_and_expect_it_applied(rig);
 }
 
-/// Only a bug at the origin, which commits one move of a directory at most, can bring that about.
+/// Two committed moves bring one directory, the second with a name in it. Only a bug or an override at the origin can bring that about.
+fn commit_two_arrivals(is_in_doubt: bool) -> (Rig, Ino) {
+    let mut rig = Rig::new();
+    let dir = Ino::first_of(ShardId(1));
+    let mut attr = rig.shard.namespace().get(Ino::ROOT).unwrap().attr;
+    attr.nlink = 2;
+    let entry = (Name::new(b"file").unwrap(), Target { ino: dir.next(), kind: Kind::File });
+    let txns = [1, 2].map(|session| TxnId { session: SessionId(session), ..TXN });
+    for (txn, entry) in txns.into_iter().zip([None, Some(entry)]) {
+        let (xattrs, entries) = (Default::default(), entry.into_iter().collect());
+        let arrival = Change::Relocate { dir, home: ShardId(0), parent: Ino::ROOT, attr, xattrs, entries };
+        let client = rig.join();
+        rig.stream(client, vec![Record::Part(arrival, Portion::ALL), Record::Prepare { txn }]);
+        if is_in_doubt {
+            rig.leave(client);
+        }
+    }
+    for txn in txns {
+        rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn, committed: true });
+    }
+    rig.commit();
+    (rig, dir)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a committed batch is dropped")]
+fn a_committed_batch_that_does_not_fit_keeps_its_names() {
+    let (rig, dir) = commit_two_arrivals(false);
+    let dir = rig.shard.namespace().get(dir).unwrap().dir().unwrap();
+    assert!(dir.entries.get(b"file").is_some(), "known issue: a committed batch is dropped");
+}
+
 #[test]
 fn a_committed_batch_that_does_not_fit_is_counted() {
     for is_in_doubt in [true, false] {
-        let mut rig = Rig::new();
-        let dir = Ino::first_of(ShardId(1));
-        let mut attr = rig.shard.namespace().get(Ino::ROOT).unwrap().attr;
-        attr.nlink = 2;
-        let (xattrs, entries) = Default::default();
-        let arrival = Change::Relocate { dir, home: ShardId(0), parent: Ino::ROOT, attr, xattrs, entries };
-        let txns = [1, 2].map(|session| TxnId { session: SessionId(session), ..TXN });
-        for txn in txns {
-            let client = rig.join();
-            rig.stream(client, vec![Record::Part(arrival.clone(), Portion::ALL), Record::Prepare { txn }]);
-            if is_in_doubt {
-                rig.leave(client);
-            }
-        }
-        for txn in txns {
-            rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn, committed: true });
-        }
-        rig.commit();
+        let (mut rig, _) = commit_two_arrivals(is_in_doubt);
         let dropped =
             |rig: &Rig| (rig.shard.status().dropped_commits, rig.shard.status().dropped_since_audit);
         assert_eq!((dropped(&rig), rig.shard.leftovers().prepared), ((1, 1), 0), "{is_in_doubt}");

@@ -1,6 +1,8 @@
 //! Verdicts that no later entry has checked yet.
 
-use deputy_proto::{Batch, Ino, Instant, PackId, Record, Request, Seq, ShardId, encode};
+use deputy_proto::{
+    Answer, Batch, Ino, Instant, Intent, PackId, Query, QueryId, Record, Reply, Request, Seq, ShardId, encode,
+};
 use deputy_shard::{Shard, Survey};
 
 use crate::rig::{Rig, SECOND, config};
@@ -99,4 +101,27 @@ fn a_replica_whose_changes_leave_other_attributes_stops() {
     rig.create(client, "accepted by both");
     let outcome = rig.log[applied..].iter().try_for_each(|entry| replica.apply(Instant::default(), entry));
     assert!(matches!(outcome, Err(deputy_shard::ApplyError::Diverged(_))), "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leader answers from damaged memory")]
+fn a_leader_whose_memory_is_damaged_gives_no_wrong_answer_before_the_next_comparison() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    rig.create(client, "saved");
+    rig.leave(client);
+    let mut damaged = rig.shard.snapshot();
+    let ino = damaged.namespace().get(Ino::ROOT).unwrap().dir().unwrap().entries.get(b"saved").unwrap().ino;
+    damaged.namespace_mut().remove(ino);
+    rig.shard = Shard::restore(config(5 * SECOND), damaged);
+    rig.shard.lead(Instant::default(), 0);
+
+    let (reader, (also, prefetch, call_age)) = (rig.join(), Default::default());
+    let query = Query::Right { ino, intent: Intent::Stat, also, prefetch, call_age };
+    let reply = rig.send(reader, Request::Query { id: QueryId(0), query });
+    assert!(
+        !matches!(reply, Some(Reply::Answer { answer: Answer::Gone, .. })),
+        "known issue: a leader answers from damaged memory"
+    );
 }
