@@ -23,11 +23,10 @@ pub struct Limits {
     /// No checkpoint is due until it would free this much of the disk.
     pub checkpoint_after_bytes: u64,
     /// However large the state is, one is due before the log is larger than this. A start reads all of it into memory.
-    /// Nor is a larger state kept while a fetched one is read.
     pub max_log_bytes: u64,
     /// Applied entries stay in memory up to this size. Older ones are read back for a follower that needs them.
     pub cached_log_bytes: u64,
-    /// A follower refuses entries while it has this much left to write or apply.
+    /// A follower refuses entries while it has this much left to write or apply. Nor is a larger state kept while a fetched one is read.
     pub backlog_bytes: u64,
     /// An append carries up to this much, or one larger entry.
     pub append_bytes: u64,

@@ -153,3 +153,18 @@ fn a_large_state_is_dropped_before_a_fetched_one_is_read_unless_that_is_damaged(
     assert_eq!(cluster.status(0).counters.checkpoints_saved, saved + 1, "the damaged one is still offered");
     cluster.settle();
 }
+
+/// The fetched one may have grown to all that the server allows.
+#[test]
+fn a_state_that_is_smaller_than_a_full_log_is_dropped_before_a_fetched_one_is_read() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    cluster.settle();
+    cluster.isolate(2);
+    cluster.save(3000);
+    cluster.replica(2).machine_mut().size = 2 * cluster.limits.backlog_bytes;
+    cluster.run_ms(6000);
+    cluster.cut.clear();
+    cluster.until("it holds nothing", |it| it.running().any(|(_, it)| it.machine().numbers.is_empty()));
+    cluster.settle();
+}
