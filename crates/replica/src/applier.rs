@@ -34,8 +34,8 @@ pub(crate) struct Applier<M: Machine> {
     seconded: Option<u64>,
     /// A checkpoint with such a refusal in it, which waits for the entry that checks it.
     unchecked: Option<(Header, M::Snapshot)>,
-    /// The term of the last entry that a machine proposed, or else that of the checkpoint.
-    served: u64,
+    /// The last entry that a machine proposed, or else that of the checkpoint.
+    served: Position,
 }
 
 /// A committed entry that the machine could not apply.
@@ -76,7 +76,7 @@ impl<M: Machine> Applier<M> {
             has_panicked: false,
             seconded: None,
             unchecked: None,
-            served: applied.term,
+            served: applied,
         }
     }
 
@@ -131,17 +131,25 @@ impl<M: Machine> Applier<M> {
 
     /// Whether a machine has led since the last override before `term`, if there was one.
     pub(crate) fn has_served_since_override(&self, term: u64) -> bool {
-        overrides(self.served) >= overrides(term)
+        overrides(self.served.term) >= overrides(term)
+    }
+
+    /// The last entry that a machine proposed, if only an override that has not come to serve follows it in the log.
+    pub(crate) fn end_before_unfinished_override(&self, raft: &Raft) -> Option<Position> {
+        let is_proposal = |entry: &Entry| matches!(&entry.payload, Payload::Data(data) if !data.is_empty());
+        let is_unfinished = !self.has_served_since_override(self.applied.term)
+            && !raft.log().cached_from(self.applied.index + 1)?.any(is_proposal);
+        is_unfinished.then_some(self.served)
     }
 
     /// Whether an override in `mark` has given up entries, and no machine has led since.
     pub(crate) fn is_set_back(&self, mark: Mark) -> bool {
-        mark.setback > overrides(self.served)
+        mark.setback > overrides(self.served.term)
     }
 
     /// Whether an override in `mark` may have passed over a majority, and no machine has led since.
     pub(crate) fn may_have_a_rival(&self, mark: Mark) -> bool {
-        mark.unfenced > overrides(self.served)
+        mark.unfenced > overrides(self.served.term)
     }
 
     /// Whether it may be the only replica to have refused something. A sole voter has nobody to give way to.
@@ -234,7 +242,7 @@ impl<M: Machine> Applier<M> {
                         self.has_failed = true;
                         return Err(ApplyError { index: position.index, why });
                     }
-                    self.served = position.term;
+                    self.served = position;
                 }
                 Payload::Members(members) => {
                     raft.apply_members(&members);

@@ -85,6 +85,8 @@ pub(crate) struct Report {
     pub proposed: Vec<Membership>,
     /// Those among the entries that it has applied.
     pub cuts: Vec<Cut>,
+    /// A machine has led since the last override among those.
+    pub has_served: bool,
     /// The greatest [`Mark::setback`](crate::Mark::setback) that it has heard of.
     pub setback: u64,
     pub leader: Option<ServerId>,

@@ -145,6 +145,20 @@ impl Recovery {
             && overrides(reports.highest_term().max(own.members.era)) == overrides(own.last.term)
     }
 
+    /// Whether it was passed over, but a later override has come to serve with all up to `end`, which is the last of its changes.
+    pub(crate) fn stands_aside_for_nothing(&self, reports: &Reports, end: Position) -> bool {
+        let Reports { own, others, .. } = reports;
+        let has_kept = |Report { cuts, has_served, is_current, .. }: &Report| {
+            *has_served
+                && *is_current
+                && overrides(latest_era(cuts)) > overrides(own.last.term)
+                && overrides(latest_era(cuts)) >= overrides(reports.highest_term())
+                && given_up_at(end, cuts).is_none()
+                && !have_forked(&own.cuts, cuts)
+        };
+        self.phase == Phase::Diverged && others.iter().any(|(_, report)| has_kept(report))
+    }
+
     /// A spare says so only if no operator has accepted the loss.
     pub(crate) fn on_diverged(&mut self, is_accepted: bool) {
         if self.phase != Phase::Spare || !is_accepted {
@@ -292,11 +306,11 @@ impl Recovery {
         }
     }
 
-    /// Whether to ask for reports at `tick`. `leader` is the one that Raft knows.
-    pub(crate) fn is_poll_due(&self, tick: u64, leader: Option<ServerId>) -> bool {
+    /// Whether to ask for reports at `tick`. `leader` is the one that Raft knows. One that stands aside asks only if it `may_return`.
+    pub(crate) fn is_poll_due(&self, tick: u64, leader: Option<ServerId>, may_return: bool) -> bool {
         tick.is_multiple_of(match self.phase {
             Phase::AwaitingPeers => URGENT_POLL_TICKS,
-            Phase::Diverged => return false,
+            Phase::Diverged if !may_return => return false,
             _ if self.has_joined() && leader.is_some_and(|leader| leader != self.server) => {
                 FOLLOWER_POLL_TICKS
             }

@@ -679,9 +679,8 @@ fn overrides_among_five_lose_nothing_that_was_confirmed_however_they_are_interru
     }
 }
 
-/// A copy that was chosen has taken its whole log for committed. If the next override passes it over, it stands aside.
+/// A copy that was chosen has taken its whole log for committed, and the next override may pass it over.
 #[test]
-#[should_panic(expected = "known issue: a server stands aside")]
 fn interrupted_overrides_among_five_leave_nobody_aside() {
     let operate = |cluster: &mut Cluster, _: &[usize]| {
         cluster.checks_only_leaders = true;
@@ -690,7 +689,7 @@ fn interrupted_overrides_among_five_leave_nobody_aside() {
     partition_five(operate, |cluster| {
         cluster.run_ms(10_000);
         let is_aside = |number| cluster.status(number).waiting == Some(Waiting::Diverged);
-        assert!(!(0..5).any(is_aside), "known issue: a server stands aside");
+        assert!(!(0..5).any(is_aside));
         recover_by_hand(cluster);
     });
 }

@@ -195,3 +195,31 @@ fn an_override_from_another_history_sends_no_checkpoint_over_the_disk_that_it_pa
         assert_eq!(cluster.replica(0).machine().numbers, numbers);
     }
 }
+
+/// Server 0 is chosen, and dies before another has caught up. The next override goes on without it.
+#[test]
+fn a_copy_whose_override_never_served_is_given_up_only_if_the_next_has_all_its_changes() {
+    for more in [0, 20] {
+        let mut cluster = Cluster::of(3);
+        let old = back_up(&mut cluster, &[1, 2]);
+        cluster.save(more);
+        cluster.settle();
+        restore(&mut cluster, &old[..1].to_vec());
+        cluster.start(0);
+        cluster.run_ms(5000);
+        cluster.isolate(0);
+        assert_eq!(cluster.override_among(&[0, 1]).unwrap().from, ServerId(0));
+        cluster.run_ms(2000);
+        let numbers = cluster.replica(0).machine().numbers.clone();
+        cluster.cut.clear();
+        restore(&mut cluster, &old);
+        cluster.go_on_with(&[1, 2]);
+        cluster.save(10);
+
+        cluster.start(0);
+        (more > 0).then(|| cluster.give_up(0));
+        cluster.run_ms(10_000);
+        assert_eq!(cluster.status(0).waiting, (more > 0).then_some(Waiting::Diverged));
+        assert!(cluster.replica(0).machine().numbers.starts_with(&numbers));
+    }
+}
