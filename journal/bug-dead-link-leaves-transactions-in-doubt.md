@@ -10,4 +10,5 @@
 
 **What it cost.** With three servers a note takes three or four frames in place of two. A new protocol.
 
-**What is left.** Two hops are all that a note gets. With three servers that is enough, since a leader reaches a majority. With more, two leaders that no one server links stay apart.
+**With over three servers,** found by reading, two hops were too few if each leader reached only its own followers. Now a spare that has not heard from a leader for 1.25 s also passes that shard's notes to a follower that it does hear.
+A note counts its hops, so none circles. To have every server pass every note to every other would cost the square of their number all the time. Test: `leaders_that_no_one_server_links_…`.

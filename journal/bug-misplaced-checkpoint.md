@@ -7,8 +7,10 @@
 **Cause.** It had the highest index, and nothing asked whose it was.
 
 **Fix.** From format 8 a checkpoint names its cluster and shard. Another's counts as damaged when it is loaded, installed or read back.
-One of format 6 or 7 shows only its shard, so such a file of another cluster still passes.
 
-**Test.** `a_checkpoint_of_another_shard_or_cluster_is_not_loaded_installed_or_kept`.
+One of format 6 or 7 shows only its shard. Another cluster's, put on one server, replaced the shard on all three. Now such a file counts as damaged if it is ahead of its own disk's log.
+One that is not ahead is not the best copy, and fails the digest in the first entry that is applied to it. A disk with a `log.damaged` has no log to judge by, and its checkpoint may be the last copy, so that is still believed.
 
-**Cost.** None.
+**Test.** `a_checkpoint_of_another_shard_or_cluster_is_not_loaded_installed_or_kept`, `formats::another_clusters_checkpoint_of_an_old_format_…`.
+
+**Cost.** A server whose own old checkpoint had outrun its log at a crash fetches the shard again.

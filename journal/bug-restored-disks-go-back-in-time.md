@@ -38,3 +38,15 @@ Greetings and answers are a few bytes longer. The wire, the hard state and check
 
 **Found by attacking it.** A session that the shard has yet to open is as lost as one that it skipped; its mount was told nothing. A forged mark could name an era or term that no override could pass; such objects now count as damaged (`marks` in the server's tests).
 Restoring and wiping any number of disks at random lost nothing that was marked, in 800 runs (`nor_does_any_number_of_old_disks_...`); without marks, one run in eleven does.
+
+## Three more witnesses for the window
+
+**A last mark at a clean stop: kept.** The proof above needs a run in which nothing reaches the store. A server that is told to stop has time. Once it answers no more clients, it asks each replica what it has applied, and writes that.
+A replica's published status would not do, since it can be a tick old. The stop waits up to 3 s for the store, and logs a warning if that was not enough. Test: `marks::a_disk_from_the_last_moment_before_a_clean_stop_…` in the server's tests.
+
+**Ending every session at a cold start: built, and undone.** No evicted session then returns. But 14 of the simulator's scenarios of restarts and outages failed, each with a healthy mount evicted. Every power cut would cost all unsaved work.
+
+**A mount that saw more: not built.** Its word could end the sessions from before the cold start, as an override that loses something does. But the revived holder may be back first, and the witness may have ended.
+So that closes nothing, and lets any client evict all others after each power cut.
+
+What is left takes a crash of every server, or a store that takes no writes, and then a restore of every disk.
