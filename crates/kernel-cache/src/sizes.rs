@@ -5,6 +5,7 @@ use deputy_proto::{Ino, Instant};
 
 use crate::cache::KernelCache;
 use crate::inodes::{Doubts, Write};
+use crate::recipients::Recipient;
 use crate::reply::Reply;
 use crate::request::{NodeId, Request, Tid};
 use crate::settle::Ticket;
@@ -43,6 +44,11 @@ impl KernelCache {
     /// The getattr of `thread` is answered with an error, before the kernel is right.
     pub fn hold_failed(&mut self, node: NodeId, thread: Tid) {
         self.inodes.unask(node, thread);
+    }
+
+    /// The threads that may have yet to file a size which the kernel can't discard, and which may be smaller than its own.
+    pub fn resizers(&self, ino: Ino) -> Vec<Recipient> {
+        self.recipients.resizing(NodeId::of(ino))
     }
 
     /// Whether the reply to a write by `thread` has been made, and has yet to wake it.

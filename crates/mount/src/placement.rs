@@ -196,9 +196,14 @@ impl Placement {
     }
 }
 
+/// Gives the calling thread the lowest real-time priority.
+pub(crate) fn become_real_time() -> io::Result<()> {
+    set_policy(gettid(), libc::SCHED_FIFO)
+}
+
 #[allow(unsafe_code)]
 fn set_policy(thread: Pid, policy: i32) -> io::Result<()> {
-    let parameters = libc::sched_param { sched_priority: 0 };
+    let parameters = libc::sched_param { sched_priority: (policy == libc::SCHED_FIFO).into() };
     // SAFETY: the call reads one `sched_param`.
     match unsafe { libc::sched_setscheduler(thread.as_raw_pid(), policy, &raw const parameters) } {
         0 => Ok(()),

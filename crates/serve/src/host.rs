@@ -42,6 +42,8 @@ pub enum Job {
     Purge(Purge),
     Resize(Box<Resize>),
     LowerSize(Ino, Ticket),
+    /// Makes [`Kernel::pass_lock_in_turn`], and then drops the place for its thread's id.
+    Witness(NodeId, Arc<OnceLock<Tid>>),
     WatchRecipients,
 }
 
@@ -103,7 +105,11 @@ pub trait Kernel {
     async fn own_setattr(&self, node: NodeId) -> Result<()>;
 
     /// Takes the inode's lock and lets it go, with no other effect. The thread that does so puts its id in `locker`.
+    /// In between, the host calls [`Server::has_lock`](crate::Server::has_lock).
     async fn pass_lock(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()>;
+
+    /// The same, but while it waits the lock's holder can't take that again. It fails at once if that can't be had.
+    async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()>;
 }
 
 /// The kernel's own copy of an inode's attributes.
@@ -203,8 +209,8 @@ pub trait Callers {
     /// Whether it runs, waits for a processor, or can't be looked at.
     fn is_awake(&self, thread: Tid) -> bool;
 
-    /// Whether it sleeps as for a lock, and not as for a reply.
-    fn awaits_lock(&self, thread: Tid) -> bool;
+    /// If it sleeps as for a lock, and not as for a reply, a number that tells this sleep from its others.
+    fn lock_wait(&self, thread: Tid) -> Option<u64>;
 
     /// The parts of its buffers that are to get the bytes `read` of a file, and lie in writable shared mappings of this mount's
     /// files. There are none if the call is hidden. It waits until the thread is killed, and fails if the look does.

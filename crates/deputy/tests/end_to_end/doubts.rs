@@ -19,6 +19,7 @@ use rustix::mm::ProtFlags;
 use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, succeed, syncfs, under_load};
 use crate::loss::{cluster_with, lose, without_store};
 use crate::open_files::{Mapping, open_both_ways};
+use crate::read_buffers::has_thread_in;
 
 fn three_mounts() -> TestCluster {
     TestCluster::up_uploading_all(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
@@ -251,6 +252,31 @@ fn the_end_of_a_log_that_three_mounts_append_to_can_be_sent_from_each() {
             }
         });
     });
+}
+
+/// The truncation is saved, and waits for mount 1. Till then the kernel keeps the old size.
+#[test]
+fn sendfile_copies_no_zeros_from_a_file_that_its_own_mount_is_truncating() {
+    let cluster = three_mounts();
+    let [here, seen] = [0, 2].map(|k| cluster.mount(k).join("f"));
+    fs::write(&here, [b'x'; 20_000]).unwrap();
+    syncfs(&here).unwrap();
+    let mut watcher = start(&cluster.mount(1), "exec 3<f", "true");
+    let (reader, writer) = (File::open(&here).unwrap(), File::options().write(true).open(&here).unwrap());
+    let copy = cluster.scratch().join("copy");
+    cluster.pause(&[Node::Mount(1)]);
+    thread::scope(|scope| {
+        scope.spawn(|| writer.set_len(3).unwrap());
+        eventually("the truncation is saved", || fs::metadata(&seen).unwrap().len() == 3);
+        let sender = scope
+            .spawn(|| rustix::fs::sendfile(File::create(&copy).unwrap(), &reader, None, 20_000).unwrap());
+        eventually("it has asked", || sender.is_finished() || has_thread_in("self", &["sendfile"]));
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(&[Node::Mount(1)]);
+    });
+    watcher.wait().unwrap();
+    let sent = fs::read(copy).unwrap();
+    assert_eq!((sent.len(), &sent[..3]), (3, &b"xxx"[..]));
 }
 
 /// Whether a fault succeeds in each of so many new files, during a copy into it. That waits for mount 1, which has the file open.

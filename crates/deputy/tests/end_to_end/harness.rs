@@ -44,11 +44,14 @@ impl TestCluster {
 
     /// `up`, as in a container without `CAP_SYS_PTRACE`. Its mounts can read neither the test's system calls nor its memory.
     pub(crate) fn up_with_hidden_calls(options: &str) -> TestCluster {
+        TestCluster::up_without("-sys_ptrace", options)
+    }
+
+    /// `up`, with `capabilities` taken away, as `setpriv` spells that.
+    pub(crate) fn up_without(capabilities: &str, options: &str) -> TestCluster {
         let cluster = TestCluster::up(&format!("{options} --no-start"));
         let mut setpriv = Command::new("setpriv");
-        succeed(
-            setpriv.args(["--bounding-set", "-sys_ptrace", DEPUTY]).args(cluster.up_command().get_args()),
-        );
+        succeed(setpriv.args(["--bounding-set", capabilities, DEPUTY]).args(cluster.up_command().get_args()));
         cluster
     }
 

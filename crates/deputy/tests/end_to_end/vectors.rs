@@ -1,10 +1,12 @@
 //! Appends that the kernel sends in several requests.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Write};
+use std::io::{self, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -19,25 +21,49 @@ use crate::open_files::{Mapping, open_both_ways};
 use crate::read_buffers::has_thread_in;
 use crate::signals::await_waiting_calls;
 
+/// So many of each thread's appends make a round. Within one, a call follows its thread's last with no pause.
+const ROUND: usize = 2;
+
+/// Threads begin each round together, so none can run ahead. A failure waits for the end, lest it leave the others waiting.
+fn in_rounds<T, U>(
+    round: &Barrier,
+    records: impl Iterator<Item = T>,
+    mut append: impl FnMut(T) -> io::Result<U>,
+) -> Vec<U> {
+    let outcomes = Vec::from_iter(records.enumerate().map(|(n, record)| {
+        (n % ROUND == 0).then(|| round.wait());
+        append(record)
+    }));
+    outcomes.into_iter().map(Result::unwrap).collect()
+}
+
+/// `writers` has the mount of each piece of a file. That must have changed hands in every round.
+fn assert_interleaved(writers: impl Iterator<Item = u8>, records_of_each: usize) {
+    let turns = Vec::from_iter(writers).chunk_by(|a, b| a == b).count();
+    assert!(turns > records_of_each / ROUND, "the mounts took only {turns} turns");
+}
+
 /// Each mount appends records of 1,024 pieces, all of one letter. Returns how many are mixed in the file.
 fn torn_records(cluster: &TestCluster) -> usize {
     const RECORDS: usize = 200;
     let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     fs::write(&paths[0], "").unwrap();
+    let round = &Barrier::new(2);
     thread::scope(|scope| {
         for (path, piece) in paths.iter().zip([b"aaa", b"bbb"]) {
             scope.spawn(move || {
                 let mut log = File::options().append(true).open(path).unwrap();
-                for _ in 0..RECORDS {
-                    assert_eq!(log.write_vectored(&[IoSlice::new(piece); 1024]).unwrap(), 3072);
-                    // So that the file keeps changing hands.
-                    log.sync_all().unwrap();
-                }
+                let outcomes = in_rounds(round, 0..RECORDS, |_| {
+                    let count = log.write_vectored(&[IoSlice::new(piece); 1024])?;
+                    log.sync_all().map(|()| count)
+                });
+                assert_eq!(outcomes, [3072; RECORDS]);
             });
         }
     });
     let log = fs::read(&paths[1]).unwrap();
     assert_eq!(log.len(), 2 * RECORDS * 3072);
+    assert_interleaved(log.iter().copied(), RECORDS);
     log.chunks(3072).filter(|record| record.iter().any(|&byte| byte != record[0])).count()
 }
 
@@ -52,18 +78,20 @@ fn a_hidden_append_of_one_piece_is_never_refused_or_cut_short() {
     let paths = [0, 1, 2].map(|mount| cluster.mount(mount).join("log"));
     fs::write(&paths[0], "").unwrap();
     let look = |mount: usize| drop(File::open(&paths[mount]).unwrap());
+    let round = &Barrier::new(3);
     under_load(3, look, || {
         thread::scope(|scope| {
             for (path, letter) in paths.iter().zip(b'a'..) {
                 scope.spawn(move || {
                     let mut log = File::options().append(true).open(path).unwrap();
-                    (0..300).for_each(|_| assert_eq!(log.write(&[letter; 300]).unwrap(), 300));
+                    assert_eq!(in_rounds(round, 0..300, |_| log.write(&[letter; 300])), [300; 300]);
                 });
             }
         });
     });
     let log = fs::read(&paths[1]).unwrap();
     assert_eq!(log.chunks(300).filter(|record| **record == [record[0]; 300]).count(), 900);
+    assert_interleaved(log.into_iter(), 300);
 }
 
 /// The second part's bytes are not to be had until a third mount goes on. Returns the count, and what follows the first part.
@@ -116,10 +144,8 @@ fn a_hidden_append_is_not_split_though_its_file_is_opened_and_closed_between_its
 }
 
 /// A thread that sleeps after its answer may then be ending its call, and waiting to drop a page.
-#[test]
-#[should_panic(expected = "known issue: pages hide the end of a call")]
-fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
-    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+fn append_around_another_mounts_beside_a_mapping(lacking: &str) -> (usize, Vec<u8>) {
+    let cluster = TestCluster::up_without(lacking, &format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
     let map = |path: &Path| Mapping::new(&File::open(path).unwrap(), ProtFlags::READ).unwrap();
@@ -141,28 +167,39 @@ fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
         cluster.resume(&[Node::Mount(2)]);
         append.join().unwrap()
     });
-    let outcome = (count, fs::read(there).unwrap().split_off(258));
+    (count, fs::read(there).unwrap().split_off(258))
+}
+
+#[test]
+fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
+    assert_eq!(append_around_another_mounts_beside_a_mapping("-sys_ptrace"), (256, b"B;".to_vec()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: pages hide the end of a call")]
+fn a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority() {
+    let outcome = append_around_another_mounts_beside_a_mapping("-sys_ptrace,-sys_nice");
     assert_ne!(outcome, (258, b"B;zz".to_vec()), "known issue: pages hide the end of a call");
     assert_eq!(outcome, (256, b"B;".to_vec()));
 }
 
-/// Two mounts append records of 1,024 pieces, beside `stat`s. What each call has counted must be in the file, in one run.
-fn assert_racing_appends_are_whole_or_short(cluster: &TestCluster, has_o_append: bool) {
+/// Two mounts append records of 1,024 pieces, while each repeats a `look`. What each call has counted must be in the file, in one run.
+fn assert_racing_appends_are_whole_or_short(cluster: &TestCluster, has_o_append: bool, look: fn(&Path)) {
     let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     fs::write(&paths[0], "").unwrap();
+    let round = Barrier::new(2);
     let append = |mount: u8| {
         let log = File::options().write(true).append(has_o_append).open(&paths[usize::from(mount)]).unwrap();
-        Vec::from_iter((0..150).map(|record| {
+        in_rounds(&round, 0..150, |record| {
             let piece = [mount, record];
-            let count = pwritev2(&log, &[IoSlice::new(&piece); 1024], 0, ReadWriteFlags::APPEND).unwrap();
-            log.sync_all().unwrap();
-            (piece, count)
-        }))
+            let count = pwritev2(&log, &[IoSlice::new(&piece); 1024], 0, ReadWriteFlags::APPEND)?;
+            log.sync_all().map(|()| (piece, count))
+        })
     };
     let mut counted = Vec::new();
     under_load(
         2,
-        |mount| _ = fs::metadata(&paths[mount]).unwrap(),
+        |mount| look(&paths[mount]),
         || {
             counted = thread::scope(|scope| {
                 [0, 1].map(|it| scope.spawn(move || append(it))).map(|it| it.join().unwrap())
@@ -173,6 +210,7 @@ fn assert_racing_appends_are_whole_or_short(cluster: &TestCluster, has_o_append:
     let log = fs::read(&paths[1]).unwrap();
     let mut runs =
         Vec::from_iter(log.as_chunks().0.chunk_by(|a, b| a == b).map(|run| (run[0], 2 * run.len())));
+    assert_interleaved(runs.iter().map(|([mount, _], _)| *mount), 150);
     runs.sort_unstable();
     assert_eq!(runs.len(), counted.len(), "records are torn or missing");
     assert_eq!(runs, counted);
@@ -181,13 +219,23 @@ fn assert_racing_appends_are_whole_or_short(cluster: &TestCluster, has_o_append:
 #[test]
 fn hidden_appends_of_a_thousand_pieces_that_race_are_whole_or_return_a_short_count() {
     let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    assert_racing_appends_are_whole_or_short(&cluster, true);
+    assert_racing_appends_are_whole_or_short(&cluster, true, |log| _ = fs::metadata(log).unwrap());
+}
+
+#[test]
+fn hidden_appends_of_a_thousand_pieces_that_race_beside_pages_are_whole_or_return_a_short_count() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    assert_racing_appends_are_whole_or_short(&cluster, true, |log| {
+        let (log, sink) = (File::open(log).unwrap(), File::create("/dev/null").unwrap());
+        let last = log.metadata().unwrap().len().saturating_sub(1);
+        (0..100).for_each(|_| _ = rustix::fs::sendfile(&sink, &log, Some(&mut { last }), 1));
+    });
 }
 
 #[test]
 fn appends_by_flag_of_a_thousand_pieces_that_race_are_whole_or_return_a_short_count() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    assert_racing_appends_are_whole_or_short(&cluster, false);
+    assert_racing_appends_are_whole_or_short(&cluster, false, |log| _ = fs::metadata(log).unwrap());
 }
 
 #[test]
@@ -201,18 +249,21 @@ fn plain_appends_from_two_mounts_succeed_while_one_follows_the_log_with_sendfile
         let mut last = followed.metadata().unwrap().len() - 1;
         let _ = rustix::fs::sendfile(&sink, &followed, Some(&mut last), 1);
     };
-    let append = |path| {
-        let mut log = File::options().append(true).open(path).unwrap();
-        for len in 300..600 {
-            assert_eq!(log.write(&vec![b'a'; len]).unwrap(), len);
+    let round = Barrier::new(2);
+    let append = |mount: u8| {
+        let mut log = File::options().append(true).open(&paths[usize::from(mount)]).unwrap();
+        let counts = in_rounds(&round, 300..600, |len| {
             // So that the other mount comes between.
             thread::sleep(Duration::from_micros(len as u64 * 37 % 1000));
-        }
+            log.write(&vec![mount; len])
+        });
+        assert_eq!(counts, Vec::from_iter(300..600));
     };
     under_load(1, follow, || {
-        thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || append(path))))
+        thread::scope(|scope| (0..2).for_each(|mount| _ = scope.spawn(move || append(mount))))
     });
     assert_eq!(fs::metadata(&paths[1]).unwrap().len(), 1 + 2 * (300..600).sum::<u64>());
+    assert_interleaved(fs::read(&paths[1]).unwrap().into_iter(), 300);
 }
 
 /// The mount has taken all the pieces with the first part, when the last one's page goes.
@@ -275,9 +326,18 @@ fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     let mut log = File::create_new(&paths[0]).unwrap();
     fcntl_setfl(&log, OFlags::APPEND).unwrap();
     let rival = File::options().append(true).open(&paths[1]).unwrap();
-    let rival_appends = |_| (&rival).write_all(b".").unwrap();
+    let dots = AtomicUsize::new(0);
+    let rival_appends = |_| {
+        (&rival).write_all(b".").unwrap();
+        dots.fetch_add(1, Ordering::SeqCst);
+    };
     under_load(1, rival_appends, || {
         for round in 0..RECORDS {
+            if round % 10 == 0 {
+                // The first may have landed already.
+                let awaited = dots.load(Ordering::SeqCst) + 2;
+                eventually("the rival has come between", || dots.load(Ordering::SeqCst) >= awaited);
+            }
             let record = [b'a'; 5000];
             let pieces = [IoSlice::new(&record[..100]), IoSlice::new(&record[100..])];
             let written = if round % 2 == 0 { log.write(&record) } else { log.write_vectored(&pieces) };
@@ -288,6 +348,7 @@ fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     let [here, there] = paths.map(|path| fs::read(path).unwrap());
     let runs = Vec::from_iter(there.split(|&byte| byte == b'.').map(<[u8]>::len));
     assert_eq!((runs.iter().sum(), runs.iter().filter(|&len| len % 5000 != 0).count()), (RECORDS * 5000, 0));
+    assert!(runs.iter().filter(|&&len| len > 0).count() >= RECORDS / 10);
     assert!(here == there);
 }
 

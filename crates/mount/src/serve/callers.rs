@@ -178,8 +178,11 @@ impl Callers for Linux {
         Task::from(thread).may_be_awake()
     }
 
-    fn awaits_lock(&self, thread: Tid) -> bool {
-        matches!(Task::from(thread).activity(), Ok(Activity::Asleep(Sleep { state: 'D', .. })))
+    fn lock_wait(&self, thread: Tid) -> Option<u64> {
+        match Task::from(thread).activity() {
+            Ok(Activity::Asleep(Sleep { state: 'D', switches, .. })) => Some(switches),
+            _ => None,
+        }
     }
 
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>> {

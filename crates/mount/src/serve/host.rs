@@ -1,7 +1,6 @@
 //! The real clock, client and kernel behind a [`Server`].
 
 use std::fs::File;
-use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
@@ -11,6 +10,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{io, thread};
 
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
@@ -30,7 +30,7 @@ use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, DeviceNumber, OwnCalls};
-use crate::placement::Placement;
+use crate::placement::{Placement, become_real_time};
 use crate::task::Task;
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
@@ -346,5 +346,20 @@ impl Kernel for Linux {
 
     async fn pass_lock(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.unblock(move |channel| channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))).await
+    }
+
+    /// The kernel lets no newcomer take a lock for which a real-time thread waits.
+    async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
+        self.unblock(move |channel| {
+            let pass = || {
+                become_real_time()?;
+                channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))
+            };
+            thread::scope(|scope| {
+                let witness = thread::Builder::new().name("witness".into()).spawn_scoped(scope, pass)?;
+                witness.join().expect("it does not panic")
+            })
+        })
+        .await
     }
 }

@@ -101,7 +101,7 @@ impl<H: Host> Server<H> {
         if set.mtime.is_some() && set.size.is_none() {
             Box::pin(self.follow_stores(origin, ino)).await?;
         }
-        let _unstable = set.size.map(|_| self.sizes.unstable(origin, ino));
+        let _truncating = set.size.map(|_| self.sizes.truncating(origin, ino));
         let before = match set.size.is_some() && self.inspect_cache(|cache| cache.may_hide_data(ino)) {
             true => Some(Box::pin(self.call(origin, op::GetAttr { ino })).await?),
             false => None,

@@ -107,7 +107,8 @@ impl<H: Host> Server<H> {
         let mut looks = 0;
         while looks < FENCE_LOOKS {
             self.host.sleep(RETRY_INTERVAL).await;
-            looks = if locker.get().is_some_and(|&it| self.host.awaits_lock(it)) { looks + 1 } else { 0 };
+            looks =
+                if locker.get().is_some_and(|&it| self.host.lock_wait(it).is_some()) { looks + 1 } else { 0 };
         }
     }
 
@@ -163,7 +164,7 @@ impl<H: Host> Server<H> {
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
         match is_setattr {
-            true => self.vectors.tails.unlocked(stat.ino),
+            true => self.has_lock(node),
             false => self.before_new_size(stat.ino).await,
         }
         let say = |cache: &mut Reply<'_>| {

@@ -21,6 +21,7 @@ impl<H: Host> Server<H> {
             Job::Purge(purge) => self.purge(purge).await,
             Job::Resize(resize) => self.resize(*resize).await,
             Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,
+            Job::Witness(node, locker) => _ = self.host.pass_lock_in_turn(node, locker).await,
             Job::WatchRecipients => self.watch_recipients().await,
         }
     }

@@ -36,7 +36,7 @@ const STAT_PATIENCE: Duration = Duration::from_millis(50);
 impl<H: Host> Server<H> {
     /// A read into the page cache. `reserves` says that its descriptor is open for writing.
     pub async fn fill(&self, origin: Origin, ino: Ino, call: op::Read, reserves: bool) -> Result<Vec<Piece>> {
-        let op::Read { handle, offset, len, fills_pages } = call;
+        let op::Read { handle, offset, len, .. } = call;
         self.with(|cache| cache.begin_read(ino)).await;
         self.storers.fill(ino);
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
@@ -44,7 +44,7 @@ impl<H: Host> Server<H> {
         let read = || async {
             self.await_copy(origin, ino).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
-            let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
+            let pieces = self.read_after_cuts(origin, ino, op::Read { handle, ..call }).await?;
             self.purges.lock().note_bytes(ino, origin.id);
             self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
         };
@@ -54,6 +54,32 @@ impl<H: Host> Server<H> {
             self.with(|cache| cache.read_short(ino, offset + got)).await;
         }
         Ok(pieces)
+    }
+
+    /// The kernel fills the rest of a short read's pages with zeros, and shows those up to the size that it has. A truncation of this
+    /// mount's own lowers that only once it is answered. It then waits for the pages, but not before.
+    async fn read_after_cuts(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
+        let mut pause = LOOK_INTERVAL;
+        loop {
+            let pieces = self.call(origin, call.clone()).await?;
+            let got = total_length(&pieces);
+            let would_show_zeros = got < call.len.into()
+                && self.is_being_truncated(ino)
+                && self.host.cached_size(NodeId::of(ino)).await? > call.offset + got;
+            if !would_show_zeros {
+                return Ok(pieces);
+            } else if self.host.is_dying(origin.request.thread) {
+                return Err(Errno::INTR);
+            }
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+    }
+
+    /// A thread that sleeps after the answer to its setattr has given the kernel that size.
+    fn is_being_truncated(&self, ino: Ino) -> bool {
+        self.sizes.is_truncating(ino)
+            || self.inspect_cache(|cache| cache.resizers(ino)).into_iter().any(|it| !self.are_stuck(&[it]))
     }
 
     /// The kernel discards a copy's pages only if it succeeds, so no bytes from before one may be filled in. A later copy finds

@@ -14,7 +14,7 @@ use deputy_proto::Ino;
 use deputy_proto::probe::{self, Defence};
 use futures_util::future::{Either, join, select};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Origin, Server};
 use crate::errno::Errno;
@@ -28,6 +28,8 @@ pub(super) struct Sizes {
     watches: Mutex<FxHashMap<Ino, Vec<Handle>>>,
     /// The requests until whose answers the kernel takes no size for a file: `FUSE_I_SIZE_UNSTABLE`.
     unstable: Mutex<FxHashMap<CallId, Ino>>,
+    /// Those files whose request is a truncation. It has the inode's lock.
+    truncated: Mutex<FxHashSet<Ino>>,
     creates: AtomicUsize,
 }
 
@@ -64,6 +66,16 @@ impl Sizes {
     pub(super) fn unstable(&self, origin: Origin, ino: Ino) -> Guard<impl FnMut()> {
         self.unstable.lock().insert(origin.id, ino);
         Guard(move || _ = self.unstable.lock().remove(&origin.id))
+    }
+
+    /// The same, for a truncation.
+    pub(super) fn truncating(&self, origin: Origin, ino: Ino) -> impl Sized {
+        self.truncated.lock().insert(ino);
+        (self.unstable(origin, ino), Guard(move || _ = self.truncated.lock().remove(&ino)))
+    }
+
+    pub(super) fn is_truncating(&self, ino: Ino) -> bool {
+        self.truncated.lock().contains(&ino)
     }
 
     /// For as long as the client core may have a file open of which the kernel's cache has yet to hear.

@@ -190,10 +190,16 @@ impl Kernel for Daemon {
         self.in_kernel(async move |thread| {
             locker.get_or_init(|| thread.id);
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
-            thread.lock(&inode.lock).await;
+            let _lock = thread.lock(&inode.lock).await;
+            thread.machine.server.has_lock(node);
             Ok(())
         })
         .await
+    }
+
+    /// The model's locks are always taken in turn.
+    async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
+        self.pass_lock(node, locker).await
     }
 }
 
@@ -273,8 +279,8 @@ impl Callers for Daemon {
     }
 
     /// It is asked only of threads that wait for nothing else.
-    fn awaits_lock(&self, thread: Tid) -> bool {
-        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_asleep)
+    fn lock_wait(&self, thread: Tid) -> Option<u64> {
+        self.machine().threads.borrow().get(&thread)?.is_asleep.then_some(0)
     }
 
     /// The model's reads have no buffers.

@@ -6,7 +6,11 @@
 //!
 //! That sign is kept readable in two ways. The mount looks at the kernel's size before it gives it another. And it does not give
 //! it the very size at which a write ends, until it knows whether that call goes on.
+//!
+//! Beside pages that can't be waited for, since the write may be waiting for one of them. Then a *witness* takes the sign's place:
+//! a thread of the daemon's that queues for the inode's lock, and that no later call can pass. The call lasts while that sleeps on.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deputy_client::{CallId, Handle, Stat};
@@ -16,7 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::errno::{Errno, NOT_AT_END};
-use crate::host::{Host, Splitting};
+use crate::host::{Host, Job, Splitting};
 use crate::server::{Origin, Server};
 
 /// The longest append that is promised to be whole.
@@ -25,6 +29,8 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
 /// A thread that sleeps this long after its answer, and has not ended its call, waits for the bytes of its next part.
 const STALL_TIME: Duration = Duration::from_millis(200);
+/// A witness is taken to be in the lock's queue once it has been found in one sleep this many times in a row.
+const WITNESS_LOOKS: u32 = 3;
 
 /// By file: its last write that was answered, and then the one that is being served. A call has the file's lock throughout.
 #[derive(Default)]
@@ -41,6 +47,8 @@ struct Tail {
     stage: Stage,
     /// Once the kernel's size no longer shows it.
     sequel: Option<Sequel>,
+    /// That stands only while this thread is in this sleep.
+    witness: Option<(Tid, u64)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,7 +116,8 @@ impl<H: Host> Server<H> {
         let may_go_on = (self.host.pages_of_a_request()..MAX_WHOLE_APPEND).contains(&len)
             && self.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_some());
         let end = offset + len as u64;
-        let tail = Tail { request: origin.id, handle, thread, end, stage: Stage::Served, sequel: None };
+        let (request, stage) = (origin.id, Stage::Served);
+        let tail = Tail { request, handle, thread, end, stage, sequel: None, witness: None };
         self.vectors.tails.with(ino, |tails| {
             tails.retain(|it| (it.thread, it.end) == (thread, offset));
             tails.iter_mut().for_each(|it| it.stage = Stage::Followed);
@@ -131,7 +140,10 @@ impl<H: Host> Server<H> {
             return Sequel::NewCall;
         }
         self.before_new_size(ino).await;
-        last().and_then(|it| it.sequel).unwrap_or(Sequel::NewCall)
+        // Whoever was ahead of a witness has had the lock, and a new call may take that while the witness wakes.
+        let stands =
+            |it: &Tail| it.witness.is_none_or(|(thread, sleep)| self.host.lock_wait(thread) == Some(sleep));
+        last().filter(stands).and_then(|it| it.sequel).unwrap_or(Sequel::NewCall)
     }
 
     /// Whether the append that is being served must come right behind the last one, or fail. In a doubt, only a call that is seen
@@ -177,12 +189,48 @@ impl<H: Host> Server<H> {
                     && tail.stage != Stage::Followed
                     && self.inspect_cache(|it| it.may_have_pages(ino)) =>
             {
-                self.vectors.tails.conclude(ino, tail, Sequel::Unknown);
+                Box::pin(self.post_witness(ino, tail)).await;
             }
             Ok(_) if goes_on => self.vectors.tails.conclude(ino, tail, Sequel::LaterPart),
             Ok(_) => {}
             Err(_) => self.vectors.tails.conclude(ino, tail, Sequel::Unknown),
         }
+    }
+
+    /// Returns once the kernel may be given any size: the call has ended, or a witness waits for its end, or none can.
+    async fn post_witness(&self, ino: Ino, tail: Tail) {
+        let (node, locker) = (NodeId::of(ino), Arc::<OnceLock<Tid>>::default());
+        let open = || self.vectors.tails.find(ino, |it| it.request == tail.request && it.sequel.is_none());
+        self.host.start(Job::Witness(node, Arc::clone(&locker)));
+        let (mut witness, mut looks) = (None, 0);
+        while looks < WITNESS_LOOKS {
+            self.host.sleep(LOOK_INTERVAL).await;
+            if open().is_none() || Arc::strong_count(&locker) == 1 {
+                return self.vectors.tails.conclude(ino, tail, Sequel::Unknown);
+            }
+            let seen = locker.get().and_then(|&it| Some((it, self.host.lock_wait(it)?)));
+            looks = if seen.is_some() && seen == witness { looks + 1 } else { seen.is_some().into() };
+            witness = seen;
+        }
+        probe::reached("mount: a witness waited for the end of an append");
+        let is_unanswered = open().is_some_and(|it| matches!(it.stage, Stage::Served | Stage::Settling));
+        // It may be the thread's next call that has the lock.
+        let sequel = match self.host.cached_size(node).await {
+            _ if is_unanswered => Sequel::LaterPart,
+            Ok(size) if size == tail.end => Sequel::NewCall,
+            Ok(_) => Sequel::LaterPart,
+            Err(_) => Sequel::Unknown,
+        };
+        self.vectors.tails.update(ino, tail.request, |it| {
+            if it.sequel.is_none() {
+                (it.sequel, it.witness) = (Some(sequel), witness);
+            }
+        });
+    }
+
+    /// A thread of the daemon's has the inode's lock, and will keep it until this has returned.
+    pub fn has_lock(&self, node: NodeId) {
+        self.vectors.tails.unlocked(self.ino(node));
     }
 
     /// Whether a call that may go on would seem to have ended, if the kernel took the size in `stat` now.
@@ -221,12 +269,12 @@ impl<H: Host> Server<H> {
     /// before the next call begins.
     pub(crate) async fn before_raising_size(&self, ino: Ino, size: u64) {
         self.before_new_size(ino).await;
-        self.vectors.tails.with(ino, |tails| {
-            for tail in tails.iter_mut().filter(|it| it.end == size || matches!(it.stage, Stage::Answered(_)))
-            {
-                tail.sequel.get_or_insert(Sequel::Unknown);
-            }
-        });
+        self.may_go_on(ino);
+        let would_lose_sign =
+            |it: &Tail| it.sequel.is_none() && (it.end == size || matches!(it.stage, Stage::Answered(_)));
+        while let Some(tail) = self.vectors.tails.find(ino, would_lose_sign) {
+            self.post_witness(ino, tail).await;
+        }
     }
 }
 
