@@ -234,6 +234,12 @@ impl Inodes {
         Doubts { essentials: offset != write.offset || may_be_cut, pages: false }
     }
 
+    pub(crate) fn grow(&mut self, node: NodeId, len: u64) {
+        if let Some(Inode { essentials, .. }) = self.0.get_mut(&node) {
+            essentials.size = essentials.size.saturating_add(len);
+        }
+    }
+
     /// The kernel has the right size, and no write is on its way that began with another.
     pub(crate) fn forget_ends(&mut self, node: NodeId) {
         self.0.get_mut(&node).into_iter().for_each(|inode| inode.ends.forget(inode.version));

@@ -51,6 +51,25 @@ impl KernelCache {
         self.recipients.resizing(NodeId::of(ino))
     }
 
+    /// Whether that cutter will discard the pages from `offset` on, and change none of them first.
+    pub fn only_discards(&self, cutter: Recipient, offset: u64) -> bool {
+        self.recipients.discards_from(cutter).is_some_and(|from| from <= offset)
+    }
+
+    /// An append has brought `len` more bytes than its request had. Its caller may never send those.
+    pub fn appended_ahead(&mut self, ino: Ino, offset: u64, len: u64) {
+        self.inodes.add_end(NodeId::of(ino), offset);
+        self.inodes.grow(NodeId::of(ino), len);
+        self.may_have_changed(ino);
+    }
+
+    /// For a file that does not end at `offset`: whether its end may have moved from there without the kernel's knowing.
+    pub fn may_have_missed_end(&self, ino: Ino, offset: u64) -> bool {
+        let node = NodeId::of(ino);
+        !self.ends_elsewhere(ino, offset)
+            || self.unsettled.doubts_essentials(node) && self.inodes.has_news(node)
+    }
+
     /// Whether the reply to a write by `thread` has been made, and has yet to wake it.
     pub fn is_answering(&self, thread: Tid) -> bool {
         self.recipients.has_unsent(thread)

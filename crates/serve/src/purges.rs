@@ -138,8 +138,8 @@ impl Purges {
         !request.is_in_way
     }
 
-    pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId) {
-        self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = true));
+    pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId, has_bytes: bool) {
+        self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = has_bytes));
     }
 
     /// Whether the drops that began at so many [`passes`](Self::passes) have missed nothing.

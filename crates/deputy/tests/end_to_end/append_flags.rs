@@ -97,7 +97,11 @@ def by_submit(file, text, offset, flags, reads=False, mixed=False):
         return c.create_string_buffer(struct.pack('QIIHhIQQQ16x', *fields))
     blocks = block(0, os.open('/dev/null', os.O_RDWR), flags & os.RWF_APPEND ^ os.RWF_APPEND, mixed), block(1, file, flags, 1 - reads)
     call(io_setup, 2, context)
-    if call(io_submit, context.value, 2, (c.c_void_p * 2)(*map(c.addressof, blocks))) < 2: return 'ENOTSUP'
+    if call(io_submit, context.value, 2, (c.c_void_p * 2)(*map(c.addressof, blocks))) < 2:
+        # Only a batch that begins with it says why it is refused.
+        alone = c.byref(c.c_void_p(c.addressof(blocks[1])))
+        assert c.CDLL(None, use_errno=True).syscall(io_submit, context, c.c_long(1), alone) < 0
+        return outcome(-c.get_errno())
     call(io_getevents, context.value, 2, 2, events, 0)
     return outcome(dict(struct.iter_unpack('Q8xq8x', events))[1])
 def by_mixed_submit(*how, reads=False): return by_submit(*how, reads, mixed=True)
@@ -111,7 +115,12 @@ def by_ring(file, text, offset, flags, reads=False):
     return outcome(struct.unpack_from('i', queues, at[25] + 8)[0])
 ";
 
-/// Before Linux 6.9 it is refused.
+/// `RWF_NOAPPEND` came with Linux 6.9.
+fn can_waive() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(|it: char| !it.is_ascii_digit()).take(2).map(|it| it.parse::<u32>().unwrap()).ge([6, 9])
+}
+
 const WAIVE_O_APPEND: &str = "print(write(os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND), b'1', 0, 0x20))";
 
 /// The mount can't read the flags of a ring's entry, nor tell which of a batch's writes is under way.
@@ -162,7 +171,7 @@ print(write(here, b'D;', 0, os.RWF_APPEND))";
 #[test]
 fn a_submitted_write_that_waives_o_append_goes_where_it_says() {
     let outputs = with_each(["by_submit"], WAIVE_O_APPEND);
-    assert!(outputs == ["1 1;"] || outputs == ["ENOTSUP 0;"], "{outputs:?}");
+    assert_eq!(outputs, [if can_waive() { "1 1;" } else { "ENOTSUP 0;" }]);
 }
 
 #[test]
@@ -304,7 +313,7 @@ for n, reader in enumerate(readers, 1):
 #[test]
 fn an_asynchronous_write_that_waives_o_append_goes_where_it_says() {
     let outputs = with_hidden_flags(WAIVE_O_APPEND);
-    assert!(outputs == ["1 1;"] || outputs == ["ENOTSUP 0;"], "{outputs:?}");
+    assert_eq!(outputs, [if can_waive() { "1 1;" } else { "ENOTSUP 0;" }]);
 }
 
 #[test]
@@ -314,7 +323,7 @@ here = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
 os.pwrite(there, b'B;', 2)
 print(write(here, b'1', 2, 0x20))";
     let outputs = with_hidden_flags(script);
-    assert!(outputs == ["1 0;1;"] || outputs == ["ENOTSUP 0;B;"], "{outputs:?}");
+    assert_eq!(outputs, [if can_waive() { "1 0;1;" } else { "ENOTSUP 0;B;" }]);
 }
 
 #[test]
@@ -329,7 +338,10 @@ fn a_hidden_write_that_waives_o_append_goes_where_it_says_while_another_mount_ap
         |_| (&there).write_all(b".").unwrap(),
         || {
             (0..300).for_each(|_| {
-                assert!(matches!(write(&here, "1", 0, no_append), Ok(1) | Err(Errno::OPNOTSUPP)))
+                assert_eq!(
+                    write(&here, "1", 0, no_append),
+                    if can_waive() { Ok(1) } else { Err(Errno::OPNOTSUPP) }
+                )
             })
         },
     );
@@ -346,7 +358,7 @@ here = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
 os.pwrite(there, b'B;', 2)
 print(write(here, b'1', 2, 0x20))";
     let outputs = with_hidden_flags(script);
-    let is_unheeded = outputs == ["1 0;B;1"] || outputs == ["ENOTSUP 0;B;"];
+    let is_unheeded = outputs == ["1 0;B;1"] || !can_waive() && outputs == ["ENOTSUP 0;B;"];
     assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
     assert_eq!(outputs, ["1 0;1;"]);
 }

@@ -12,9 +12,11 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_local::Node;
+use nix::libc;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::mm::ProtFlags;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, succeed, syncfs, under_load};
 use crate::loss::{cluster_with, lose, without_store};
@@ -94,6 +96,50 @@ fn the_size_that_a_killed_call_has_left_reaches_its_own_kernel() {
         eventually("the kernel has the size", || ioctl_fionread(&reader) == Ok(size));
     }
     watcher.wait().unwrap();
+}
+
+/// The first of its requests brings all 600 bytes, and succeeds. The others are never sent.
+#[test]
+fn the_size_that_a_killed_append_of_many_pieces_has_left_reaches_its_own_kernel() {
+    let cluster = three_mounts();
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let mut watcher = start(&cluster.mount(1), "exec 3<f", "true");
+    let reader = File::open(cluster.mount(0).join("f")).unwrap();
+    let append = "exec 3>>f; exec python3 -c 'import os
+print(flush=True); os.read(0, 1); os.writev(3, [b\"b\"] * 600)'";
+    let mut appender = start(&cluster.mount(0), append, "true");
+    cluster.pause(&[Node::Mount(1)]);
+    drop(appender.stdin.take());
+    eventually("it is saved", || fs::metadata(cluster.mount(2).join("f")).unwrap().len() == 604);
+    appender.kill().unwrap();
+    cluster.resume(&[Node::Mount(1)]);
+    assert_eq!(appender.wait().unwrap().code(), None);
+    eventually("the kernel has the size", || match ioctl_fionread(&reader).unwrap() {
+        4 => false,
+        size => size == 604 || panic!("the kernel has {size}"),
+    });
+    watcher.wait().unwrap();
+}
+
+/// After the first, the mount puts its kernel's size right, for which it takes the inode's lock.
+#[test]
+fn a_second_write_can_be_killed_while_the_servers_are_away() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let write = "exec 3<>f; exec python3 -c 'import os
+print(flush=True); os.read(0, 1); os.pwrite(3, b\"x\", 9)'";
+    let writers = [(); 2].map(|()| start(&cluster.mount(0), write, "true"));
+    bash(&cluster.mount(1), "chmod 600 f");
+    cluster.pause(&cluster.servers());
+    for mut writer in writers {
+        drop(writer.stdin.take());
+        eventually("it waits", || has_thread_in(writer.id(), &["fuse_", "write_iter"]));
+        thread::sleep(Duration::from_millis(200));
+        writer.kill().unwrap();
+        eventually("it has ended", || writer.try_wait().unwrap().is_some());
+        thread::sleep(Duration::from_millis(200));
+    }
+    cluster.resume(&cluster.servers());
 }
 
 #[test]
@@ -279,6 +325,19 @@ fn sendfile_copies_no_zeros_from_a_file_that_its_own_mount_is_truncating() {
     assert_eq!((sent.len(), &sent[..3]), (3, &b"xxx"[..]));
 }
 
+/// Of the threads that call this, one that `goes_first` keeps the others from running.
+#[allow(unsafe_code)]
+fn run_on_one_core(goes_first: bool) {
+    let (allowed, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set((0..CpuSet::MAX_CPU).find(|&core| allowed.is_set(core)).unwrap());
+    sched_setaffinity(None, &one).unwrap();
+    if goes_first {
+        let lowest = libc::sched_param { sched_priority: 1 };
+        // SAFETY: the call reads one `sched_param`.
+        assert_eq!(unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &raw const lowest) }, 0);
+    }
+}
+
 /// Whether a fault succeeds in each of so many new files, during a copy into it. That waits for mount 1, which has the file open.
 fn faults_outlast_copies(rounds: u32, was_mapped: bool) -> bool {
     let cluster = three_mounts();
@@ -298,14 +357,18 @@ fn faults_outlast_copies(rounds: u32, was_mapped: bool) -> bool {
                 let mapping = Mapping::view(&target);
                 turn.wait();
                 turn.wait();
+                run_on_one_core(true);
                 first_byte(&mapping)
             });
             turn.wait();
             cluster.pause_every_thread(Node::Mount(1));
-            let copy =
-                scope.spawn(|| rustix::fs::copy_file_range(&source, Some(&mut 0), &target, None, 8192));
+            let copy = scope.spawn(|| {
+                run_on_one_core(false);
+                rustix::fs::copy_file_range(&source, Some(&mut 0), &target, None, 8192)
+            });
             eventually("the copy is saved", || fs::metadata(&seen).unwrap().len() == 8192);
             turn.wait();
+            eventually("it has faulted", || fault.is_finished() || has_thread_in("self", &["filemap_fault"]));
             thread::sleep(Duration::from_millis(100));
             cluster.resume(&[Node::Mount(1)]);
             assert_eq!(copy.join().unwrap(), Ok(8192));
@@ -333,7 +396,7 @@ fn copies_between_files_that_were_never_mapped_reserve_nothing() {
     fs::write(cluster.mount(1).join("y"), "another's").unwrap();
 }
 
-/// The page is refused, and the fault's next tries mostly lock it before the copier does.
+/// The page is refused, and the fault's next tries lock it before the copier can run.
 #[test]
 #[should_panic(expected = "known issue: a fault beside a copy gives SIGBUS")]
 fn a_files_first_fault_outlasts_a_copy_into_it() {

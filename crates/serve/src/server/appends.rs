@@ -7,7 +7,7 @@ use std::ops::Range;
 use deputy_client::{Position, Stat, op};
 use deputy_kernel_cache::{Hold, KernelCache};
 
-use super::files::WriteRequest;
+use super::files::{ANYWHERE, WriteRequest};
 use super::vectors::refuse_later_part;
 use super::{Origin, Server};
 use crate::errno::{Errno, NOT_AT_END, Result};
@@ -32,7 +32,7 @@ impl<H: Host> Server<H> {
                 let flag = self.append_flag(origin, write).await;
                 appends = flag == AppendFlag::Set || appends && flag != AppendFlag::Waived;
                 if appends {
-                    *bypassed = 0..u64::MAX;
+                    *bypassed = ANYWHERE;
                 }
                 if flag == AppendFlag::Unreadable || flag == AppendFlag::Hidden && !appends {
                     Box::pin(self.land_unless_old_end(origin, write)).await?;
@@ -73,7 +73,8 @@ impl<H: Host> Server<H> {
                 outcome => return outcome,
             }
             let stat = self.call(origin, op::GetAttr { ino }).await?;
-            if stat.version != version || write.flags.has(libc::O_APPEND) {
+            let may_have_missed_end = self.inspect_cache(|cache| cache.may_have_missed_end(ino, offset));
+            if stat.version != version || may_have_missed_end || write.flags.has(libc::O_APPEND) {
                 return Err(self.refuse_old_end(origin, &stat).await);
             }
         }

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use deputy_client::op;
+use deputy_client::{Stat, op};
 use deputy_kernel_cache::{Fence, Hold, NodeId, Reply, Settle, Ticket, Tid};
 use deputy_proto::Ino;
 use futures_channel::oneshot;
@@ -82,7 +82,7 @@ impl<H: Host> Server<H> {
                     self.host.sleep(RETRY_INTERVAL).await;
                 }
             });
-            if let Either::Left((Err(_), stats)) = select(pin!(self.host.own_setattr(node)), stats).await {
+            if let Either::Left((Err(_), stats)) = select(pin!(self.own_setattr(node)), stats).await {
                 stats.await;
             }
         }
@@ -93,6 +93,22 @@ impl<H: Host> Server<H> {
         self.cache.lock().settled(round);
         self.holds.wake_all();
         fenced.await;
+    }
+
+    /// It waits for the servers in a `stat`, and not under the inode's lock: no signal ends a wait for that.
+    pub(super) async fn own_setattr(&self, node: NodeId) -> Result<()> {
+        loop {
+            match self.host.own_setattr(node).await {
+                Err(Errno::AGAIN) => _ = self.host.own_stat(node).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Fails with `EAGAIN` if the client core has no answer soon.
+    async fn stat_under_lock(&self, origin: Origin, ino: Ino) -> Result<Stat> {
+        let stat = self.with_patience(origin, SETATTR_PATIENCE, self.call(origin, op::GetAttr { ino })).await;
+        stat.map_err(|errno| if errno == Errno::INTR { Errno::AGAIN } else { errno })
     }
 
     async fn fence(&self, fence: Option<Fence>, locker: Arc<OnceLock<Tid>>) {
@@ -161,11 +177,11 @@ impl<H: Host> Server<H> {
         let known = if is_setattr { self.size_for_setattr(node, None).await } else { None };
         let stat = match self.inspect_cache(|cache| cache.settling_to(node)) {
             Some(stat) => stat,
+            None if is_setattr => Box::pin(self.stat_under_lock(origin, self.ino(node))).await?,
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
-        match is_setattr {
-            true => self.has_lock(node),
-            false => self.before_new_size(stat.ino).await,
+        if !is_setattr {
+            self.before_new_size(stat.ino).await;
         }
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.own(node, stat, is_setattr);

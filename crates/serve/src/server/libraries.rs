@@ -3,13 +3,11 @@
 //! Each `mmap` through any other descriptor has the kernel drop all of the file's pages, for every process that uses them.
 
 use std::mem::offset_of;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Buf;
 use deputy_client::{Handle, Opened, op};
 use deputy_proto::{Ino, OpenMode};
-use futures_util::future::{Either, select};
 use libc::{Elf64_Ehdr, Elf64_Phdr};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -46,15 +44,7 @@ impl<H: Host> Server<H> {
         if opened.mode != OpenMode::MAP_READ || opened.stat.attr.size < LARGE_BYTES {
             return opened;
         }
-        let is_library = async {
-            let mut is_library = pin!(self.is_library(origin, opened.handle));
-            loop {
-                match select(is_library.as_mut(), pin!(self.host.sleep(PATIENCE))).await {
-                    Either::Left((is_library, _)) => break is_library,
-                    Either::Right(_) => self.host.interrupt(origin.id),
-                }
-            }
-        };
+        let is_library = self.with_patience(origin, PATIENCE, self.is_library(origin, opened.handle));
         let library = Box::pin(self.run_if(origin, opened.stat.ino, is_library)).await;
         match library {
             Ok(Some(library)) => {

@@ -40,13 +40,10 @@ impl<H: Host> Server<H> {
         self.with(|cache| cache.begin_read(ino)).await;
         self.storers.fill(ino);
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
-        let end = pages.end;
         let read = || async {
             self.await_copy(origin, ino).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
-            let pieces = self.read_after_cuts(origin, ino, op::Read { handle, ..call }).await?;
-            self.purges.lock().note_bytes(ino, origin.id);
-            self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
+            self.read_for_pages(origin, ino, op::Read { handle, ..call }).await
         };
         let pieces = self.between_purges(origin, (ino, pages), reserves, read).await?;
         let got = total_length(&pieces);
@@ -56,19 +53,25 @@ impl<H: Host> Server<H> {
         Ok(pieces)
     }
 
-    /// The kernel fills the rest of a short read's pages with zeros, and shows those up to the size that it has. A truncation of this
-    /// mount's own lowers that only once it is answered. It then waits for the pages, but not before.
-    async fn read_after_cuts(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
-        let mut pause = LOOK_INTERVAL;
+    /// A truncation of this mount's own gives the kernel its size only when it is answered, and keeps any other away till then. It may be
+    /// waiting for a purge. So a read that needs a new size waits for that answer without bytes, which lets a purge overtake it.
+    async fn read_for_pages(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
+        let (pages, mut pause) = (self.pages(call.offset, call.len.into()), LOOK_INTERVAL);
         loop {
             let pieces = self.call(origin, call.clone()).await?;
-            let got = total_length(&pieces);
-            let would_show_zeros = got < call.len.into()
+            let filled = call.offset + total_length(&pieces);
+            // The kernel puts zeros into the rest of the pages, and shows them up to the size that it has.
+            let would_show_zeros = filled < pages.end
                 && self.is_being_truncated(ino)
-                && self.host.cached_size(NodeId::of(ino)).await? > call.offset + got;
+                && self.host.cached_size(NodeId::of(ino)).await? > filled;
             if !would_show_zeros {
-                return Ok(pieces);
-            } else if self.host.is_dying(origin.request.thread) {
+                self.purges.lock().note_bytes(ino, origin.id, true);
+                match self.await_size(origin, ino, &pages, filled).await {
+                    Err(Errno::INPROGRESS) => self.purges.lock().note_bytes(ino, origin.id, false),
+                    outcome => return outcome.map(|()| pieces),
+                }
+            }
+            if self.host.is_dying(origin.request.thread) {
                 return Err(Errno::INTR);
             }
             self.host.sleep(pause).await;
@@ -94,10 +97,10 @@ impl<H: Host> Server<H> {
         Ok(())
     }
 
-    /// For pages up to `end`, with bytes up to `filled`. A failure unlocks them for whoever they hold up. The kernel asks several
-    /// times before a `SIGBUS`.
-    async fn await_size(&self, origin: Origin, ino: Ino, filled: u64, end: u64) -> Result<()> {
-        let (node, thread) = (NodeId::of(ino), origin.request.thread);
+    /// For `pages` with bytes up to `filled`. `EIO` unlocks them for whoever they hold up. The kernel asks several times before a
+    /// `SIGBUS`. `EINPROGRESS` says that a truncation must be answered first.
+    async fn await_size(&self, origin: Origin, ino: Ino, pages: &Range<u64>, filled: u64) -> Result<()> {
+        let (node, thread, end) = (NodeId::of(ino), origin.request.thread, pages.end);
         let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
         let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
         let mut has_invalidated = false;
@@ -117,7 +120,16 @@ impl<H: Host> Server<H> {
             let is_wrong =
                 known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
+            if lacks_size && self.sizes.is_truncating(ino) {
+                return Err(Errno::INPROGRESS);
+            }
             let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
+            // One that waits to discard these pages harms only stores.
+            cutters.retain(|&it| {
+                self.storers.has(ino)
+                    || !self.inspect_cache(|cache| cache.only_discards(it, pages.start))
+                    || !self.are_stuck(&[it])
+            });
             if !self.keep_cutters(&mut cutters).await && !lacks_size {
                 return Ok(());
             }
@@ -151,25 +163,34 @@ impl<H: Host> Server<H> {
     /// A `stat` would not do for a `larger` size: newer kernels first wait for the last page, which a fill may have locked.
     pub(super) async fn bring_size_for_pages(&self, node: NodeId, larger: Option<NonZeroU64>) {
         if let Some(size) = larger {
-            self.raise_size(node, size).await;
+            let ino = self.ino(node);
+            self.before_raising_size(ino, size.get()).await;
+            // Behind a truncation it would show zeros.
+            if !self.sizes.is_truncating(ino) && self.inspect_cache(|cache| cache.size(ino)) >= size.get() {
+                self.raise_size(node, size).await;
+            }
         }
         let _ = self.host.own_stat(node).await;
     }
 
-    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages. That is raised to `least` first,
+    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages, or get some. That is raised to `least` first,
     /// or the caller would wait to zero the last page, whose fill would have to be refused.
     pub(super) async fn size_for_setattr(&self, node: NodeId, least: Option<u64>) -> Option<u64> {
-        if !self.inspect_cache(|cache| cache.may_have_pages(cache.ino(node))) {
+        let ino = self.ino(node);
+        self.has_lock(node);
+        let has_pages = self.inspect_cache(|cache| cache.may_have_pages(ino));
+        if !has_pages && !self.inspect_cache(|cache| cache.has_read_pages(ino) && cache.is_unsettled(ino)) {
             return None;
         }
         let known = self.host.cached_size(node).await.ok()?;
-        let Some(size) = least.filter(|&it| it > known).and_then(NonZeroU64::new) else { return Some(known) };
+        let Some(size) = least.filter(|&it| has_pages && it > known).and_then(NonZeroU64::new) else {
+            return Some(known);
+        };
         self.raise_size(node, size).await;
         self.host.cached_size(node).await.ok()
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
-        self.before_raising_size(self.ino(node), size.get()).await;
         self.cache.lock().doubt_size(node, size.get());
         self.host.raise_size(node, size).await;
         // It may have come after a truncation.

@@ -117,7 +117,13 @@ impl<H: Host> Server<H> {
 
     /// The kernel will count an append from the offset that it has chosen. If that may not be where it landed, this gives the kernel
     /// the true size first. Returns whether it has.
-    pub(super) async fn settle_append(&self, origin: Origin, ino: Ino, write: Write) -> bool {
+    pub(super) async fn settle_append(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        write: Write,
+        may_be_elsewhere: bool,
+    ) -> bool {
         let is_misplaced = || self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
         // The kernel may have been given the very size at which it takes this part to end: see `tails.rs`.
         let (thread, end) = (origin.request.thread, write.offset + write.len);
@@ -126,11 +132,16 @@ impl<H: Host> Server<H> {
                 && self.may_go_on(ino)
         };
         let is_needed = write.appends && is_misplaced() && (self.sizes.is_watched(ino) || seems_over());
-        if !is_needed || !Defence::SettleAppends.is_on() {
+        // The size that was last seen may have this append in it, and be its offset by chance.
+        let may_be_needed = is_needed || may_be_elsewhere && self.sizes.is_watched(ino);
+        if !may_be_needed || !Defence::SettleAppends.is_on() {
             return false;
         }
         let origin = Origin { has_taken_effect: true, ..origin };
         let Ok(stat) = Box::pin(self.call(origin, op::GetAttr { ino })).await else { return false };
+        if !is_needed && stat.attr.size == end && !is_misplaced() {
+            return false;
+        }
         if let Some(ticket) =
             self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await
             && !self.would_feign_end(&stat).await
@@ -163,7 +174,7 @@ impl<H: Host> Server<H> {
 
     /// Each later append would begin there and raise it again. A setattr takes its turn at the inode's lock, and so comes between two.
     pub(super) async fn lower_size(&self, ino: Ino, ticket: Ticket) {
-        let _ = join(self.host.own_setattr(NodeId::of(ino)), self.await_round(ticket)).await;
+        let _ = join(self.own_setattr(NodeId::of(ino)), self.await_round(ticket)).await;
     }
 
     /// As for a hold, with no thread that could be killed.

@@ -228,7 +228,7 @@ impl<H: Host> Server<H> {
         });
     }
 
-    /// A thread of the daemon's has the inode's lock, and will keep it until this has returned.
+    /// A thread that is not writing has the inode's lock, and will keep it until this has returned.
     pub fn has_lock(&self, node: NodeId) {
         self.vectors.tails.unlocked(self.ino(node));
     }
