@@ -17,9 +17,17 @@ It is known when the kernel's size has risen, when the next part comes, or when 
 | Watch for `IN_MODIFY`, which ends each call | It names no thread, `io_submit` sends none, and each mount would need one of root's 128 instances |
 | Count the thread's calls in `/proc/TID/io` | That leaves out just the hidden ones |
 
-**Still open.** A fill of the last page must raise the size at once, since the write may be waiting for that page. And a thread that sleeps after its answer may only be waiting to drop one. After either, a call that is seen to have many pieces is cut short, or gets `EBUSY`.
-A hidden one is let through, since it is nearly always a plain append. So it can still be torn while its own mount maps the file's end, or reads that through the page cache.
+**Beside pages** that sign is lost. A fill of the last page must raise the size at once, since the write may be waiting for that page. And a thread that sleeps after its answer may only be waiting to drop one.
+There the second row was built after all, with what it lacked. The thread that queues, the *witness*, has real-time priority. For such a waiter the kernel at once reserves the lock for the head of the queue (`rwsem_try_write_lock`, in 6.1 and 6.12), so the writer's next call can't take it back.
+A write that follows while the witness is in the same sleep is therefore a later part. Any other request under that lock ends the doubt too.
 
-**Tests.** In `vectors`: the two `…_of_a_thousand_pieces_that_race…`, and the `a_hidden_append_is_not_split_though…`, of which the one with a mapping is expected to fail.
+`write_bytes` in `/proc/TID/io` would have been simpler: in 6.12 it rises once for each call, hidden or not. But reading it takes the very right whose lack hides calls.
+
+**Still open** on a mount that may not use real-time priority, which takes `CAP_SYS_NICE`. There a hidden write is let through, since it is nearly always a plain append.
+By reading, a plain one could get `EBUSY` if two waiters that send no request are ahead of the witness, and the writer takes the lock between them. None of 1,482 did beside four followers, two of which kept closing the file.
+
+**Tests.** In `vectors`: the three `…_of_a_thousand_pieces_that_race…`, whose mounts go in rounds and must have taken turns, and the `a_hidden_append_is_not_split_though…`.
+`a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority` is expected to fail.
 
 **Cost.** A `stat` of a file waits for a hidden write of 256 bytes to 128 KiB at its end on the same mount, also while that waits to be saved. After any such write, hidden or not, it waits until the writer has run.
+A fill that needs a witness waits about a millisecond for it.

@@ -90,6 +90,68 @@ fn a_kernel_has_the_right_size_after_its_write_has_overlapped_another_mounts_cut
     rewrite(race, "");
 }
 
+/// The append is sent for offset 3 and lands at 2. A `stat` then sees the size 3, before the append is answered.
+#[test]
+fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_begin() {
+    let mut race = with_a_page(async |thread: &mut Thread, file: &File| {
+        let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
+        let flags = Opening(libc::O_WRONLY | libc::O_APPEND);
+        let appender = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
+        let mut append = Box::pin(thread.write(&appender, 0, "!".into()));
+        assert!(poll_fn(|context| Poll::Ready(append.as_mut().poll(context))).await.is_pending());
+        let request = *machine.requests.borrow().keys().next().expect("it has been sent");
+        let stall =
+            move |machine: &Machine| machine.requests.borrow_mut().get_mut(&request).unwrap().stall = secs(4);
+        stall(&machine);
+        let mut other = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            other.machine.scheduler.sleep(secs(3)).await;
+            stall(&other.machine);
+            other.machine.scheduler.sleep(secs(3)).await;
+            assert_eq!(other.refresh(&inode, None).await.unwrap().size, 3);
+        });
+        append.await.unwrap();
+        thread.close(appender).await;
+        machine.scheduler.sleep(secs(5)).await;
+        assert_eq!(file.inode().attr().size, 3);
+    });
+    let cut = async |fs: Fs| {
+        let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(2), ..SetAttr::default() });
+        fs.call(op::SetAttr { ino, handle: None, set }).await
+    };
+    race.world.run(race.other, cut).unwrap();
+    assert_eq!(race.end().0, Ok(()));
+}
+
+/// A truncation to `size` waits for a page that has been locked for a read. By the time that is sent, another client has written more.
+fn fill_between_a_cut_and_an_extension(size: u64, judge: fn(Result<Vec<u8>>)) {
+    let race = with_a_page(async move |thread: &mut Thread, file: &File| {
+        let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
+        let _lock = thread.lock_page(&inode).await;
+        inode.page.bytes.take();
+        let mut cutter = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            cutter.set_attr(&inode, None, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+        });
+        machine.scheduler.sleep(secs(10)).await;
+        judge(thread.fuse_fill(file.inode().ino, file.handle(), false).await.map(|it| it.to_vec()));
+    });
+    rewrite(race, "longer");
+}
+
+#[test]
+fn a_page_is_filled_though_a_truncation_waits_to_discard_it_and_another_mount_has_written_since() {
+    fill_between_a_cut_and_an_extension(0, |filled| assert_eq!(filled, Ok(b"longer".into())));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a page that is to be cut is refused")]
+fn a_page_is_filled_though_a_truncation_waits_to_zero_its_end_and_another_mount_has_written_since() {
+    fill_between_a_cut_and_an_extension(1, |filled| {
+        assert_ne!(filled, Err(Errno::IO), "known issue: a page that is to be cut is refused");
+    });
+}
+
 #[test]
 #[should_panic(expected = "relied on Page")]
 fn the_oracle_sees_a_wrong_page_on_a_mount_that_was_once_stopped_and_evicted() {
