@@ -13,4 +13,10 @@
 **Undone.** At first the kernel also made copies from `O_RDONLY` sources into files that had never been mapped. A tester of that fix got zeros in 21 of 1,633 copies beside a rewrite of the source, as `sendfile` always has. A wrong byte is worse than `SIGBUS`.
 
 **What is left.** The daemon still copies into a file that has never been mapped.
-`doubts::a_files_first_fault_outlasts_a_copy_into_it` is expected to fail. Not tried: have the kernel make the copy again if a fill has come meanwhile. That would leave only the time that the copier takes to wake.
+`doubts::a_files_first_fault_outlasts_a_copy_into_it` is expected to fail. Its fault has real-time priority on the copier's core, so it needs no luck.
+
+| Not built | Why |
+|---|---|
+| Have the kernel make the copy again, if a fill has come meanwhile | The second copy could undo another mount's write that came after the first |
+| Fill the page all the same | A store to it would be discarded in silence, though its program had seen the copied bytes |
+| Always leave the copy to the kernel | It [no longer copies zeros](bug-truncation-shows-zeros.md) beside a rewrite, but still does beside a cut to the middle of a page, and it reserves the source |

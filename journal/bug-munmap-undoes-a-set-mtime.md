@@ -14,4 +14,15 @@ To let write-backs leave a set mtime alone would miss a later store to a page th
 
 **What is left.** Stores are still dated at their write-back, so such a file can look newer than one that was written after its last store. POSIX allows that.
 The kernel sends no request at a store. The only earlier time that the mount knows is the page's fill, which may be hours before, and would hide the change from `make`.
+`fuse_page_mkwrite` does try to date the file, but FUSE marks its inodes `S_NOCMTIME` (6.12: `fs/fuse/inode.c:499`). Only `FUSE_WRITEBACK_CACHE` takes that off. Then the kernel ignores every size and time from the daemon (`inode.c:306`), and so all other mounts' changes.
+
+**Tried,** with a program in the daemon's place: to watch for the dirty page with `cachestat`. Each of 200 stores came between two writes to a local file.
+
+| It looks | First seen dirty: later than the next write | Last seen clean: earlier than the write before |
+|---|---|---|
+| Each millisecond | 199 | 73 |
+| Without a pause | 34 | 9 |
+
+So a look only shortens the error, and needs the file open, which breaks leases. An earlier date is also unsafe: another mount may have built something from the old bytes since, and `make` would never build it again.
+
 `doubts::a_mapped_file_is_no_newer_than_a_local_one_that_was_written_after_its_last_store` is expected to fail.
