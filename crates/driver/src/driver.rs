@@ -141,6 +141,11 @@ impl Driver {
         });
     }
 
+    /// See [`deputy_client::Client::hurry`].
+    pub fn hurry(&self, id: CallId) {
+        self.with_state(|state, now| state.agent.tell(|core| core.hurry(now, id)));
+    }
+
     pub fn close(&self, handle: Handle) {
         self.with_state(|state, now| state.agent.tell(|core| core.close(now, handle)));
     }

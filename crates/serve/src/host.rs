@@ -52,6 +52,7 @@ pub trait ClientCore {
     async fn call(&self, id: CallId, caller: Caller, call: Call) -> Result<Done, FsError>;
     fn interrupt(&self, id: CallId);
     fn abandon(&self, id: CallId);
+    fn hurry(&self, id: CallId);
     fn close(&self, handle: Handle);
     fn forget(&self, ino: Ino);
     fn purged(&self, purge: Purge);

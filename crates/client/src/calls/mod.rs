@@ -121,6 +121,13 @@ impl Calls {
         true
     }
 
+    pub(crate) fn hurry(&mut self, rt: &mut Runtime, id: CallId) {
+        if let Some(call) = self.find_mut(id) {
+            call.state.is_hurried = true;
+            rt.waiters_mut().wake_call(call.state.ticket());
+        }
+    }
+
     /// Whether that call waits, and has had no effect.
     pub(crate) fn is_without_effect(&self, id: CallId) -> bool {
         self.waiting.values().any(|call| call.state.id() == id && call.state.has_had_no_effect())

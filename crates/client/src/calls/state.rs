@@ -53,6 +53,8 @@ pub(crate) struct CallState {
     pub(crate) answers_within_grace: Option<usize>,
     /// Its caller has been killed, and answered already.
     is_abandoned: bool,
+    /// It is a write-back that may use a right to write after its lease has ended.
+    pub(crate) is_hurried: bool,
     has_blocked: bool,
     retries: Retries,
 }
@@ -113,6 +115,7 @@ impl CallState {
             locking: None,
             answers_within_grace: None,
             is_abandoned: false,
+            is_hurried: false,
             has_blocked: false,
             retries: Retries::default(),
         }

@@ -123,6 +123,14 @@ impl Client {
         }
     }
 
+    /// Lets a waiting write-back of a mapped page go ahead without a lease, if the right to write has not been given up.
+    /// Should the session have ended meanwhile, its stores are lost like any unsaved change.
+    pub fn hurry(&mut self, now: Now, id: CallId) {
+        self.base.rt.set_now(now);
+        self.calls.hurry(&mut self.base.rt, id);
+        self.resume_if_woken();
+    }
+
     /// The locks that were last taken through `handle` end with it.
     pub fn close(&mut self, now: Now, handle: Handle) {
         self.base.rt.set_now(now);

@@ -115,7 +115,9 @@ impl<'a> Attempt<'a> {
     fn usable(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
         let now = self.now();
         let Some(node) = self.wb.cache.get_mut(ino) else { return Ok(None) };
-        self.wb.sessions[node.home()].ensure_lease(now)?;
+        if !(self.call.is_hurried && node.holds(Mode::Write)) {
+            self.wb.sessions[node.home()].ensure_lease(now)?;
+        }
         if self.wb.sessions.rests_on_txn(node.home(), node.last_batch()) {
             self.call.also_wake_on(Wait::Ready);
             self.wb.sessions.ensure_txns_stand(now)?;

@@ -22,6 +22,7 @@ use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, su
 use crate::loss::{cluster_with, lose, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::read_buffers::has_thread_in;
+use crate::signals::await_waiting_calls;
 
 fn three_mounts() -> TestCluster {
     TestCluster::up_uploading_all(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
@@ -231,6 +232,41 @@ fn stores_below_the_end_of_a_file_that_only_grows_all_succeed_beside_a_stat() {
         grown.unwrap();
     });
     assert_eq!(fs::read(&path).unwrap()[..4], [1, 1, 1, 0]);
+}
+
+/// A program on mount 0 keeps storing `S` to `f`. The end of the lease has its page written back, and then the program is killed.
+fn kill_a_storer_while_the_servers_are_paused() -> TestCluster {
+    const STORE: &str = "exec 3<>f; exec python3 -c 'import mmap, time
+pages = mmap.mmap(3, 0); pages[0] = 83; print(flush=True)
+while True: pages[0] = 83; time.sleep(.001)'";
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let mut storer = start(&cluster.mount(0), STORE, "true");
+    cluster.pause(&cluster.servers());
+    await_waiting_calls(&cluster, 1.0);
+    storer.kill().unwrap();
+    eventually("it has ended", || storer.try_wait().unwrap().is_some());
+    cluster
+}
+
+#[test]
+fn a_program_with_a_mapped_store_can_be_killed_while_the_servers_are_away_and_the_store_is_saved() {
+    let cluster = kill_a_storer_while_the_servers_are_paused();
+    cluster.resume(&cluster.servers());
+    syncfs(&cluster.mount(0)).unwrap();
+    assert_eq!(fs::read(cluster.mount(1).join("f")).unwrap(), b"Sld\n");
+}
+
+#[test]
+fn a_killed_programs_store_is_a_loud_loss_if_its_mount_is_evicted_and_covers_no_later_write() {
+    let cluster = kill_a_storer_while_the_servers_are_paused();
+    cluster.pause(&[Node::Mount(0)]);
+    cluster.resume(&cluster.servers());
+    let seen = bash(&cluster.mount(1), "cat f; until echo new >f; do sleep .1; done; sync -f .");
+    cluster.resume(&[Node::Mount(0)]);
+    assert_eq!(fs::read(cluster.mount(0).join("f")).unwrap(), b"new\n");
+    // The kernel may write a page back at any time.
+    assert!(seen == "Sld\n" || syncfs(&cluster.mount(0)).is_err(), "{seen}");
 }
 
 /// The write-back needs a right that another mount has taken. No signal ends the kernel's wait for that page.

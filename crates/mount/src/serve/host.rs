@@ -258,6 +258,10 @@ impl ClientCore for Linux {
         self.driver.abandon(id);
     }
 
+    fn hurry(&self, id: CallId) {
+        self.driver.hurry(id);
+    }
+
     fn close(&self, handle: Handle) {
         self.file_clock.close(handle);
         self.driver.close(handle);

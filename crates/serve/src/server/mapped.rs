@@ -249,7 +249,8 @@ impl<H: Host> Server<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
-        let outcome = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await;
+        let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
+        let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
         self.purges.lock().leave(ino, origin.id);
         if let Err(errno) = outcome {
             // The program may never call msync.

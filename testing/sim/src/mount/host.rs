@@ -62,6 +62,9 @@ impl ClientCore for Daemon {
         self.machine().output(Output::Signal(id, Signal::Kill));
     }
 
+    /// The model does not judge how long a killed thread waits for a page.
+    fn hurry(&self, _: CallId) {}
+
     fn close(&self, handle: Handle) {
         self.machine().output(Output::Close(handle));
     }
