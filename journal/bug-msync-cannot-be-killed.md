@@ -1,16 +1,21 @@
-# Calls on a file with a mapped store can't be killed while the servers are away (open)
+# Calls on a file with a mapped store could not be killed while the servers were away (half open)
 
 **How it showed.** Found by a tester of mappings. With the servers paused, `msync`, `read` and `close` of such a file outlasted `SIGKILL` until the outage ended.
 
 **Cause.** The page's write-back waits for a lease or a right. It has no caller that a signal could reach, and the kernel waits for that page uninterruptibly.
 
-**No cure has been built.** Only an answer ends the kernel's wait, and there are two:
+**Fix, if the mount still has the right to write.** A write-back that has waited for 1.25 s looks at the threads that have opened its file. If one is dying, the client core records the stores without a lease (`serve/src/server/openers.rs`).
+They are then unsaved work like any other. If the session lives, nobody can have read the file without recalling them. If it has ended, they are a loud loss.
 
-| Answer | Why not yet |
+| Not built | Why |
 |---|---|
-| An error | It loses the stores. One program's death would make a loss of an outage that costs only time |
-| Success, while the daemon keeps the bytes | The kernel then takes the page for clean, and may drop it. Every later fill, read, write-back, sync and close of the file, and the mount's exit, must queue behind those bytes, which need a bound too. A mistake there loses data silently, where the bug only delays a death |
+| Do that for every write-back | Stores that wait in their page outlast an eviction, unless another mount has changed that page |
+| Answer with an error | One program's death would make a loss of an outage that costs only time |
+| Answer with success, and keep the bytes in the daemon until the right comes | Another program's `munmap` would return, and other mounts could still read the old bytes. A wrong answer is worse than a late death |
 
-The second is the one to try. `write_backs.rs` in `serve` has that order already for changes and unlocks.
+**Tests.** `doubts::a_program_with_a_mapped_store_can_be_killed_while_the_servers_are_away…` and `a_killed_programs_store_is_a_loud_loss_if_its_mount_is_evicted…`.
 
-**Test.** `doubts::an_msync_that_waits_for_the_servers_can_be_killed` is expected to fail.
+**Cost.** After such a kill, an eviction loses that file's stores.
+
+**What is left.** The write-back still waits if another mount has taken the right, if a lock of this mount's may have been lost, or for room while the store is away. Nor is a program seen whose descriptor another process, or a thread that has ended, has opened.
+`doubts::an_msync_that_waits_for_the_servers_can_be_killed` shows the first, and is expected to fail.

@@ -10,6 +10,9 @@
 
 **Not taken.** A `stat` could start a recall of a silent holder. But the kernel asks the same for every path through the directory, so any walk would evict a paused mount that has unsaved names there, which today survives an hour.
 
+Nor can anything else end it. No shard can tell a killed writer from a paused one that has made a name and not yet sent it. The saved times would be stale for that one, so they can be shown only after it has been heard or evicted.
+To evict for a real `stat` alone, which the caller's kernel stack tells from a walk, would still let `ls -l` of the parent cost a paused mount its work.
+
 **Still open** after a longer outage, or if the writer is killed: a listing, or `open` and `fstat`, bring the times back.
 
 **Tests.** `lifecycle::a_mount_that_ends_during_a_short_outage…`; `true_times_come_back_after_a_writer_has_saved_all…` is expected to fail.
