@@ -23,8 +23,8 @@ A write that follows while the witness is in the same sleep is therefore a later
 
 `write_bytes` in `/proc/TID/io` would have been simpler: in 6.12 it rises once for each call, hidden or not. But reading it takes the very right whose lack hides calls.
 
-**Still open** on a mount that may not use real-time priority, which takes `CAP_SYS_NICE`. There a hidden write is let through, since it is nearly always a plain append.
-By reading, a plain one could get `EBUSY` if two waiters that send no request are ahead of the witness, and the writer takes the lock between them. None of 1,482 did beside four followers, two of which kept closing the file.
+**Still open** on a mount that may not use real-time priority, which takes `CAP_SYS_NICE`. There a hidden write is let through, since it is nearly always a plain append. A witness with ordinary priority was tried: with three appenders on each of two mounts, 2 of 489 plain appends got `EBUSY`.
+By reading, a plain one could get `EBUSY` if two waiters that send no request are ahead of the witness, and the writer takes the lock between them. None of 1,140 did, with 230 witnesses. Under the same load 30 runs of bytes were torn among 91 appends of 600 pieces before, and none among 103 after.
 
 **Tests.** In `vectors`: the three `…_of_a_thousand_pieces_that_race…`, whose mounts go in rounds and must have taken turns, and the `a_hidden_append_is_not_split_though…`.
 `a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority` is expected to fail.

@@ -5,8 +5,8 @@
 **Cause.** The first request [brings all the pieces](bug-append-of-many-pieces.md), but the mount noted only its own length, and counted on the later requests. It had succeeded, so nothing was in doubt.
 
 **Fix.** Such an append puts the size in doubt at once (`appended_ahead` in `kernel-cache/src/sizes.rs`). If a descriptor watches the size, the kernel gets it before the first answer.
-A hidden write at a former end is also refused if a failed call of this mount's has moved the end, or the mount's own note of the size turns out to be wrong. Before, that took another mount's change.
+A hidden write at a former end is also refused if a failed call of this mount's has moved the end, or the mount's own note of the size turns out to be wrong. Before, that took another mount's change, so the same tester's io_uring append landed on a plain write that had just been killed.
 
-**Test.** `doubts::the_size_that_a_killed_append_of_many_pieces_has_left_reaches_its_own_kernel`.
+**Tests.** `doubts::the_size_that_a_killed_append_of_many_pieces_has_left_reaches_its_own_kernel`, and `a_write_at_the_end_from_before_a_killed_one…` in `kernel-cache/tests/races.rs`.
 
 **Cost.** One round of settling for each append that the kernel splits, if its file is open other than only to append.

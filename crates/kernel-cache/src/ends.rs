@@ -14,6 +14,8 @@ use crate::request::Tid;
 
 const MAX_SIZES: usize = 1024;
 const MAX_ASKERS: usize = 64;
+/// No inode has it.
+pub(crate) const NO_VERSION: u64 = u64::MAX;
 
 /// Those besides the size that the kernel is to have now.
 #[derive(Default)]
@@ -31,7 +33,7 @@ pub(crate) struct Ends {
     from: Option<u64>,
     /// Where the kernel takes the last write to end. It may have yet to file the reply, and raise its size to that.
     pub(crate) last_write: u64,
-    /// The inode's version when the kernel was last known to be right.
+    /// The inode's version when the kernel was last known to be right, unless this mount has since changed it unseen.
     pub(crate) version: u64,
 }
 

@@ -6,7 +6,7 @@ use deputy_client::Stat;
 use deputy_proto::{AclDigest, Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
-use crate::ends::Ends;
+use crate::ends::{Ends, NO_VERSION};
 use crate::recipients::Serial;
 use crate::request::{NodeId, Tid};
 
@@ -164,9 +164,9 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.has_news)
     }
 
-    /// Returns whether the kernel has the inode.
+    /// For a change of this mount's own, which raises no version. Returns whether the kernel has the inode.
     pub(crate) fn note_news(&mut self, node: NodeId) -> bool {
-        self.0.get_mut(&node).map(|inode| inode.has_news = true).is_some()
+        self.0.get_mut(&node).map(|it| (it.has_news, it.ends.version) = (true, NO_VERSION)).is_some()
     }
 
     pub(crate) fn forget_news(&mut self, node: NodeId) {

@@ -63,13 +63,6 @@ impl KernelCache {
         self.may_have_changed(ino);
     }
 
-    /// For a file that does not end at `offset`: whether its end may have moved from there without the kernel's knowing.
-    pub fn may_have_missed_end(&self, ino: Ino, offset: u64) -> bool {
-        let node = NodeId::of(ino);
-        !self.ends_elsewhere(ino, offset)
-            || self.unsettled.doubts_essentials(node) && self.inodes.has_news(node)
-    }
-
     /// Whether the reply to a write by `thread` has been made, and has yet to wake it.
     pub fn is_answering(&self, thread: Tid) -> bool {
         self.recipients.has_unsent(thread)

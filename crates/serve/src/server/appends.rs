@@ -60,7 +60,7 @@ impl<H: Host> Server<H> {
         }
     }
 
-    /// For a write that may be an append or not. If another mount has moved the end from where it begins, the two would land apart.
+    /// For a write that may be an append or not. If another mount, or a failed call, has moved the end from where it begins, the two would land apart.
     /// Not even a hole is safe, since whoever has made that may go on to fill it.
     async fn land_unless_old_end(&self, origin: Origin, write: &WriteRequest) -> Result<()> {
         let &WriteRequest { ino, handle, offset, ref data, .. } = write;
@@ -73,8 +73,8 @@ impl<H: Host> Server<H> {
                 outcome => return outcome,
             }
             let stat = self.call(origin, op::GetAttr { ino }).await?;
-            let may_have_missed_end = self.inspect_cache(|cache| cache.may_have_missed_end(ino, offset));
-            if stat.version != version || may_have_missed_end || write.flags.has(libc::O_APPEND) {
+            let is_news = !self.inspect_cache(|cache| cache.ends_elsewhere(ino, offset));
+            if stat.version != version || is_news || write.flags.has(libc::O_APPEND) {
                 return Err(self.refuse_old_end(origin, &stat).await);
             }
         }

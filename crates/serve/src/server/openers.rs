@@ -4,7 +4,6 @@
 //! It is hurried only for one that is dying, since stores that wait in their page outlast an eviction, and recorded ones don't.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use deputy_client::Handle;
 use deputy_kernel_cache::Tid;

@@ -156,8 +156,8 @@ impl<H: Host> Server<H> {
     /// A call that is killed, or meets a loss, while it waits to be saved has made its change. The kernel takes it to have made none.
     pub(super) async fn settle_after_failure(&self, ino: Ino, errno: Errno) {
         if matches!(errno, Errno::INTR | Errno::IO)
-            && self.sizes.is_watched(ino)
             && let Some(ticket) = self.with(|cache| cache.may_have_changed(ino)).await
+            && self.sizes.is_watched(ino)
         {
             self.host.start(Job::LowerSize(ino, ticket));
         }
