@@ -97,9 +97,13 @@ fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_b
         let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
         let flags = Opening(libc::O_WRONLY | libc::O_APPEND);
         let appender = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
+        machine.scheduler.sleep(secs(2)).await;
         let mut append = Box::pin(thread.write(&appender, 0, "!".into()));
-        assert!(poll_fn(|context| Poll::Ready(append.as_mut().poll(context))).await.is_pending());
-        let request = *machine.requests.borrow().keys().next().expect("it has been sent");
+        let sent = poll_fn(|context| {
+            assert!(append.as_mut().poll(context).is_pending());
+            machine.requests.borrow().keys().next().copied().map_or(Poll::Pending, Poll::Ready)
+        });
+        let request = sent.await;
         let stall =
             move |machine: &Machine| machine.requests.borrow_mut().get_mut(&request).unwrap().stall = secs(4);
         stall(&machine);
@@ -115,11 +119,16 @@ fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_b
         machine.scheduler.sleep(secs(5)).await;
         assert_eq!(file.inode().attr().size, 3);
     });
-    let cut = async |fs: Fs| {
-        let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(2), ..SetAttr::default() });
-        fs.call(op::SetAttr { ino, handle: None, set }).await
+    // The first only takes the right away.
+    let cuts = async |fs: Fs| {
+        for size in [3, 2] {
+            let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(size), ..SetAttr::default() });
+            fs.call(op::SetAttr { ino, handle: None, set }).await?;
+            fs.sleep(secs(3)).await;
+        }
+        FsResult::Ok(())
     };
-    race.world.run(race.other, cut).unwrap();
+    race.world.run(race.other, cuts).unwrap();
     assert_eq!(race.end().0, Ok(()));
 }
 
