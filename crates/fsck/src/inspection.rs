@@ -20,6 +20,7 @@ pub struct Inspection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Instance {
     pub(crate) ino: Ino,
+    pub(crate) kind: Kind,
     pub(crate) nlink: u32,
     /// Only a directory has these.
     pub(crate) parent: Option<Ino>,
@@ -38,8 +39,14 @@ impl Inspection {
         let dir = |ino| tree.get(ino).and_then(Inode::dir);
         let entries = |ino| dir(ino).into_iter().flat_map(move |it| Entry::all_in(ino, it));
         let copy = |&ino: &Ino| {
-            let (nlink, parent) = (tree.get(ino)?.attr.nlink, dir(ino).map(|it| it.parent));
-            Some(Instance { ino, nlink, parent, entries: entries(ino).collect() })
+            let (attr, parent) = (tree.get(ino)?.attr, dir(ino).map(|it| it.parent));
+            Some(Instance {
+                ino,
+                kind: attr.kind,
+                nlink: attr.nlink,
+                parent,
+                entries: entries(ino).collect(),
+            })
         };
         let mut ancestry = Ancestry::new(|ino| {
             let goes_on = |&up: &Ino| ino != Ino::ROOT && !suspects.contains(&ino) && dir(up).is_some();

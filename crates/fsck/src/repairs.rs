@@ -32,7 +32,7 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
     let is_unsettled = |ino| shards.iter().any(|(it, _)| it.unsettled.contains(&ino));
     let is_any_moving = shards.iter().any(|(it, _)| !it.unsettled.is_empty());
 
-    let mut plan = Plan::default();
+    let (mut plan, mut nameless) = (Plan::default(), Vec::new());
     for &ino in suspects {
         // Moves that are under way can feign a cycle.
         if is_unsettled(ino) || is_any_moving && kept.get(&ino) == Some(&None) && names.contains_key(&ino) {
@@ -52,6 +52,9 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
             [] => plan.repairs.extend(names.first().map(|&&Entry { kind, dir: parent, .. }| {
                 (home, Repair::Blank { ino, kind, names: names.len() as u32, parent })
             })),
+            [(_, &Instance { kind, nlink: 1.., .. })] if names.is_empty() && ino != Ino::ROOT => {
+                nameless.push(Target { ino, kind })
+            }
             [(shard, &Instance { parent: None, nlink: from, .. })] => {
                 let to = names.len() as u32;
                 plan.repairs.extend((from < to).then_some((shard, Repair::Links { ino, from, to })));
@@ -70,6 +73,11 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
                 }
             }
         }
+    }
+    if let Some(first) = nameless.first() {
+        // The same suspects give the same name, so a repeated repair does nothing.
+        let name = Name::new(format!("lost+found.{}", first.ino.0).as_bytes()).expect("it is short");
+        plan.repairs.push((Ino::ROOT.origin(), Repair::Gather { name, nameless }));
     }
     plan
 }

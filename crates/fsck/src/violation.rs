@@ -74,9 +74,10 @@ impl Violation {
         match *self {
             Violation::Dangling(ref entry) | Violation::WrongParent { ref entry, .. } => Some(entry.ino),
             Violation::NameCount { ino, expected, found } if found > expected => Some(ino),
-            Violation::Duplicate { ino, .. } | Violation::Stray { ino, .. } | Violation::Cycle(ino) => {
-                Some(ino)
-            }
+            Violation::Duplicate { ino, .. }
+            | Violation::Stray { ino, .. }
+            | Violation::Cycle(ino)
+            | Violation::Orphan(ino) => Some(ino),
             _ => None,
         }
     }

@@ -222,6 +222,8 @@ pub enum Repair {
     Entry { place: Place, from: Option<Target>, to: Option<Target> },
     /// Drops a second copy of a directory, whose `entries` the one at `home` has too.
     Yield { dir: Ino, home: ShardId, entries: Vec<(Name, Target)> },
+    /// A new directory in the root that only root can enter, in which each of `nameless` has its number as its name.
+    Gather { name: Name, nameless: Vec<Target> },
 }
 
 impl Repair {
@@ -231,6 +233,7 @@ impl Repair {
             Repair::Blank { ino, .. } | Repair::Links { ino, .. } => ino,
             Repair::Forward { dir, .. } | Repair::Parent { dir, .. } | Repair::Yield { dir, .. } => dir,
             Repair::Entry { ref place, .. } => place.dir,
+            Repair::Gather { .. } => Ino::ROOT,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Each test takes one shard back past changes that span both, and repairs what is left of them.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use deputy_fsck::{Inspection, Summary, Violation, check, plan};
@@ -246,8 +247,37 @@ fn directories_that_are_cut_off_in_a_cycle_become_a_tree() {
     farm.take_back(1, &earlier.snapshots());
     assert!(check(&farm.snapshots()).iter().any(|it| matches!(it, Violation::Cycle(_))));
 
-    let left = farm.repair();
-    let [Violation::Orphan(top)] = left[..] else { panic!("{left:?}") };
-    let top = farm.shards.iter().find_map(|shard| shard.namespace().get(top)).unwrap();
-    assert_eq!(top.dir().unwrap().parent, Ino::ROOT);
+    assert_eq!(farm.repair(), []);
+    let files = [(farm.a, "b/file", farm.b_file), (farm.b, "a/file", farm.a_file)];
+    assert!(
+        files
+            .iter()
+            .any(|(top, path, file)| farm.find(&format!("lost+found.{0}/{0}/{path}", top.ino.0))
+                == Some(*file))
+    );
+}
+
+#[test]
+fn a_tree_and_a_file_whose_new_names_are_lost_get_names_that_only_root_can_reach() {
+    let lone = OnceCell::new();
+    let mut farm = after_forgetting(
+        1,
+        |farm| _ = farm.create(0, place(farm.a.ino, "lone"), Kind::File),
+        |farm| {
+            farm.transact(rename(
+                place(farm.a.ino, "lone"),
+                place(farm.b.ino, "lone"),
+                *lone.get_or_init(|| farm.find("a/lone").unwrap()),
+            ));
+            farm.transact(rename(place(Ino::ROOT, "a"), place(farm.b.ino, "a"), farm.a));
+        },
+    );
+    let lone = lone.into_inner().unwrap();
+    assert_eq!(check(&farm.snapshots()), [farm.a, lone].map(|it| Violation::Orphan(it.ino)));
+    assert_eq!(farm.repair(), []);
+    let top = format!("lost+found.{}", farm.a.ino.0);
+    assert_eq!(farm.find(&format!("{top}/{}", lone.ino.0)), Some(lone));
+    assert_eq!(farm.find(&format!("{top}/{}/file", farm.a.ino.0)), Some(farm.a_file));
+    let attr = farm.shards[0].namespace().get(farm.find(&top).unwrap().ino).unwrap().attr;
+    assert_eq!((attr.uid, attr.perm), (0, 0o700));
 }

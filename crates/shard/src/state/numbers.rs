@@ -39,12 +39,19 @@ impl Pool {
         if to.0.len() >= limits.number_grants_per_session {
             return None;
         }
-        let range = self.returned.pop().or_else(|| {
-            let end = Ino(self.fresh.start.0.checked_add(count).filter(|&end| end <= self.fresh.end.0)?);
-            Some(std::mem::replace(&mut self.fresh.start, end)..end)
-        })?;
+        let range = self.returned.pop().or_else(|| self.take_fresh(count))?;
         to.0.push_back(range.clone());
         Some(range)
+    }
+
+    /// For an inode that the shard makes itself.
+    pub(crate) fn take_one(&mut self) -> Option<Ino> {
+        self.take_fresh(1).map(|range| range.start)
+    }
+
+    fn take_fresh(&mut self, count: u64) -> Option<Range<Ino>> {
+        let end = Ino(self.fresh.start.0.checked_add(count).filter(|&end| end <= self.fresh.end.0)?);
+        Some(std::mem::replace(&mut self.fresh.start, end)..end)
     }
 
     pub(crate) fn era_reached(&self) -> u64 {

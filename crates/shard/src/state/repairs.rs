@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use deputy_namespace::{Access, Inode};
-use deputy_proto::{Attr, Ino, Kind, Mode, SessionId, Settings, Timestamp};
+use deputy_proto::{Attr, Ino, Kind, Mode, Name, Place, SessionId, Settings, Target, Timestamp};
 
 use super::State;
 use crate::entry::Repair;
@@ -25,14 +25,7 @@ impl State {
     pub(super) fn repair(&mut self, repair: Repair) {
         match repair {
             Repair::Blank { ino, kind, names, parent } if self.has_lost(ino) => {
-                let link = Bytes::from_static(if kind == Kind::Symlink { LOST_LINK } else { b"" });
-                let (time, size) = (Timestamp::default(), link.len() as u64);
-                let settings =
-                    Settings { perm: 0, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
-                let mut attr = Attr::new(kind, &settings);
-                attr.nlink = attr.nlink.max(if kind == Kind::Dir { 0 } else { names });
-                let access = Access { writer: Access::NOBODY, is_known: true, is_remote: true };
-                self.tree.insert(ino, Inode::new(attr, access, parent, &link));
+                self.tree.insert(ino, blank(kind, 0, names, parent));
             }
             Repair::Forward { dir, home } if self.has_lost(dir) && dir.origin() == self.tree.shard() => {
                 self.tree.set_forward(dir, Some(home).filter(|home| *home != dir.origin()))
@@ -52,6 +45,7 @@ impl State {
                     self.moved.extend(from.into_iter().chain(to).map(|target| target.ino));
                 }
             }
+            Repair::Gather { name, nameless } => self.gather(name, nameless),
             Repair::Yield { dir, home, entries } => {
                 let stated = entries.iter().map(|(name, target)| (&name[..], *target));
                 let copy = self.tree.get(dir).and_then(Inode::dir).filter(|_| self.check_peer(home).is_ok());
@@ -64,6 +58,23 @@ impl State {
                     entries.iter().for_each(|(_, target)| self.amend(target.ino, |_| Some(())));
                 }
             }
+        }
+    }
+
+    fn gather(&mut self, name: Name, nameless: Vec<Target>) {
+        let is_free = self
+            .tree
+            .get(Ino::ROOT)
+            .and_then(Inode::dir)
+            .is_some_and(|root| root.entries.get(&name).is_none());
+        let Some(dir) = is_free.then(|| self.numbers.take_one()).flatten() else { return };
+        self.tree.insert(dir, blank(Kind::Dir, 0o700, 1, Ino::ROOT));
+        let numbered = |it: Target| {
+            (Place { dir, name: Name::new(it.ino.0.to_string().as_bytes()).expect("a number is a name") }, it)
+        };
+        let own = (Place { dir: Ino::ROOT, name }, Target { ino: dir, kind: Kind::Dir });
+        for (place, target) in [own].into_iter().chain(nameless.into_iter().map(numbered)) {
+            self.repair(Repair::Entry { place, from: None, to: Some(target) });
         }
     }
 
@@ -89,4 +100,14 @@ impl State {
             && !self.txns.may_bring(ino)
             && !unspent.any(|range| range.contains(&ino))
     }
+}
+
+fn blank(kind: Kind, perm: u16, names: u32, parent: Ino) -> Inode {
+    let link = Bytes::from_static(if kind == Kind::Symlink { LOST_LINK } else { b"" });
+    let (time, size) = (Timestamp::default(), link.len() as u64);
+    let settings = Settings { perm, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
+    let mut attr = Attr::new(kind, &settings);
+    attr.nlink = attr.nlink.max(if kind == Kind::Dir { 0 } else { names });
+    let access = Access { writer: Access::NOBODY, is_known: true, is_remote: true };
+    Inode::new(attr, access, parent, &link)
 }
