@@ -6,4 +6,4 @@
 
 **Fix.** A handback passes only if it follows none of the line's batches. **Cost:** a look at each batch in the line.
 
-**Test.** `seeds::a_handback_passes_no_batch_that_is_sent_again_after_a_bounce` runs that seed. The race is not staged, so a change of timing can leave the test with nothing to show.
+**Tests.** `a_handback_passes_no_batch_that_stands_behind_a_later_one` builds such a line. `seeds::a_handback_passes_no_batch_that_is_sent_again…` runs that seed, which a change of timing can leave with nothing to show.

@@ -169,3 +169,20 @@ fn undecided_before(command: &Command, committing: &BTreeSet<TxnId>, state: &Sta
     let (txn, prepared) = state.txns().prepared().of_session(session)?;
     (prepared.batch.seq.0 <= after && !committing.contains(&txn)).then_some(txn)
 }
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Batch, Handback, Seq};
+
+    use super::*;
+
+    #[test]
+    fn a_handback_passes_no_batch_that_stands_behind_a_later_one() {
+        let (session, batch) = (SessionId(1), |seq| Batch { seq: Seq(seq), records: Default::default() });
+        let commands = [5, 3, 4].map(|seq| Command::Vetted { session, batch: batch(seq) }).into();
+        let line = Line { commands, ..Line::default() };
+        let handback =
+            |after| Command::Handback { session, handback: Handback { after: Seq(after), batch: batch(1) } };
+        assert_eq!([2, 3, 4, 5].map(|after| line.lets_pass(&handback(after))), [true, false, false, false]);
+    }
+}
