@@ -2,6 +2,7 @@
 
 use deputy_client::{Position, op};
 use deputy_proto::ShardId;
+use deputy_serve::WriteRequest;
 
 use super::*;
 use crate::mount::files::File;
@@ -97,8 +98,15 @@ fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_b
         let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
         let flags = Opening(libc::O_WRONLY | libc::O_APPEND);
         let appender = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
-        machine.scheduler.sleep(secs(2)).await;
-        let mut append = Box::pin(thread.write(&appender, 0, "!".into()));
+        // The thread has chosen its offset, and gets no processor while the cut is made and its mount gets the right back.
+        let (ino, handle, offset, data) = (inode.ino, appender.handle(), inode.attr().size, "!".into());
+        let lock = thread.lock(&inode.lock).await;
+        machine.scheduler.sleep(secs(4)).await;
+        next_call(thread);
+        let writer = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        let mut append = Box::pin(thread.fuse_write(write));
         let sent = poll_fn(|context| {
             assert!(append.as_mut().poll(context).is_pending());
             machine.requests.borrow().keys().next().copied().map_or(Poll::Pending, Poll::Ready)
@@ -115,20 +123,18 @@ fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_b
             assert_eq!(other.refresh(&inode, None).await.unwrap().size, 3);
         });
         append.await.unwrap();
+        machine.vfs.modify(file.inode(), |cached| cached.attr.size = offset + 1);
+        drop(lock);
         thread.close(appender).await;
+        thread.close(writer).await;
         machine.scheduler.sleep(secs(5)).await;
         assert_eq!(file.inode().attr().size, 3);
     });
-    // The first only takes the right away.
-    let cuts = async |fs: Fs| {
-        for size in [3, 2] {
-            let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(size), ..SetAttr::default() });
-            fs.call(op::SetAttr { ino, handle: None, set }).await?;
-            fs.sleep(secs(3)).await;
-        }
-        FsResult::Ok(())
+    let cut = async |fs: Fs| {
+        let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(2), ..SetAttr::default() });
+        fs.call(op::SetAttr { ino, handle: None, set }).await
     };
-    race.world.run(race.other, cuts).unwrap();
+    race.world.run(race.other, cut).unwrap();
     assert_eq!(race.end().0, Ok(()));
 }
 
