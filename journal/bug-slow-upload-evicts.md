@@ -7,6 +7,8 @@
 **Fix.** A near client also relays an overtaken upload that is half a second old, whatever the store. The leader blames nobody whose pack it has been writing for 0.25 s, and writes that again if a test overtakes it.
 Any other relaying counts for 4.4 s from the recall, since a reader may wait no longer. A welcome fails the parts that are unanswered. Parts are 128 KiB, and their answers wait for no commit.
 
+With MinIO holding each of one mount's uploads for 20 s, another mount read its new 12 MB in 1 s. If the leader was killed as it wrote the pack, that took 1.5 and 2.6 s, and if it was paused, 2.3 and 5.4 s. Those are single runs on a busy machine.
+
 Commit 73338cdf never evicts for the store, and relays on a second connection. A mount with a slow link to the servers too could then keep readers waiting without end.
 
 **Cost.** A slow pack that somebody waits for crosses the mount's link once more, and the leader may write it three times. A renewal may be behind 512 KiB.

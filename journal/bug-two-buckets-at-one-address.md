@@ -5,7 +5,7 @@
 **Cause.** No plain request can be tied to the bucket that took the last.
 
 **What was built.** A proof from two requests that each touch two keys. The writer has the service copy the marker to `<key>.proof`, which only a bucket with the marker can do. Then one listing must show both keys.
-It deletes the copy, or the collector does with the pack. A node does that for ten minutes after it has last missed the marker, and so for as long as the address alternates.
+It deletes the copy, or the collector does with the pack. A node does that for ten minutes after it has last missed the marker, and so for as long as the address alternates. It worked on MinIO, SeaweedFS and Garage.
 
 **Why not always.** Each pack would take a second write, a listing and a deletion. Every sync would wait for a service that lists late, and mounts would have to delete more than their failed retries. A copy of the bucket has the marker too, and would still pass.
 

@@ -129,6 +129,8 @@ impl Bucket {
                 _ = tokio::time::timeout(DISCARD_PATIENCE, self.service.delete(&both[1])).await;
                 return Ok(());
             }
+            // The collector may have taken it for garbage.
+            self.service.head(&both[0]).await?;
             tokio::time::sleep(LISTING_INTERVAL).await;
         }
         Err(std::io::Error::other(format!(

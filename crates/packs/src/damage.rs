@@ -61,18 +61,21 @@ impl DamagedPacks {
             let mut state = self.0.lock();
             (state.found, state.listed) = (Some(listed.iter().copied().collect()), listed);
         }
-        let due = self.due();
-        if !due.is_empty() {
+        let mut due = self.due();
+        while !due.is_empty() {
             // What was collected before it was read is in no later snapshot.
             let conditions = store.scrub(due, Depth::Contents)?;
             let Some(snapshot) = source.snapshot() else { return Ok(()) };
             update(tally, &snapshot);
+            let mut has_cleared_any = false;
             for (pack, condition) in conditions {
                 let is_with_the_shard = pack.is_resident() && snapshot.may_yet_claim(pack);
                 let is_hurt =
                     tally.live(pack).any(|it| condition.fault(it.start, it.end - it.start).is_some());
-                self.note(pack, is_hurt && !is_with_the_shard);
+                has_cleared_any |= self.note(pack, is_hurt && !is_with_the_shard);
             }
+            // An operator may have put all of them right.
+            due = if has_cleared_any { self.due() } else { Vec::new() };
         }
         let found = BTreeSet::from_iter(self.0.lock().found.iter().flatten().copied());
         if found != self.0.lock().listed {
@@ -88,11 +91,14 @@ impl DamagedPacks {
         state.suspects.iter().take(READ_PER_ROUND).chain(found).copied().collect()
     }
 
-    fn note(&self, pack: PackId, is_damaged: bool) {
+    /// Returns whether it was damaged, and is no longer.
+    fn note(&self, pack: PackId, is_damaged: bool) -> bool {
         let mut state = self.0.lock();
         state.suspects.remove(&pack);
         let found = state.found.get_or_insert_default();
+        let was_damaged = found.contains(&pack);
         found.retain(|&it| it != pack);
         found.extend((is_damaged && found.len() < MAX_PACKS).then_some(pack));
+        was_damaged && !is_damaged
     }
 }

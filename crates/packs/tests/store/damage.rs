@@ -30,3 +30,16 @@ fn a_reported_pack_counts_under_every_leader_until_it_is_whole_or_no_file_needs_
     assert_eq!(count_of_a_new_leader(&[], &files[..3]), 0);
     assert_eq!(site.store().size(SHARDS).unwrap().objects, 3, "the list goes with its last pack");
 }
+
+#[test]
+fn many_lost_packs_stop_counting_in_one_round_when_their_files_go() {
+    let (site, damaged) = (Site::directory(), Arc::new(DamagedPacks::default()));
+    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS).with_damaged_packs(damaged.clone());
+    let mut shard = Shard::new(50, &Vec::from_iter((1..=50).map(|batch| (batch, 0, 10))));
+    (1..=50).for_each(|batch| damaged.suspect(pack(batch)));
+    (0..50).for_each(|_| sweeper.review_damage(&mut shard).unwrap());
+    assert_eq!(damaged.count(), 50);
+    shard.extents.clear();
+    sweeper.review_damage(&mut shard).unwrap();
+    assert_eq!(damaged.count(), 0);
+}

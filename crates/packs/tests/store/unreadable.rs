@@ -123,6 +123,24 @@ fn a_reader_waits_for_an_absent_node_that_has_only_its_pack() {
     assert_ne!(outcome, Err(ReadError::Damaged), "known issue: an absent node passes for damage");
 }
 
+/// That is also how a service looks that has lost its quorum.
+#[test]
+#[should_panic(expected = "known issue: no witness can be written")]
+fn a_pack_that_cannot_be_read_is_damaged_though_the_store_takes_no_writes() {
+    let site = Site::garage();
+    (1..=2).for_each(|batch| site.write(pack(batch), LEN));
+    let name = site.name(pack(1)) + " ";
+    let store = behind(&site, move |request, service| match request {
+        _ if request.starts_with("PUT") => reply("507 Insufficient Storage", ""),
+        _ if request.contains(&name) => reply("500 Internal Error", ""),
+        _ => service(),
+    });
+    let outcome = store.scrub([pack(1)], Depth::Contents).map(|it| it[&pack(1)].is_sound());
+    let lacks_witness = outcome.as_ref().is_err_and(|error| error.to_string().contains("it fails a test"));
+    assert!(!lacks_witness, "known issue: no witness can be written");
+    assert_eq!(outcome, Ok(false));
+}
+
 #[test]
 fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let (site, shared) = (Site::garage(), PackId::shared(1, 0).signed());
