@@ -26,7 +26,7 @@ pub(crate) fn overrides(term: u64) -> u64 {
 }
 
 /// The first term of the era of `term`.
-pub(crate) fn era_start(term: u64) -> u64 {
+pub fn era_start(term: u64) -> u64 {
     term - term % TERMS
 }
 

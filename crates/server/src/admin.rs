@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
 use deputy_namespace::{Dir, Inode};
@@ -20,6 +20,7 @@ use crate::shared::Shared;
 use crate::{audit, status};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const VOUCHING_TIME: Duration = Duration::from_secs(5);
 /// What a busy mount puts in one.
 const PACK_BYTES: u32 = 8 << 20;
 
@@ -65,7 +66,11 @@ impl Operator<'_> {
                 let outcome = self.while_alive(record)?;
                 self.answer(outcome)
             }
-            Call::AcceptStore => {
+            Call::AcceptStore { others_serve: true } if !self.is_disk_ours()? => {
+                let why = "the servers that serve do not know its disk's history. Keep that one, and give it an empty disk";
+                self.answer::<()>(Err(Declined::Failed(why.to_owned())))
+            }
+            Call::AcceptStore { .. } => {
                 let marks = &self.shared.marks;
                 self.while_alive(|| marks.accept_store())?;
                 self.answer(Ok(()))
@@ -88,6 +93,17 @@ impl Operator<'_> {
                 self.answer(Ok(report))
             }
         }
+    }
+
+    /// The other servers are given time to vouch for it.
+    fn is_disk_ours(&mut self) -> Result<bool, LinkError> {
+        let (stamps, began) = (self.shared.marks.stamps(), Instant::now());
+        self.while_alive(|| {
+            while !stamps.is_disk_known() && began.elapsed() < VOUCHING_TIME {
+                thread::sleep(VOUCHING_TIME / 50);
+            }
+            stamps.is_disk_known()
+        })
     }
 
     fn on_leader_call(&mut self, shard: ShardId, request: LeaderCall) -> Result<(), LinkError> {

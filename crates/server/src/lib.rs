@@ -38,6 +38,7 @@ mod stamps;
 mod status;
 mod thread_limit;
 mod twins;
+mod vouching;
 mod waits;
 mod worker;
 

@@ -30,6 +30,7 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
             since = Instant::now();
         }
         match frame {
+            Ok(Some(frame @ PeerFrame::Vouch)) => deliver(shared, peer, frame),
             Ok(Some(frame)) if shared.marks.stamps().may_hear_peers() => deliver(shared, peer, frame),
             Ok(_) => {}
             Err(reason) => {
@@ -73,6 +74,8 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
+        PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
+        PeerFrame::Vouch => shared.marks.stamps().on_vouched_for(),
         PeerFrame::Roster(roster) => shared.adopt(roster),
     }
 }

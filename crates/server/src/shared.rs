@@ -1,7 +1,8 @@
 //! What all of a server's threads can reach.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
@@ -18,7 +19,7 @@ use crate::counters::Counters;
 use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
-use crate::peers::Peers;
+use crate::peers::{Claim, Peers};
 use crate::thread_limit::ThreadLimit;
 use crate::twins::Twins;
 use crate::waits::Waits;
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,
     pub(crate) marks: Arc<Marks>,
     pub(crate) twins: Arc<Twins>,
+    /// Those of other servers, until they are answered.
+    pub(crate) claims: Mutex<BTreeMap<ServerId, BTreeMap<ShardId, Claim>>>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,

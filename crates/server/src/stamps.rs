@@ -27,13 +27,10 @@ const MAX_PEERS_CHECKED: usize = 4;
 const MIN_WITNESSES: usize = 2;
 /// Longer than between two writes of marks, each of which checks too.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1500);
-/// A single server must be able to start while the store hangs.
-const START_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Stamps {
     store: Store,
     tell_clients: Box<dyn Fn(Stamp) + Send + Sync>,
-    started: Instant,
     state: Mutex<State>,
 }
 
@@ -49,7 +46,8 @@ struct State {
     unchecked_since: Option<Instant>,
     of_peers: BTreeMap<ServerId, (Instant, Stamp)>,
     for_clients: Option<Stamp>,
-    has_asked: bool,
+    /// Another server has said that the disk is from its history.
+    is_vouched_for: bool,
     /// The store has been seen to have all that the disk remembered at the start.
     is_disk_vetted: bool,
     has_gone_back: bool,
@@ -57,12 +55,7 @@ struct State {
 
 impl Stamps {
     pub(crate) fn new(store: Store, tell_clients: impl Fn(Stamp) + Send + Sync + 'static) -> Stamps {
-        Stamps {
-            store,
-            tell_clients: Box::new(tell_clients),
-            started: Instant::now(),
-            state: Mutex::default(),
-        }
+        Stamps { store, tell_clients: Box::new(tell_clients), state: Mutex::default() }
     }
 
     /// A disk may be blank or damaged, and then only the peers' stamps count.
@@ -105,7 +98,6 @@ impl Stamps {
         let found = self.store.has_stamps(&all);
 
         let mut state = self.state.lock().unwrap();
-        state.has_asked = true;
         let missing =
             Vec::from_iter(all.into_iter().zip(found?).filter(|(_, is_found)| !is_found).map(|it| it.0));
         let lacks_own = state.own.is_some_and(|own| missing.contains(&own));
@@ -188,11 +180,20 @@ impl Stamps {
         self.state.lock().unwrap().is_disk_vetted
     }
 
-    /// A disk that is ahead of the store keeps to itself. One that can't find out takes part.
+    pub(crate) fn on_vouched_for(&self) {
+        self.state.lock().unwrap().is_vouched_for = true;
+    }
+
+    /// Whether the store or another server has shown that the disk is from this history.
+    pub(crate) fn is_disk_known(&self) -> bool {
+        let state = self.state.lock().unwrap();
+        state.is_disk_vetted || state.own.is_none() || state.is_vouched_for
+    }
+
+    /// A disk that is ahead of the store keeps to itself. So does one that can't find out, until another server vouches for it.
     pub(crate) fn may_hear_peers(&self) -> bool {
         let state = self.state.lock().unwrap();
-        let cannot_tell = state.own.is_none() || state.has_asked || self.started.elapsed() > START_PATIENCE;
-        state.is_disk_vetted || cannot_tell && !state.has_gone_back
+        state.is_disk_vetted || (state.own.is_none() || state.is_vouched_for) && !state.has_gone_back
     }
 }
 

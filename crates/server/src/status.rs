@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{ServerStatus, ShardStatus};
+use deputy_replica::Waiting;
 use deputy_shard::AuditId;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,8 +29,15 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     let shards =
         shared.shards.iter().zip(pending).zip(&shared.damaged_packs).map(|((shard, answered), damaged)| {
             let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-            let (replica, core, obstacles, digests) =
+            let (mut replica, core, obstacles, digests) =
                 answer.unwrap_or_else(|_| (shard.status(), None, Vec::new(), Vec::new()));
+            let stamps = shared.marks.stamps();
+            if !stamps.may_hear_peers()
+                && !stamps.has_gone_back()
+                && matches!(replica.waiting, Some(Waiting::Peers { .. }))
+            {
+                replica.waiting = Some(Waiting::Store);
+            }
             let digests = digests.into_iter().map(|(mark, digest)| (AuditId(mark), digest)).collect();
             ShardStatus {
                 digests,

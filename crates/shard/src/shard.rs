@@ -165,6 +165,16 @@ impl Shard {
         self.outputs.push_back(Output::Relay { to: leader, from, note, hops: 0 });
     }
 
+    /// The era that its state is in.
+    pub fn era(&self) -> u64 {
+        self.state.era()
+    }
+
+    /// It differs between two histories that have both begun `era`. One that this history has not named goes by its number.
+    pub fn name_of_era(&self, era: u64) -> u64 {
+        self.state.era_names().name_of(era)
+    }
+
     /// A follower that hears the leader, while this replica does not.
     pub fn set_detour(&mut self, follower: Option<ServerId>) {
         self.detour = follower;

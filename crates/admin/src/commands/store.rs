@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use deputy_cluster::ClusterOption;
 
-use crate::{Admin, Call, LeaderCall};
+use crate::{Admin, Call, LeaderCall, ServerStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A server first asks the others about its disk.
+const ACCEPTING_TIME: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct AcceptArgs {
@@ -33,8 +35,13 @@ pub fn accept(args: AcceptArgs) -> anyhow::Result<()> {
         "nothing was done. The safe way is to bring the newer store back. To give up what was saved there since this \
          copy was made, add --accept-data-loss"
     );
-    let answers = admin.call_each::<()>(&Call::AcceptStore, |id| statuses.answers().any(|it| it.id == id));
-    answers.into_values().collect::<Result<(), _>>()?;
+    admin.timeout = ACCEPTING_TIME;
+    let accept = |server: &ServerStatus| {
+        let mut held = server.shards.iter().map(|it| &it.replica).filter(|it| it.last_index > 0);
+        let others_serve = held.any(|it| statuses.leader(it.shard).is_some());
+        admin.call::<()>(server.id, &Call::AcceptStore { others_serve })
+    };
+    statuses.answers().map(accept).reduce(Result::and).transpose()?;
     println!("The servers go on with this store. `deputy fsck` names the files that it lacks.");
     Ok(())
 }

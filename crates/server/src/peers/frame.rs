@@ -1,5 +1,7 @@
 //! What one server sends to another.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use deputy_net::Roster;
 use deputy_proto::{Note, ShardId, Stamp};
@@ -16,6 +18,16 @@ pub(crate) enum PeerFrame {
     Capacity(capacity::Report),
     Stamp(Stamp),
     Census { shard: ShardId, census: Bytes, may_relay: bool },
+    Claims(BTreeMap<ShardId, Claim>),
+    Vouch,
+}
+
+/// How far one replica's history has got. See `vouching.rs`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub(crate) term: u64,
+    pub(crate) era: u64,
+    pub(crate) name: u64,
 }
 
 impl PeerFrame {
@@ -32,7 +44,9 @@ impl PeerFrame {
                 PeerFrame::Note { .. }
                 | PeerFrame::Roster(_)
                 | PeerFrame::Capacity(_)
-                | PeerFrame::Stamp(_) => 0,
+                | PeerFrame::Stamp(_)
+                | PeerFrame::Claims(_)
+                | PeerFrame::Vouch => 0,
             }
     }
 }

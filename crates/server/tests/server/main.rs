@@ -8,5 +8,6 @@ mod harness;
 mod hostile;
 mod marks;
 mod membership;
+mod restores;
 mod roles;
 mod wire;

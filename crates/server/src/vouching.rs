@@ -1,0 +1,64 @@
+//! Whether a disk that the store has not vetted is from the history that the other servers have.
+//!
+//! After a restore of disks and store, terms come again, and Raft would take a disk from the lost time for one of its own.
+//! But that time began an era whose name no other disk has. So such a server *claims* its eras, and hears nobody until one that knows them vouches for it.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::Duration;
+
+use deputy_proto::ShardId;
+use deputy_replica::{Replica, Role, era_start};
+use deputy_shard::Shard;
+
+use crate::peers::{Claim, PeerFrame};
+use crate::shared::Shared;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// Claims and answers claims, until the server stops.
+pub(crate) fn run(shared: &Shared) {
+    while !shared.is_stopping() {
+        thread::sleep(INTERVAL);
+        let heard = std::mem::take(&mut *shared.claims.lock().unwrap());
+        let mut frames = Vec::new();
+        if shared.marks.stamps().may_hear_peers() {
+            let known = heard.into_iter().filter(|(_, claims)| are_ours(shared, claims));
+            frames.extend(known.map(|(peer, _)| (peer, PeerFrame::Vouch)));
+        } else if let Some(claims) = own_claims(shared) {
+            let peers = shared.membership.peer_addresses().into_keys();
+            frames.extend(peers.map(|peer| (peer, PeerFrame::Claims(claims.clone()))));
+        }
+        shared.peers.send(&mut frames);
+    }
+}
+
+/// `None` until every replica has replayed its log.
+fn own_claims(shared: &Shared) -> Option<BTreeMap<ShardId, Claim>> {
+    let claim = |replica: &mut Replica<Shard>| {
+        let (status, era) = (replica.status(), replica.machine().era());
+        let claim = Claim { term: status.term, era, name: replica.machine().name_of_era(era) };
+        let has_replayed = status.applied_index == status.commit_index || status.role == Role::Stopped;
+        has_replayed.then_some((status.shard, claim, status.last_index > 0))
+    };
+    let shards = (0..).map(ShardId).take(shared.shards.len());
+    let all: Vec<_> = shards.map(|shard| shared.on_replica(shard, claim).ok()?).collect::<Option<_>>()?;
+    // A replica that holds nothing fits any history.
+    let holds_any = all.iter().any(|&(.., holds)| holds);
+    Some(
+        all.into_iter().filter(|&(.., holds)| holds == holds_any).map(|(shard, it, _)| (shard, it)).collect(),
+    )
+}
+
+/// Whether this server holds some of those shards, and has been through what is claimed for each.
+fn are_ours(shared: &Shared, claims: &BTreeMap<ShardId, Claim>) -> bool {
+    let finding = |(&shard, &Claim { term, era, name })| {
+        let compare = move |replica: &mut Replica<Shard>| {
+            let status = replica.status();
+            let fits = replica.machine().name_of_era(era) == name && era_start(term) <= status.term;
+            (status.last_index > 0).then_some(fits)
+        };
+        shared.on_replica(shard, compare).unwrap_or(Some(false))
+    };
+    claims.iter().filter_map(finding).min() == Some(true)
+}

@@ -1,0 +1,113 @@
+//! A disk whose server can't reach the store takes part only if it is from the history that the others have.
+
+use std::process::Command;
+
+use deputy_admin::commands::store::{self, AcceptArgs};
+use deputy_cluster::{Cluster, Store};
+use deputy_proto::ServerId;
+use deputy_replica::{Status, Waiting};
+use deputy_server::Server;
+
+use crate::harness::{PATIENCE, TestCluster, eventually};
+
+const ALL: [ServerId; 3] = [ServerId(0), ServerId(1), LAST];
+const LAST: ServerId = ServerId(2);
+
+fn shell(cluster: &TestCluster, script: &str) {
+    let mut shell = Command::new("sh");
+    assert!(shell.args(["-ec", script]).current_dir(&cluster.description.base).status().unwrap().success());
+}
+
+fn replica(cluster: &TestCluster, id: ServerId) -> Status {
+    cluster.status(id).shards[0].replica.clone()
+}
+
+fn await_all(cluster: &TestCluster) {
+    let is_well = |it: Status| it.waiting.is_none() && it.leader.is_some();
+    eventually("all take part", || ALL.iter().all(|id| is_well(replica(cluster, *id))).then_some(()));
+}
+
+/// Has audits add to the log, and stops once every disk has a new stamp.
+fn work_and_stop(cluster: &mut TestCluster) {
+    await_all(cluster);
+    let stamps = || ALL.map(|id| std::fs::read(cluster.settings(id).data.join("stamp")).ok());
+    let before = stamps();
+    eventually("every stamp has changed", || {
+        cluster.admin().audit(false, PATIENCE).unwrap();
+        stamps().iter().zip(&before).all(|(now, before)| now != before).then_some(())
+    });
+    ALL.into_iter().for_each(|id| cluster.stop(id));
+}
+
+fn start_without_the_store(cluster: &mut TestCluster, id: ServerId) {
+    let store = Store::Directory { path: "unmounted".into() };
+    let description = Cluster { store, ..cluster.description.clone() };
+    cluster.running.insert(id, Server::start(&description, cluster.settings(id)).unwrap());
+}
+
+/// All has been restored, and has worked since. The last server is down, and has its disk from the lost time again, which has more eras.
+fn after_a_restore_that_missed_a_disk() -> TestCluster {
+    let mut cluster = TestCluster::start(3, 1);
+    let run = |cluster: &mut TestCluster| {
+        ALL.into_iter().for_each(|id| cluster.restart(id));
+        work_and_stop(cluster);
+    };
+    work_and_stop(&mut cluster);
+    shell(&cluster, "mkdir backup; cp -a server-? backup; until cp -aT store restored; do :; done");
+    (0..2).for_each(|_| run(&mut cluster));
+    shell(&cluster, "mkdir lost; mv server-? lost; mv backup/* .");
+    cluster.description.store = Store::Directory { path: "restored".into() };
+    run(&mut cluster);
+    shell(&cluster, "rm -r server-2; mv lost/server-2 .");
+    ALL[..2].iter().for_each(|id| cluster.restart(*id));
+    cluster
+}
+
+fn assert_the_others_go_on(cluster: &mut TestCluster) {
+    cluster.stop(LAST);
+    shell(cluster, "rm -rf aside; mv server-2 aside");
+    cluster.restart(LAST);
+    await_all(cluster);
+    assert_eq!(cluster.admin().audit(false, PATIENCE).unwrap().violations, []);
+}
+
+/// It returns while the others make a cold start, and again while they serve.
+#[test]
+fn a_disk_from_a_time_that_a_restore_gave_up_takes_no_part_though_its_server_lacks_the_store() {
+    let mut cluster = after_a_restore_that_missed_a_disk();
+    for _ in 0..2 {
+        start_without_the_store(&mut cluster, LAST);
+        eventually("it has missed the store for a while", || cluster.status(LAST).store_failure);
+        let status = replica(&cluster, LAST);
+        assert_eq!((status.leader, status.waiting), (None, Some(Waiting::Store)));
+        assert_the_others_go_on(&mut cluster);
+        cluster.stop(LAST);
+        shell(&cluster, "rm -r server-2; mv aside server-2");
+    }
+}
+
+#[test]
+fn accepting_the_store_lets_in_no_disk_from_a_time_that_a_restore_gave_up() {
+    let mut cluster = after_a_restore_that_missed_a_disk();
+    cluster.restart(LAST);
+    assert_the_others_go_on(&mut cluster);
+    cluster.stop(LAST);
+    shell(&cluster, "rm -r server-2; mv aside server-2");
+    cluster.restart(LAST);
+    eventually("it objects to the store", || cluster.status(LAST).has_store_gone_back.then_some(()));
+    let outcome = store::accept(AcceptArgs { cluster: cluster.option.clone(), accept_data_loss: true });
+    let complaint = outcome.unwrap_err().to_string();
+    assert!(complaint.contains("empty disk"), "{complaint}");
+    assert_the_others_go_on(&mut cluster);
+}
+
+#[test]
+fn a_server_that_lacks_the_store_holds_up_no_cold_start_if_its_disk_is_right() {
+    let mut cluster = TestCluster::start(3, 1);
+    work_and_stop(&mut cluster);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    work_and_stop(&mut cluster);
+    ALL[..2].iter().for_each(|id| cluster.restart(*id));
+    start_without_the_store(&mut cluster, LAST);
+    await_all(&cluster);
+}
