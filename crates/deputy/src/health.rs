@@ -147,7 +147,7 @@ impl Health {
             Some(Twin::MayRun) => {
                 let what =
                     format!("server {id} has moved or rebooted, and is making sure that it runs only once");
-                self.report(what, None, "This ends by itself in 15 s, if the object store takes a deletion");
+                self.report(what, None, "This ends by itself if the object store takes a deletion: in 15 s, or after a move in store_lease and a tenth");
             }
             Some(Twin::Runs) => {
                 let advice = "Stop the copy, and restart the other if it waits. Try a backup only with a copy of the store";

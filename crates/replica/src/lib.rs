@@ -81,3 +81,4 @@ pub use replica::{Action, PlaceError, Replica};
 pub use shard::ShardInput;
 pub use status::{Counters, FollowerStatus, Role, Status, Waiting};
 pub use storage::{Finished, HardState, Job, LogWrite, Stored, WriteId};
+pub use store_lease::outlasting;

@@ -18,7 +18,7 @@ const FREEZE: Duration = Duration::from_secs(2);
 const THAW_TICKS: u64 = 60;
 
 /// When every lease that `mark` allows has ended, on clocks that run within a tenth of the same speed.
-pub(crate) fn outlasting(mark: Mark) -> Duration {
+pub fn outlasting(mark: Mark) -> Duration {
     mark.store_lease.min(LONGEST) * 11 / 10
 }
 

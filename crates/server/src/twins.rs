@@ -2,6 +2,8 @@
 //!
 //! Each server keeps two beacons in the store, named for its *site*. One that finds those of another site deletes one, which even a
 //! full store allows, and waits to see whether it is replaced. Until then it starts no shard from the disks alone.
+//!
+//! A twin that is cut off from the store gives no answer, and may serve until its store lease ends. So that is outwaited too, unless the other site is only an earlier boot.
 
 use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
@@ -14,7 +16,7 @@ use std::{fs, io};
 use deputy_admin::Twin;
 use deputy_packs::{Beacon, Store, StoreError};
 use deputy_proto::{ServerId, encode, stable_hash};
-use deputy_replica::Role;
+use deputy_replica::{Role, outlasting};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use tracing::{debug, error};
@@ -25,6 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A twin that has answered may be only restarting.
 const PATIENCE_AFTER_AN_ANSWER: Duration = Duration::from_secs(3600);
+/// The low bits of a site tell boots and network namespaces apart, and the rest machines and addresses.
+const BOOT_BITS: u32 = 16;
 /// A listing may go on showing a beacon that has been deleted.
 const REMEMBERED_BEACONS: usize = 256;
 
@@ -46,12 +50,18 @@ struct Watch {
     /// Up to when that has been counted, unless the last look has failed.
     asked_at: Option<Instant>,
     has_answered: bool,
+    /// One was from another machine or address.
+    has_moved: bool,
 }
 
 /// Two processes can't have the same one at once, since only one can listen at an `address` of a network namespace.
 pub(crate) fn site(address: &str) -> io::Result<u32> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
-    Ok(stable_hash(&encode(&(boot, fs::metadata("/proc/self/ns/net")?.ino(), address))) as u32)
+    // Without it, a reboot can't be told from a move.
+    let machine = fs::read("/etc/machine-id").ok().filter(|id| id.trim_ascii().len() == 32);
+    let place = stable_hash(&encode(&(machine.as_ref().unwrap_or(&boot), address))) as u32;
+    let start = stable_hash(&encode(&(boot, fs::metadata("/proc/self/ns/net")?.ino()))) as u32;
+    Ok((place << BOOT_BITS) | (start % (1 << BOOT_BITS)))
 }
 
 impl Twins {
@@ -74,7 +84,8 @@ impl Twins {
             // Then running servers have vouched for it.
             let has_joined = |it: &Handle<Shard>| matches!(it.status().role, Role::Follower | Role::Leader);
             twins.is_established.fetch_or(replicas.iter().any(has_joined), Relaxed);
-            let outcome = twins.look(&mut watch, Instant::now);
+            let lease = replicas.iter().filter_map(|it| it.status().mark).map(outlasting).max();
+            let outcome = twins.look(&mut watch, lease.unwrap_or(Duration::MAX), Instant::now);
             let has_looked = outcome.inspect_err(|error| debug!(%error, "cannot look for a twin")).is_ok();
             let pause = if has_looked && twins.is_established() { INTERVAL } else { RETRY_INTERVAL };
             drop(twins);
@@ -82,7 +93,8 @@ impl Twins {
         }
     }
 
-    fn look(&self, watch: &mut Watch, now: impl Fn() -> Instant) -> Result<(), StoreError> {
+    /// No twin's store `lease` is longer.
+    fn look(&self, watch: &mut Watch, lease: Duration, now: impl Fn() -> Instant) -> Result<(), StoreError> {
         let (began, asked_at) = (now(), watch.asked_at.take());
         let (own, others): (Vec<_>, Vec<_>) =
             self.store.beacons(self.server)?.into_iter().partition(|it| it.site() == self.site);
@@ -93,12 +105,14 @@ impl Twins {
         if !new.is_empty() && !watch.seen.is_empty() && !std::mem::replace(&mut watch.has_answered, true) {
             error!("another process runs as this server, with the same store; stop the one that is a copy");
         }
+        watch.has_moved |= new.iter().any(|it| it.site() >> BOOT_BITS != self.site >> BOOT_BITS);
         watch.seen.extend(new);
         watch.seen.drain(..watch.seen.len().saturating_sub(REMEMBERED_BEACONS));
 
         let is_kept_out = watch.has_answered && !self.is_established();
         let patience = if is_kept_out { PATIENCE_AFTER_AN_ANSWER } else { PATIENCE };
-        if watch.seen.is_empty() || watch.silence >= patience {
+        if watch.seen.is_empty() || watch.silence >= patience && (!watch.has_moved || watch.silence >= lease)
+        {
             *self.twin.lock().unwrap() = None;
             self.is_established.store(true, Relaxed);
             self.store.delete_beacons(&others)?;
@@ -124,12 +138,14 @@ mod tests {
 
     use super::*;
 
+    const LEASE: Duration = Duration::from_secs(330);
+
     struct Process(Twins, Watch, Instant);
 
     impl Process {
         fn look_after(&mut self, time: Duration) -> (bool, Option<Twin>) {
             self.2 += time;
-            self.0.look(&mut self.1, || self.2).unwrap();
+            self.0.look(&mut self.1, LEASE, || self.2).unwrap();
             (self.0.is_established(), self.0.twin())
         }
     }
@@ -157,6 +173,20 @@ mod tests {
     }
 
     #[test]
+    fn only_a_server_on_another_machine_or_address_outwaits_the_store_lease() {
+        for (site, is_reboot) in [(2, true), (1 << BOOT_BITS | 1, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+            store.create().unwrap();
+            store.add_beacon(ServerId(0), 1).unwrap();
+            let mut process = Process(Twins::new(store, ServerId(0), site), Watch::default(), Instant::now());
+            process.look_after(Duration::ZERO);
+            assert_eq!(process.look_after(LEASE - PATIENCE).0, is_reboot);
+            assert_eq!(process.look_after(PATIENCE), (true, None));
+        }
+    }
+
+    #[test]
     fn a_failed_look_stops_the_wait_for_a_twin_but_does_not_start_it_again() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
@@ -167,7 +197,7 @@ mod tests {
         rebooted.look_after(PATIENCE / 2);
         let [place, away] = ["store", "away"].map(|name| dir.path().join(name));
         fs::rename(&place, &away).unwrap();
-        rebooted.0.look(&mut rebooted.1, || rebooted.2).unwrap_err();
+        rebooted.0.look(&mut rebooted.1, LEASE, || rebooted.2).unwrap_err();
         fs::rename(away, place).unwrap();
         assert_eq!(rebooted.look_after(PATIENCE), (false, Some(Twin::MayRun)));
         assert_eq!(rebooted.look_after(PATIENCE / 2), (true, None));

@@ -7,7 +7,9 @@ use anyhow::{Context, bail, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_net::Roster;
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::{Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting};
+use deputy_replica::{
+    Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting, outlasting,
+};
 
 use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus, Twin};
 
@@ -132,7 +134,7 @@ fn announce_roster(admin: &mut Admin, statuses: &ClusterStatus) -> anyhow::Resul
 /// A replica that has yet to hear from one that runs may need no override, or not know its members. Those that
 /// can't reach each other are not waited for long.
 fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
-    let began = Instant::now();
+    let (began, mut has_explained) = (Instant::now(), false);
     loop {
         let statuses = admin.cluster_status();
         let runs = |server: &ServerId| matches!(statuses.servers.get(server), Some(Ok(_)));
@@ -141,7 +143,14 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
             reasons.any(|it| matches!(it, Some(Waiting::Peers { silent }) if silent.iter().any(runs)));
         drop(reasons);
         let is_unsure = statuses.answers().any(|it| it.twin == Some(Twin::MayRun));
-        let patience = if is_unsure { PATIENCE } else { GREETING_TIME };
+        if is_unsure && !std::mem::replace(&mut has_explained, true) {
+            println!(
+                "A server is making sure that it runs only once. If it has moved, that takes the store lease and a tenth."
+            );
+        }
+        let leases = statuses.answers().flat_map(|it| &it.shards).map(|it| outlasting(it.replica.known));
+        let lease = leases.max().unwrap_or_default();
+        let patience = if is_unsure { PATIENCE + lease } else { GREETING_TIME };
         if !(lacks_news || is_unsure) || began.elapsed() > patience {
             return statuses;
         }

@@ -212,12 +212,17 @@ fn steps_of_the_guide(cluster: &TestCluster, first: &str) -> Vec<String> {
 
 /// A cluster that has been backed up with the file `early`, and has started again.
 fn backed_up() -> TestCluster {
-    backed_up_after(":")
+    backed_up_after("", ":")
 }
 
-fn backed_up_after(script: &str) -> TestCluster {
+fn backed_up_after(options: &str, script: &str) -> TestCluster {
     let cluster = TestCluster::empty();
-    succeed(cluster.up_command().args("--mounts 2 --shards 1 --small-write-bytes 0".split(' ')));
+    succeed(
+        cluster
+            .up_command()
+            .args("--mounts 2 --shards 1 --small-write-bytes 0".split(' '))
+            .args(options.split_whitespace()),
+    );
     bash(cluster.layout.root(), &format!("echo early >mnt0/early; {DEPUTY} down .; mkdir backup; {script}"));
     follow_the_guide(&cluster, BACK_UP);
     cluster.revive();
@@ -227,6 +232,7 @@ fn backed_up_after(script: &str) -> TestCluster {
 #[test]
 fn the_guides_backup_follows_links_and_its_restore_spares_another_cluster_in_the_store() {
     let cluster = backed_up_after(
+        "",
         "for it in store/* store server-0; do mv $it moved-${it##*/}; ln -s $PWD/moved-${it##*/} $it; done",
     );
     let root = cluster.layout.root();
@@ -253,7 +259,7 @@ fn the_guides_backup_is_not_merged_into_an_earlier_one() {
 
 #[test]
 fn a_backup_that_is_tried_as_the_guide_says_serves_and_leaves_the_live_cluster_alone() {
-    let cluster = backed_up();
+    let cluster = backed_up_after("--store-lease 10s", ":");
     let root = cluster.layout.root();
     follow_the_guide(&cluster, "mkdir /trial");
     let store = deputy_cluster::Store::Directory { path: root.join("trial/store") };
@@ -339,7 +345,7 @@ fn a_server_that_is_frozen_through_a_restore_of_the_others_and_the_store_takes_n
 
 #[test]
 fn frozen_servers_whose_copies_have_gone_on_elsewhere_stop_when_they_thaw() {
-    let cluster = TestCluster::up("--mounts 0 --servers 1 --shards 1");
+    let cluster = TestCluster::up("--mounts 0 --servers 1 --shards 1 --store-lease 10s");
     await_beacons(&cluster);
     cluster.pause_every_thread(Server(0));
     bash(cluster.layout.root(), "mkdir backup; until cp -a server-0 backup; do :; done");

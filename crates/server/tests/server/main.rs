@@ -10,4 +10,5 @@ mod marks;
 mod membership;
 mod restores;
 mod roles;
+mod stand_ins;
 mod wire;
