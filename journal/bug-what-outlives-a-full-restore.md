@@ -12,7 +12,7 @@ A server that had been added in the lost time won an election, and stopped two g
   To end only its session is not enough: its programs hold inode numbers that are now other files'. To skip those by chance would not do either, since a farm uses an era's 2^32 in under an hour.
 - A server whose disk has a [stamp](bug-old-copy-of-the-store.md) that the store lacks hears no peer, and spreads no roster. To compare the names of eras between replicas comes too late: a starting replica reports before it has applied its log.
 
-**Cost.** After the first cold start a batch's number takes nine bytes where it took up to three: in messages, the log, and each extent of a checkpoint. A starting server waits up to 2 s for a store that hangs.
+**Cost.** After the first cold start a batch's number takes nine bytes where it took up to three: in messages, the log, and each extent of a checkpoint. A starting server that lacks the store [waits for a peer](bug-lost-disk-joins-without-the-store.md).
 
 **What is left.** A mount that is away until the new history has skipped the last era that it knows goes on, though it may hold inode numbers of an earlier lost one.
 A lost disk passes if the store is away as it starts, or if a server with its id has since written as many marks.

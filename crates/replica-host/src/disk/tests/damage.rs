@@ -156,3 +156,19 @@ fn nothing_is_appended_behind_a_write_that_is_only_in_the_page_cache() {
     drop_from_cache(&path).unwrap();
     assert_usable(&disk.0, workload);
 }
+
+/// A purge that fails stops the server.
+#[test]
+#[should_panic(expected = "known issue: a purge fails at a damaged entry")]
+fn a_purge_gets_past_an_idle_shards_entry_that_has_rotted() {
+    let disk = tempfile::tempdir().unwrap();
+    let (log, mut workload) = (open(disk.path()).unwrap(), Workload::default());
+    workload.write(&log, 0).unwrap();
+    let path = newest(disk.path(), Queue::Append).path;
+    let flipped = [!fs::read(&path).unwrap()[200]];
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&flipped, 200).unwrap();
+    for turn in 1..40 {
+        workload.write(&log, turn).unwrap();
+        log.purge().expect("known issue: a purge fails at a damaged entry");
+    }
+}

@@ -1,0 +1,18 @@
+# A disk from a time that a restore gave up replaced the good replicas
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One server missed a restore of disks and store, and later started without the store for a few seconds. Its history replaced the others', or was spliced into theirs. `accept-store` did the same.
+
+**Cause.** A server that could not have its stamp vetted took part after 2 s. Terms repeat after a restore, so Raft took the two logs for one.
+
+**Fix.** Such a server hears nobody until the store has vetted its disk, or a peer has vouched for it. It replays its logs, and claims the name of each shard's era. A peer vouches if its own replicas have been through those.
+`accept-store` asks the same of a disk whose shards others serve.
+
+To wait for the store alone would keep a restarted server out for all of an outage. To have peers look for its stamp fails in an outage too, and `accept-store` clears the stamp.
+
+**Tests.** `restores::*` in the server's tests.
+
+**Cost.** Without the store, a server joins only after its replay, and only if a peer holds one of its shards.
+
+**What is left.** A lost disk whose checkpoints are damaged too has no era to show. Nor is one refused by `accept-store` while none of its shards serves.

@@ -1,0 +1,17 @@
+# Servers that were started elsewhere served beside those that were only cut off
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Two of three servers and a mount lost the network and the store. They were started elsewhere from backups, or one was started blank and the other named in an override. Both sides then confirmed an exclusive create of one name.
+
+**Cause.** 15 s without an answer to a beacon passed for death, though a server without the store serves for its store lease. An override counted only the servers named as stopped, and of three that can be only one.
+
+**Fix.** A beacon's name now tells a reboot from a move. A server on another machine or address outwaits the store lease, unless running servers vouch for it. An override waits for that.
+
+A first version had the override count such servers as stopped. It needed a file to outlast a restart, and did not cover the start from backups.
+
+**Tests.** `stand_ins::*` in the server's tests, and `twins::tests::only_a_server_on_another_machine_…`.
+
+**Cost.** A cold start after most servers have moved takes 5 min 30 s in place of 15 s. So does the trial of a backup, an override beside a server that has just moved, and a reboot of machines without `/etc/machine-id`.
+
+**What is left.** A clone with the same `/etc/machine-id` and listening address passes for a reboot.
