@@ -158,7 +158,7 @@ impl Command {
             }
             Command::JobMount(args) => {
                 memory::release_promptly();
-                deputy_mount::job::daemon::run(args)
+                return deputy_mount::job::daemon::run(args);
             }
             Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),

@@ -624,6 +624,34 @@ fn the_end_of_a_job_removes_its_notes_and_a_killed_jobs_but_not_a_running_ones()
     assert_eq!(are_noted(), [false, false, true]);
 }
 
+/// The outer job's end kills the inner supervisor while the store is away. Returns the outer status.
+fn end_beside_an_inner_job(cluster: &TestCluster, with_inner_daemon: impl FnOnce(Pid)) -> Option<i32> {
+    let script = r#""$0" run . -- sh -c 'trap "" TERM; echo data >out; echo $PPID; sleep 1000' & read"#;
+    let mut job = without_store(cluster, || {
+        let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+        let inner = job.processes()[0];
+        let daemon = daemon_of(inner);
+        job.go_on();
+        eventually("the inner supervisor is killed", || !is_running(inner));
+        with_inner_daemon(daemon);
+        job
+    });
+    job.end().0
+}
+
+#[test]
+fn the_work_of_an_inner_job_that_outlives_the_outer_command_is_saved() {
+    let cluster = cluster_with("mkdir job");
+    assert_eq!(end_beside_an_inner_job(&cluster, drop), Some(0));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+#[test]
+fn the_outer_job_fails_if_an_inner_job_that_outlives_its_command_cannot_save() {
+    let kill = |daemon| kill_process(daemon, Signal::KILL).unwrap();
+    assert_eq!(end_beside_an_inner_job(&cluster_with("mkdir job"), kill), LOST);
+}
+
 #[test]
 fn a_killed_inner_jobs_work_on_another_mount_counts_for_the_outer_job() {
     let cluster = cluster_with("mkdir inner");

@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -45,7 +46,9 @@ enum Event {
     Disconnected,
 }
 
-pub fn run(args: Args) -> Result<()> {
+/// Its status says whether all was saved.
+pub fn run(args: Args) -> Result<ExitCode> {
+    rustix::thread::set_name(processes::DAEMON_NAME)?;
     // Where a whole cgroup is asked to stop, the job needs its mount until it has.
     let _unheeded = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let link = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -81,23 +84,26 @@ pub fn run(args: Args) -> Result<()> {
             Event::Loss => link::send(&link, &News::Loss),
             Event::Order(Some(Order::Leave)) => break Ok(()),
             Event::Order(None) => {
-                break kill_job(service.connection.device()).context("cannot find the job's processes");
+                break kill_job(service.connection.device()).context("cannot end the job's processes");
             }
             Event::Disconnected => break Err(anyhow!("the kernel has ended the job's mount")),
         }
     };
-    // The supervisor has had its verdict, or will give none but failure.
-    let _ = service.departure.leave();
-    served
+    // Its own supervisor has had its verdict, or will give none but failure.
+    let saved = service.departure.leave();
+    served.map(|()| if saved.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn kill_job(device: DeviceNumber) -> io::Result<()> {
     let deadline = Instant::now() + TIME_TO_DIE;
     loop {
         let left = processes::with_mount(device)?;
-        processes::signal(&left, Signal::KILL);
-        if left.is_empty() || Instant::now() >= deadline {
+        processes::signal(&left.processes, Signal::KILL);
+        processes::signal(&left.inner_daemons, Signal::CONT);
+        if left.processes.is_empty() {
             return Ok(());
+        } else if Instant::now() >= deadline {
+            return Err(io::ErrorKind::TimedOut.into());
         }
         thread::sleep(LOOK_INTERVAL);
     }

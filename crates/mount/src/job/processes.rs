@@ -1,8 +1,11 @@
 //! Finding a job's processes. Those in the daemon's session are the mount's own, and never count.
+//! Nor does the daemon of a job inside it, which saves and ends by itself once its supervisor has gone.
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
 
@@ -13,15 +16,24 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 
 use crate::kernel::{DeviceNumber, MountTable};
 
+/// What a job's daemon calls itself.
+pub(super) const DAEMON_NAME: &CStr = c"deputy-jobmount";
+
+#[derive(Default)]
+pub(super) struct Found {
+    pub(super) processes: Vec<Pid>,
+    pub(super) inner_daemons: Vec<Pid>,
+}
+
 /// This process's, but for the children that are `strangers` and theirs. For a subreaper there is none only if none is left.
-pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Vec<Pid>> {
+pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Found> {
     let mut own = children(getpid())?;
     own.retain(|child| !strangers.contains(child));
     Ok(with_descendants(own, daemon))
 }
 
 /// Those that have the daemon's mount, which has `device`, with their descendants.
-pub(super) fn with_mount(device: DeviceNumber) -> io::Result<Vec<Pid>> {
+pub(super) fn with_mount(device: DeviceNumber) -> io::Result<Found> {
     let has_mount = |process: &Pid| {
         mounts_of(*process).is_ok_and(|table| table.iter().any(|mount| mount.device == device))
     };
@@ -61,17 +73,35 @@ pub(super) fn die_with(parent: Pid) -> io::Result<()> {
     if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
 }
 
-fn with_descendants(mut unvisited: Vec<Pid>, daemon: Pid) -> Vec<Pid> {
-    let mut found = Vec::new();
+fn with_descendants(mut unvisited: Vec<Pid>, daemon: Pid) -> Found {
+    let mut found = Found::default();
     while let Some(process) = unvisited.pop() {
         // Not rustix's, which has no way to name a session outside this PID namespace.
         let session = getsid(Some(unistd::Pid::from_raw(process.as_raw_pid())));
-        if session.map(unistd::Pid::as_raw) != Ok(daemon.as_raw_pid()) && !found.contains(&process) {
+        let leader = session.ok().and_then(|it| Pid::from_raw(it.as_raw()));
+        if leader == Some(daemon) || found.processes.contains(&process) {
+            continue;
+        }
+        if leader.is_some_and(is_daemon) {
+            found.inner_daemons.extend(leader.filter(|&it| it == process));
+        } else {
             unvisited.extend(children(process).unwrap_or_default());
-            found.push(process);
+            found.processes.push(process);
         }
     }
     found
+}
+
+/// A user can give any name to a setuid program, so its file counts too. That may have been replaced.
+fn is_daemon(process: Pid) -> bool {
+    let program = |process: Pid| {
+        let path = fs::read_link(format!("/proc/{process}/exe")).ok()?;
+        Some(path.file_name()?.to_str()?.trim_end_matches(" (deleted)").to_owned())
+    };
+    fs::read(format!("/proc/{process}/comm")).is_ok_and(|name| name.trim_ascii_end() == DAEMON_NAME.to_bytes())
+        && fs::metadata(format!("/proc/{process}")).is_ok_and(|it| it.uid() == 0)
+        // One that is ending has none.
+        && program(process).is_none_or(|it| Some(it) == program(getpid()))
 }
 
 pub(super) fn children(process: Pid) -> io::Result<Vec<Pid>> {

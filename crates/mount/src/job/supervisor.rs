@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::SigSet;
 use nix::unistd;
+use rustc_hash::FxHashSet;
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, setsid, wait,
 };
@@ -63,6 +64,9 @@ pub(super) struct Supervisor {
     daemon: Pid,
     has_daemon: bool,
     has_loss: bool,
+    /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
+    inner_daemons: FxHashSet<Pid>,
+    has_inner_loss: bool,
     /// Until it has been reaped.
     command: Option<Pid>,
     terminal: Option<Terminal>,
@@ -105,6 +109,8 @@ impl Supervisor {
             daemon,
             has_daemon,
             has_loss,
+            inner_daemons: FxHashSet::default(),
+            has_inner_loss: false,
             command,
             terminal,
             status,
@@ -157,7 +163,9 @@ impl Supervisor {
         relay.map(JoinHandle::join);
         self.speaker.take().map(JoinHandle::join);
         let _ = io::stderr().write_all(&report);
-        saved.map(|()| self.status.unwrap_or(FAILURE))
+        saved?;
+        ensure!(!self.has_inner_loss, "a job that was still running inside this one has not saved its work");
+        Ok(self.status.unwrap_or(FAILURE))
     }
 
     /// It says goodbye to the servers, so that nobody waits for its rights.
@@ -186,15 +194,20 @@ impl Supervisor {
 
     fn end_processes(&mut self) -> io::Result<()> {
         let mut left = processes::descendants(&self.strangers, self.daemon)?;
-        if !left.is_empty() && !self.is_doomed() {
+        if !left.processes.is_empty() && !self.is_doomed() {
             self.mention("ending the processes that have outlived the command");
-            processes::signal(&left, Signal::TERM);
-            processes::signal(&left, Signal::CONT);
+            processes::signal(&left.processes, Signal::TERM);
+            processes::signal(&left.processes, Signal::CONT);
         }
+        processes::signal(&left.inner_daemons, Signal::CONT);
         let deadline = Instant::now() + GRACE;
-        while !left.is_empty() && !self.is_interrupted() {
+        while left.processes.len() + left.inner_daemons.len() > 0 && !self.is_interrupted() {
+            self.inner_daemons.extend(&left.inner_daemons);
+            if self.is_doomed() {
+                left.processes.append(&mut left.inner_daemons);
+            }
             if self.is_doomed() || Instant::now() >= deadline {
-                processes::signal(&left, Signal::KILL);
+                processes::signal(&left.processes, Signal::KILL);
             }
             self.handle_event(Some(LOOK_INTERVAL));
             left = processes::descendants(&self.strangers, self.daemon)?;
@@ -247,6 +260,7 @@ impl Supervisor {
         while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
             self.strangers.retain(|&stranger| stranger != child);
             self.has_daemon &= child != self.daemon;
+            self.has_inner_loss |= self.inner_daemons.remove(&child) && status.exit_status() != Some(0);
             if self.command.take_if(|command| *command == child).is_some() {
                 let status = status.exit_status().or(status.terminating_signal().map(|it| SIGNALLED + it));
                 self.status = status.map(|it| it as u8);
