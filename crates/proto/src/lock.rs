@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Ino, Mode, SessionId};
 
 /// The most locks that a session may have. Each piece that unlocking leaves of one counts.
-pub const MAX_LOCKS: usize = 1 << 14;
+pub const MAX_LOCKS: usize = 1 << 15;
 
 /// The two families do not see each other's locks.
 #[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -525,7 +525,7 @@ mod tests {
             handles.note_lock(FILE, OWNER, handle, 0);
             if is_granted {
                 let lock = Lock { owner: OWNER, mode: Mode::Write, first: 0, last: u64::MAX, pid: 1 };
-                handles.held_locks_mut().take(FILE, handle, lock);
+                handles.held_locks_mut().take(FILE, handle, lock, 0);
             }
             assert_eq!(handles.on_session_end(SHARD, ms(0)).contains(&FILE), is_granted);
             assert!(!handles.may_hold_locks(FILE));

@@ -12,10 +12,10 @@ use crate::runtime::{OpResult, Ticket, Wait};
 
 impl Writeback<'_> {
     /// Gives `lock` to its program. The shard, or this client's custody, has at least that.
-    pub(crate) fn take_lock(&mut self, (ino, handle): (Ino, Handle), lock: Lock) {
+    pub(crate) fn take_lock(&mut self, (ino, handle): (Ino, Handle), lock: Lock, user: u32) {
         let work_before = self.handles.note_lock(ino, lock.owner, handle, self.sessions.work_count());
         let is_downgrade = self.handles.held_locks().would_downgrade(ino, lock);
-        let frees = self.handles.held_locks_mut().take(ino, handle, lock);
+        let frees = self.handles.held_locks_mut().take(ino, handle, lock, user);
         self.handles.lock_line().spare(ino, lock);
         if is_downgrade && !self.handles.custodies().contains(ino) {
             let (records, after) = (vec![Record::Lock { ino, lock }], self.flush_work_since(work_before));

@@ -93,7 +93,7 @@ fn an_unlock_follows_what_was_written_under_the_lock() {
     let wb = &mut rig.writeback();
     let (owner, work_before) = (LockOwner { family: LockFamily::Flock, token: 1 }, wb.sessions.work_count());
     let handle = wb.handles.open_file(FILE, OpenMode::READ);
-    wb.take_lock((FILE, handle), Lock { owner, mode: Mode::Write, first: 0, last: u64::MAX, pid: 1 });
+    wb.take_lock((FILE, handle), Lock { owner, mode: Mode::Write, first: 0, last: u64::MAX, pid: 1 }, 0);
     put(wb);
     wb.unlock(FILE, owner, 0..=u64::MAX, work_before);
     assert_eq!(outgoing(wb.rt), ["upload 4"]);
@@ -148,7 +148,7 @@ fn calls_that_are_given_up_together_give_each_gap_back_once() {
     let (handle, owner) =
         (wb.handles.open_file(FILE, OpenMode::READ), LockOwner { family: LockFamily::Fcntl, token: 1 });
     let lock = |mode, first, last| Lock { owner, mode, first, last, pid: 1 };
-    [1, 3, 5].into_iter().for_each(|at| wb.take_lock((FILE, handle), lock(Mode::Read, at, at)));
+    [1, 3, 5].into_iter().for_each(|at| wb.take_lock((FILE, handle), lock(Mode::Read, at, at), 0));
     let keys = [Ticket::FIRST, Ticket::LAST].map(|ticket| (FILE, ticket));
     for (key, last) in keys.into_iter().zip([4, 6]) {
         wb.handles.lock_line().begin_ask(key, Some(lock(Mode::Write, 0, last)));

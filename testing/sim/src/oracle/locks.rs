@@ -168,7 +168,7 @@ impl Locks {
 
     /// Whether `client` has made enough calls to have all the pieces of locks that it may. Each adds two at most.
     pub(crate) fn may_be_at_limit(&self, client: ClientId) -> bool {
-        2 * self.0.iter().filter(|it| it.client == client).map(|it| it.calls).sum::<usize>() >= MAX_LOCKS
+        4 * self.0.iter().filter(|it| it.client == client).map(|it| it.calls).sum::<usize>() >= MAX_LOCKS
     }
 
     /// To be called at each patrol. A client that `is_gone` has left all its locks.

@@ -74,22 +74,25 @@ fn a_lock_can_be_cut_into_only_so_many_pieces_and_all_can_then_be_let_go() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one user takes all locks")]
-fn a_user_gets_a_lock_though_another_on_its_mount_has_taken_all_that_it_could() {
+fn a_user_gets_a_lock_though_others_on_its_mount_have_taken_all_that_they_could() {
     let (mut world, a, _) = cluster();
-    let greedy: FsResult<()> = world.run(a, async |fs| {
-        let file = open_old(&fs).await?;
-        fs.call(lock(file, 0, u64::MAX)).await?;
-        for byte in (1..80_000).step_by(2) {
-            fs.call(unlock(file, byte, byte)).await?;
-        }
-        Ok(())
-    });
-    assert_eq!(greedy, Err(FsError::Exhausted));
-    let modest = world.spawn_as(a, 1, async |fs| lock_old(&fs, Mode::Read).await.map(drop));
-    let outcome = world.join(modest);
-    assert_ne!(outcome, Err(FsError::Exhausted), "known issue: one user takes all locks");
-    outcome.unwrap();
+    let mut take_all = |user: u32| {
+        let greedy = world.spawn_as(a, user, async move |fs| {
+            let file = fs.open(fs.touch(&format!("d/{user}")).await?).await?;
+            fs.call(lock(file, 0, u64::MAX)).await?;
+            let mut pieces = 1;
+            loop {
+                match fs.call(unlock(file, 2 * pieces, 2 * pieces)).await {
+                    Ok(_) => pieces += 1,
+                    Err(error) => return FsResult::Ok((pieces, error)),
+                }
+            }
+        });
+        world.join(greedy).unwrap()
+    };
+    assert_eq!([1, 2, 3].map(&mut take_all), [16_384, 8_192, 4_096].map(|it| (it, FsError::Exhausted)));
+    must(&mut world, a, async |fs| lock_old(&fs, Mode::Read).await.and(fs.syncfs().await));
+    assert_eq!(evictions(&mut world), 0);
 }
 
 /// Custody of a new file is taken without asking, so the shard has no chance to refuse these.
