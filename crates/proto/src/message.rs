@@ -361,6 +361,11 @@ pub enum Reply {
         number: u64,
         is_taken: bool,
     },
+    /// A `call` that [polls](crate::LockPurpose::Poll) for a lock on `ino` would get it now.
+    LockTurn {
+        ino: Ino,
+        call: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -221,6 +221,7 @@ impl Paths {
             Reply::Answer { answer, .. } => self.answer(answer),
             Reply::Part { .. } => "a part of the answer".to_owned(),
             Reply::Prepared { batch, .. } => format!("prepared batch {batch}"),
+            Reply::LockTurn { ino, .. } => format!("your turn to lock {}", self.path(*ino)),
             Reply::CheckLock(_) => "does your lock stand?".to_owned(),
             Reply::Relayed { is_taken, .. } => format!("relayed: {is_taken}"),
             Reply::Bookmark(_) => "bookmark".to_owned(),

@@ -128,6 +128,15 @@ impl Calls {
         }
     }
 
+    /// Has the call with this `number` ask at once, if it polls for a lock on `ino`.
+    pub(crate) fn end_pause(&mut self, rt: &mut Runtime, ino: Ino, number: u64) {
+        let ticket = Ticket::numbered(number);
+        if let Some(call) = self.waiting.get_mut(&ticket).filter(|call| call.state.locking() == Some(ino)) {
+            call.state.retries().next_at = rt.now();
+            rt.waiters_mut().wake_call(ticket);
+        }
+    }
+
     /// Whether that call waits, and has had no effect.
     pub(crate) fn is_without_effect(&self, id: CallId) -> bool {
         self.waiting.values().any(|call| call.state.id() == id && call.state.has_had_no_effect())

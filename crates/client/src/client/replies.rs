@@ -61,6 +61,7 @@ impl Client {
                 self.base.rt.emit(Event::CheckLock(Box::new(check)));
             }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
+            Inbound::LockTurn { ino, call } => self.calls.end_pause(&mut self.base.rt, ino, call),
             Inbound::GivenUp => self.add_unknown_loss(LossCause::GivenUp { shard }),
             Inbound::Disowned => self.add_unknown_loss(LossCause::Restore),
             Inbound::Forfeited(number) => {

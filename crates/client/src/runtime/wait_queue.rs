@@ -22,6 +22,10 @@ impl Ticket {
         Ticket(self.0 + 1)
     }
 
+    pub(crate) fn numbered(number: u64) -> Ticket {
+        Ticket(number)
+    }
+
     pub(crate) fn number(self) -> u64 {
         self.0
     }

@@ -84,6 +84,10 @@ pub(crate) enum Inbound {
         saved: Box<Glimpse>,
     },
     CheckLock(LockCheck),
+    LockTurn {
+        ino: Ino,
+        call: u64,
+    },
     /// The shard has taken the session's read rights, for this many times now.
     Forfeited(u64),
     /// The shard's leader has overtaken the uploads that are older than this.
@@ -445,6 +449,7 @@ impl Sessions {
             Reply::Resize { ino, number, saved } if ino.origin() == shard => {
                 return Some(Inbound::Resize { ino, number, saved });
             }
+            Reply::LockTurn { ino, call } => return Some(Inbound::LockTurn { ino, call }),
             Reply::CheckLock(check) => return Some(Inbound::CheckLock(check)),
             Reply::Forfeited { number } if !self.is_closing => return Some(Inbound::Forfeited(number)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
@@ -565,7 +570,14 @@ fn is_unprompted(reply: &Reply) -> bool {
     use Reply::*;
     matches!(
         reply,
-        Recall(_) | Urge { .. } | Inquiry(_) | CheckLock(_) | Overtaken { .. } | Hail | Resize { .. }
+        Recall(_)
+            | Urge { .. }
+            | Inquiry(_)
+            | CheckLock(_)
+            | LockTurn { .. }
+            | Overtaken { .. }
+            | Hail
+            | Resize { .. }
     )
 }
 

@@ -38,6 +38,8 @@ pub(super) struct LockQueues {
     contended_until: BTreeMap<Ino, Instant>,
     /// Those that must be told to ask again.
     called: Vec<(SessionId, QueryId)>,
+    /// The same for those that poll, by file and call.
+    prompted: Vec<(SessionId, Ino, u64)>,
 }
 
 struct Waiter {
@@ -46,6 +48,8 @@ struct Waiter {
     since: Birth,
     /// `None` once it has been told to ask again.
     query: Option<QueryId>,
+    /// It is between two polls, and has not been told of its turn.
+    is_pausing: bool,
     /// The first lock that was in its way when they were last checked, and when that was.
     checked: Option<((SessionId, Lock), Instant)>,
     /// A lock that was found to stand in its way while it was being told to ask again.
@@ -117,8 +121,16 @@ impl LockQueues {
         // One that comes back for its turn keeps its place, or two of one age could yield to each other for ever.
         let since = had_turn.iter().map(|it| it.since).fold(Birth::of(wants.waited, now), Birth::min);
         let until = now + if wants.purpose == LockPurpose::Wait { MAX_HOLD } else { MAX_CHECKING };
-        let waiter =
-            Waiter { session, wants, since, query: Some(query), checked: None, refused_by: None, until };
+        let waiter = Waiter {
+            session,
+            wants,
+            since,
+            query: Some(query),
+            is_pausing: false,
+            checked: None,
+            refused_by: None,
+            until,
+        };
         let queue = self.queues.get(&ino).map_or(&[][..], Vec::as_slice);
         let place = queue.partition_point(|it| it.since < since || it.since == since && had_turn.is_empty());
         let may_go = waiter.can_end(state)
@@ -137,6 +149,7 @@ impl LockQueues {
         if let Some(waiter) = waiters.find(|it| (it.session, it.query) == (session, Some(query))) {
             self.called.extend(waiter.begin_turn(now));
             waiter.until += POLLING_TIME;
+            waiter.is_pausing = true;
         }
     }
 
@@ -147,6 +160,9 @@ impl LockQueues {
         for waiter in queue.iter_mut().filter(|waiter| waiter.can_end(state)) {
             if !free.iter().any(|older| waiter.yields_to(older)) {
                 self.called.extend(waiter.begin_turn(now));
+                if std::mem::take(&mut waiter.is_pausing) {
+                    self.prompted.push((waiter.session, ino, waiter.wants.call));
+                }
             }
             free.push(waiter);
         }
@@ -234,6 +250,10 @@ impl LockQueues {
 
     pub(super) fn take_called(&mut self) -> Vec<(SessionId, QueryId)> {
         std::mem::take(&mut self.called)
+    }
+
+    pub(super) fn take_prompted(&mut self) -> Vec<(SessionId, Ino, u64)> {
+        std::mem::take(&mut self.prompted)
     }
 
     pub(super) fn files(&self) -> Vec<Ino> {

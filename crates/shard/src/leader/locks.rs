@@ -109,6 +109,9 @@ impl Leader {
                 self.clients.send(session, answer(query, asker.saved(), Answer::AskAgain), out);
             }
         }
+        for (session, ino, call) in self.lock_queues.take_prompted() {
+            self.clients.send(session, Reply::LockTurn { ino, call }, out);
+        }
     }
 
     /// Recalls custody. Asks the first holder of a conflicting lock to show that it is alive and, if it is slow to, the others too.

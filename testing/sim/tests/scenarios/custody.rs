@@ -209,6 +209,38 @@ fn a_waiter_keeps_its_place_though_hundreds_on_its_mount_wait_for_another_lock()
 }
 
 #[test]
+fn a_busy_lock_changes_hands_as_quickly_though_hundreds_on_its_mounts_wait_for_another() {
+    let turns_beside = |waiters: usize| {
+        let (mut world, a, b) = cluster();
+        let holder = world.add_client();
+        must(&mut world, holder, async |fs| {
+            fs.call(flock(fs.open(fs.touch("d/other").await?).await?, Mode::Write, true)).await
+        });
+        let turns = Rc::new(RefCell::new(0));
+        for client in [a, b] {
+            let other = must(&mut world, client, async |fs| fs.open(fs.stat("d/other").await?.ino).await);
+            for _ in 0..waiters {
+                world.spawn(client, async move |fs| fs.call(flock(other, Mode::Write, true)).await);
+            }
+            let (file, turns) = (open(&mut world, client), Rc::clone(&turns));
+            world.spawn(client, async move |fs| {
+                while fs.call(flock(file, Mode::Write, true)).await.is_ok() {
+                    *turns.borrow_mut() += 1;
+                    fs.sleep(millis(2)).await;
+                    fs.call(unlock(file)).await.unwrap();
+                }
+            });
+        }
+        world.run_for(secs(1));
+        turns.take();
+        world.run_for(secs(2));
+        turns.take()
+    };
+    let [alone, crowded] = [0, 200].map(turns_beside);
+    assert!(alone > 100 && 4 * crowded > 3 * alone, "{alone} turns alone, and {crowded} beside the crowd");
+}
+
+#[test]
 fn a_waiter_that_has_given_up_holds_nobody_up() {
     let (served, took) = Queue::new(millis(1100)).serve();
     assert_eq!(served, [1, 2, 3, 4]);
