@@ -2,7 +2,6 @@
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId};
-use rustc_hash::FxHashSet;
 
 use super::Client;
 use crate::api::{Event, Loss, LossCause};
@@ -181,8 +180,8 @@ impl Client {
         }
         if let Some(loss) = loss.filter(|_| !probe::planted(Bug::SwallowError)) {
             probe::reached(if loss.changes > 0 { "lost unsaved changes" } else { "lost only locks" });
-            let failed: FxHashSet<Ino> = lost.inodes().chain(unlocked).collect();
-            wb.handles.mark_lost(|ino| failed.contains(&ino));
+            let is_hit = lost.hits(wb.cache);
+            wb.handles.mark_lost(|it| is_hit(it) || unlocked.contains(&it.ino));
             self.losses.add(wb.rt, loss);
         } else if was_doomed && self.losses.any() {
             // No loss could be accepted until now, so whoever has tried must hear of it again.

@@ -459,11 +459,10 @@ impl Handles {
         self.held_locks.on_session_end(shard, lease_end)
     }
 
-    /// Fails all further use of the descriptors that are open on these files, and every open directory's `fsync`.
-    /// That would have saved them, if the directory is among their names, which the client may not know.
-    pub(crate) fn mark_lost(&mut self, is_lost: impl Fn(Ino) -> bool) {
+    /// Fails all further use of these descriptors. A directory's is used only to sync it.
+    pub(crate) fn mark_lost(&mut self, is_lost: impl Fn(&Descriptor) -> bool) {
         for descriptor in self.descriptors.values_mut() {
-            descriptor.has_lost |= descriptor.is_dir || is_lost(descriptor.ino);
+            descriptor.has_lost |= is_lost(descriptor);
         }
     }
 }

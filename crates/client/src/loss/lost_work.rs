@@ -4,8 +4,9 @@ use deputy_namespace::{Effect, effects};
 use deputy_proto::{Change, Ino, Place, Record};
 use rustc_hash::FxHashSet;
 
-use crate::cache::Cache;
-use crate::stream::Unsaved;
+use crate::cache::{Cache, Node};
+use crate::handles::Descriptor;
+use crate::stream::{Unsaved, Within};
 
 /// How many lost paths an eviction names.
 const PATHS_NAMED: usize = 50;
@@ -56,8 +57,27 @@ impl LostWork {
         self.records
     }
 
-    pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
-        self.named.iter().chain(&self.updated).copied()
+    /// Stores through a mapping of `ino`.
+    pub(crate) fn stores(ino: Ino) -> LostWork {
+        LostWork { updated: vec![ino], records: 1, ..LostWork::default() }
+    }
+
+    /// Tells which descriptors' `fsync` would have saved some of it. A change to an inode counts in each directory that names
+    /// it, and so in all if those are not known. Call while the session's inodes are still cached.
+    pub(crate) fn hits(&self, cache: &Cache) -> impl Fn(&Descriptor) -> bool + use<> {
+        let named = FxHashSet::from_iter(self.named.iter().copied());
+        let mut inodes = FxHashSet::from_iter(self.places.iter().map(|place| place.dir));
+        let mut hits_all_dirs = false;
+        for &ino in &self.updated {
+            inodes.insert(ino);
+            match cache.get(ino).map(Node::within) {
+                Some(Some(Within::Dir(dir))) => _ = inodes.insert(dir),
+                // If it had a name when it was changed, the removal of that is lost too.
+                Some(None) => {}
+                _ => hits_all_dirs = true,
+            }
+        }
+        move |it| inodes.contains(&it.ino) || named.contains(&it.ino) || it.is_dir && hits_all_dirs
     }
 
     /// The first few of its paths and those of `unlocked`, to show to the user.

@@ -231,3 +231,38 @@ fn fsync_of_a_directory_that_was_open_when_a_file_in_it_lost_a_write_fails_after
         Ok(vec![open_dir(&fs, "d").await?])
     });
 }
+
+#[test]
+fn so_does_fsync_of_a_directory_that_has_only_another_name_of_that_file() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| {
+        fs.mkdir("e").await?;
+        fs.link("d/old", "e/second").await.and(fs.syncfs().await)
+    });
+    let dir = must(&mut world, a, async |fs| {
+        fs.append(open_old(&fs).await?, "saved").await.and(fs.touch("d/held").await)?;
+        fs.syncfs().await.and(open_dir(&fs, "e").await)
+    });
+    lose(&mut world, (a, b), async |fs| fs.append(open_old(&fs).await?, "lost").await);
+    must(&mut world, a, async |fs| fs.accept_loss().await);
+    assert_eq!(world.run(a, async move |fs| fs.fsync(dir).await), Err(FsError::Lost));
+}
+
+#[test]
+fn fsync_of_an_open_directory_that_a_loss_did_not_touch_succeeds_after_the_acceptance() {
+    let (mut world, a, b) = cluster();
+    let untouched = must(&mut world, a, async |fs| {
+        fs.append(open_old(&fs).await?, "saved").await?;
+        fs.mkdir("untouched").await.and(fs.syncfs().await).and(open_dir(&fs, "untouched").await)
+    });
+    lose(&mut world, (a, b), async |fs| {
+        fs.append(open_old(&fs).await?, "lost").await?;
+        fs.mkdir("d/lost").await?;
+        fs.put("d/lost/kept", "data").await?;
+        fs.put("d/lost/removed", "data").await?;
+        fs.unlink("d/lost/removed").await
+    });
+    assert_eq!(world.run(a, async move |fs| fs.fsync(untouched).await), Err(FsError::Lost));
+    must(&mut world, a, async move |fs| fs.accept_loss().await.and(fs.fsync(untouched).await));
+    world.audit();
+}
