@@ -11,4 +11,14 @@ More slots would only have moved the limit, and crowded out the queries for righ
 
 **Test.** `sim: custody::a_waiter_keeps_its_place_though_hundreds…`.
 
-**Cost.** A new value in the protocol, and none in the log. A lock can stay free for 0.1 s until its poller comes, or 0.5 s if that has been killed. A mount has 1,024 places on each shard.
+**Cost.** A new value in the protocol, and none in the log. A lock can stay free for 0.5 s if its poller has been killed. A mount has 1,024 places on each shard.
+
+## That slowed other locks
+
+Found by a tester of the fix. A lock stayed free until its poller came, up to 0.1 s later. Beside a crowd of waiters, a busy lock fell from 187 turns a second to about 50.
+
+**Fix.** The leader tells a poller when its turn comes, and that asks at once. The message may be lost, since polls go on. Slots for each file would not help beside waiters for many files, and shorter pauses would only load the shard.
+
+**Test.** `sim: custody::a_busy_lock_changes_hands_as_quickly…`. Without the fix it has 102 turns beside the crowd, and 325 alone.
+
+**Cost.** A new reply in the protocol.
