@@ -19,6 +19,7 @@ mod metrics;
 mod new_servers;
 mod occupant;
 mod options;
+mod overlay;
 mod placement;
 mod serve;
 mod service;

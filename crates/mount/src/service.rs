@@ -115,6 +115,7 @@ impl Service {
         let profile = Profile {
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
+            store: cluster.resolved_store(),
             options: options.made_absolute()?,
             is_for_job: setting.is_for_job,
         };
