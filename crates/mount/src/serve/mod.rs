@@ -2,6 +2,7 @@
 
 mod callers;
 mod dispatch;
+mod drop_turns;
 mod file_clock;
 mod host;
 mod leaving;
