@@ -18,7 +18,7 @@ const LEADER_TIMEOUT_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Admin {
-    credentials: Credentials,
+    pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
     pub(crate) shards: u16,
     contacts: BTreeMap<ServerId, Contact>,

@@ -262,7 +262,9 @@ impl Change {
             addresses,
             last_id: self.last_id,
             author: fastrand::u64(1..),
-        };
+            signature: Vec::new(),
+        }
+        .signed(&self.admin.credentials);
         (self.has_announced, self.is_confirmed) = (true, false);
         let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
         ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))

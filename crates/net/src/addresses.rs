@@ -10,8 +10,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, encode};
 use serde::{Deserialize, Serialize};
+
+use crate::credentials::Credentials;
+use crate::role::Role;
 
 /// Each server's `host:port`.
 pub type Addresses = BTreeMap<ServerId, String>;
@@ -27,6 +30,9 @@ pub struct Roster {
     /// A random number from the command that announced it, so that two commands never take one roster for their own.
     #[serde(default)]
     pub author: u64,
+    /// The operator's, since a server that has been removed still has its key. Formats 6 and 7 have none.
+    #[serde(default)]
+    pub signature: Vec<u8>,
 }
 
 impl Roster {
@@ -36,6 +42,20 @@ impl Roster {
     pub fn generation_after(&self, overrides: u64) -> u64 {
         let leaps = overrides.saturating_sub(self.generation / Self::GENERATIONS_PER_OVERRIDE).max(1);
         self.generation + leaps * Self::GENERATIONS_PER_OVERRIDE
+    }
+
+    #[must_use]
+    pub fn signed(self, operator: &Credentials) -> Roster {
+        Roster { signature: operator.sign(&self.statement()).into(), ..self }
+    }
+
+    /// `own` are any node's.
+    pub fn is_an_operators(&self, own: &Credentials) -> bool {
+        own.signer(&self.statement(), &self.signature) == Some(Role::Admin)
+    }
+
+    fn statement(&self) -> Vec<u8> {
+        encode(&("roster", self.generation, &self.addresses, self.last_id, self.author))
     }
 
     /// Whether only overrides have come since `earlier`, and have changed no server.

@@ -17,7 +17,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::role::{Role, identify};
-use crate::signatures::{Signature, SigningKey, is_a_servers};
+use crate::signatures::{Signature, SigningKey, signer};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialError {
@@ -85,7 +85,11 @@ impl Credentials {
 
     /// Whether one of the cluster's servers has signed `message`.
     pub fn verify(&self, message: &[u8], signature: &[u8]) -> bool {
-        is_a_servers(signature, message, &self.authority, FIXED_DATE)
+        matches!(self.signer(message, signature), Some(Role::Server(_)))
+    }
+
+    pub(crate) fn signer(&self, message: &[u8], signature: &[u8]) -> Option<Role> {
+        signer(signature, message, &self.authority, FIXED_DATE)
     }
 
     pub(crate) fn from_pem(pem: String) -> Result<Credentials, CredentialError> {

@@ -1,6 +1,6 @@
-//! Servers' signatures, on what they leave where clients can write too.
+//! Servers' signatures, on what they leave where clients can write too, and operators' on rosters.
 //!
-//! A signature carries its server's certificate. So any node can check it, even after that server has been removed.
+//! A signature carries its signer's certificate. So any node can check it, even after a server has been removed.
 
 use std::sync::Arc;
 
@@ -10,6 +10,8 @@ use rustls::sign::Signer;
 use rustls::{RootCertStore, SignatureScheme};
 use webpki::ring::ECDSA_P256_SHA256;
 use webpki::{EndEntityCert, KeyUsage};
+
+use crate::role::{Role, identify};
 
 /// Each is padded to this.
 pub const SIGNATURE_BYTES: usize = 768;
@@ -42,17 +44,18 @@ impl SigningKey {
     }
 }
 
-/// Only a server's certificate is good for accepting connections.
-pub(crate) fn is_a_servers(
+/// `None` unless the signature is good.
+pub(crate) fn signer(
     signature: &[u8],
     message: &[u8],
     authority: &RootCertStore,
     date: UnixTime,
-) -> bool {
-    let Ok((certificate, proof)) = decode_next::<(Vec<u8>, Vec<u8>)>(&mut &*signature) else { return false };
-    EndEntityCert::try_from(&CertificateDer::from(certificate)).is_ok_and(|certificate| {
-        let (algorithms, usage) = ([ECDSA_P256_SHA256], KeyUsage::server_auth());
-        certificate.verify_for_usage(&algorithms, &authority.roots, &[], date, usage, None, None).is_ok()
-            && certificate.verify_signature(ECDSA_P256_SHA256, &[PURPOSE, message].concat(), &proof).is_ok()
-    })
+) -> Option<Role> {
+    let (certificate, proof) = decode_next::<(Vec<u8>, Vec<u8>)>(&mut &*signature).ok()?;
+    let encoded = CertificateDer::from(certificate);
+    let certificate = EndEntityCert::try_from(&encoded).ok()?;
+    let (algorithms, usage) = ([ECDSA_P256_SHA256], KeyUsage::client_auth());
+    certificate.verify_for_usage(&algorithms, &authority.roots, &[], date, usage, None, None).ok()?;
+    certificate.verify_signature(ECDSA_P256_SHA256, &[PURPOSE, message].concat(), &proof).ok()?;
+    Some(identify(&encoded)?.0)
 }

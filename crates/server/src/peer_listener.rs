@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use deputy_net::{BlockingLink, Link, Role};
+use deputy_net::{BlockingLink, Link, Role, Roster};
 use deputy_proto::{ServerId, Stamp};
 use deputy_replica::ShardInput;
 use tracing::debug;
@@ -50,7 +50,8 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
 /// One whose stamp the store lacks may have run on from a time that a restore has given up.
 pub(crate) fn take_roster(shared: &Shared, link: Link) {
     let mut link = BlockingLink::new(link);
-    if let Ok((roster, stamp)) = link.receive::<(_, Option<Stamp>)>(MAX_ROSTER_BYTES, ROSTER_PATIENCE)
+    if let Ok((roster, stamp)) = link.receive::<(Roster, Option<Stamp>)>(MAX_ROSTER_BYTES, ROSTER_PATIENCE)
+        && roster.is_an_operators(&shared.credentials)
         && stamp.is_none_or(|stamp| shared.store.has_stamps(&[stamp]).is_ok_and(|found| found == [true]))
     {
         shared.adopt(roster);
@@ -76,6 +77,12 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::Vouch => shared.marks.stamps().on_vouched_for(),
-        PeerFrame::Roster(roster) => shared.adopt(roster),
+        PeerFrame::Roster(roster) => {
+            // No roster without a signature follows one that has it.
+            if shared.membership.roster().signature.is_empty() || roster.is_an_operators(&shared.credentials)
+            {
+                shared.adopt(roster);
+            }
+        }
     }
 }

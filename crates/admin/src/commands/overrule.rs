@@ -123,7 +123,7 @@ fn announce_roster(admin: &mut Admin, statuses: &ClusterStatus) -> anyhow::Resul
     let overrides: u64 = (0..admin.shards).filter_map(overrides_of).sum();
     let generation = known.generation_after(overrides + 1);
     let last_id = addresses.keys().copied().fold(known.last_id, ServerId::max);
-    let call = Call::Adopt(Roster { generation, addresses, last_id, ..known });
+    let call = Call::Adopt(Roster { generation, addresses, last_id, ..known }.signed(&admin.credentials));
     let usual = std::mem::replace(&mut admin.timeout, PATIENCE);
     // A server whose disk is full follows it all the same, and the others pass it on.
     let answers = admin.call_each::<()>(&call, |id| statuses.answers().any(|it| it.id == id));

@@ -95,7 +95,7 @@ mod tests {
 
     fn roster(generation: u64, ids: [u32; 3]) -> Roster {
         let addresses = ids.map(|id| (ServerId(id), format!("127.0.0.1:{id}"))).into();
-        Roster { generation, addresses, last_id: ServerId(ids[2]), author: 0 }
+        Roster { generation, addresses, last_id: ServerId(ids[2]), ..Roster::default() }
     }
 
     fn ids(servers: &Servers) -> Vec<u32> {

@@ -10,7 +10,7 @@ use std::time::{self, Duration};
 use deputy_admin::commands::servers::{self, AddArgs, Consent, Newcomer, RemoveArgs, ReplaceArgs};
 use deputy_admin::{AdminError, Call, Declined, LeaderCall};
 use deputy_cluster::Address;
-use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose, Roster};
+use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose, Role, Roster};
 use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
 use deputy_server::Server;
 
@@ -229,6 +229,28 @@ fn a_server_whose_roster_is_old_or_gone_hears_from_peers_that_it_never_knew() {
             cluster.status(FIRST).shards[0].replica.waiting.is_none().then_some(())
         });
     }
+}
+
+/// Nothing on an old disk shows whether that server has been removed since.
+#[test]
+fn a_server_that_is_newer_than_the_roster_can_bring_only_one_that_an_operator_has_signed() {
+    let (cluster, id) = (TestCluster::start(3, 1), ServerId(9));
+    let [stranger, operator] = [Role::Server(id), Role::Admin].map(|role| cluster.issue(role));
+    let is_taken = |roster: Roster| {
+        let address = cluster.address(FIRST);
+        let mut link =
+            BlockingLink::dial(&stranger, FIRST, &address, Purpose::Introduction, PATIENCE).ok()?;
+        link.send(&(roster, None::<deputy_proto::Stamp>)).unwrap();
+        link.receive::<()>(0, PATIENCE).unwrap_err();
+        Some(cluster.status(FIRST).roster.addresses.contains_key(&id))
+    };
+    let mut roster = Roster { generation: 5, last_id: id, ..cluster.status(FIRST).roster };
+    roster.addresses.insert(id, cluster.free_address().to_string());
+    let genuine = roster.clone().signed(&operator);
+    let offers =
+        [roster.clone(), roster.signed(&stranger), Roster { generation: 6, ..genuine.clone() }, genuine];
+    let taken = offers.map(|roster| eventually("it listens", || is_taken(roster.clone())));
+    assert_eq!(taken, [false, false, false, true]);
 }
 
 #[test]
