@@ -12,8 +12,8 @@ use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::coherence::shared_directory;
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, fsync, list, syncfs};
-use crate::loss::{assert_lost, cluster_with, lose};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, fsync, list, syncfs};
+use crate::loss::{assert_lost, cluster_with, lose, without_store};
 use crate::open_files::Mapping;
 
 #[test]
@@ -134,4 +134,21 @@ fn a_mapping_on_a_stopped_mount_does_not_show_what_has_been_overwritten() {
     let seen = mapping.load(0);
     cluster.resume(&[Node::Mount(0)]);
     assert_ne!(seen, b'o', "known issue: a stopped mount keeps old pages");
+}
+
+/// The kernel releases a file only after its reads.
+#[test]
+fn a_reservation_ends_with_a_program_that_is_killed_while_its_page_waits_for_the_store() {
+    const LOAD: &str = "import mmap, os; mmap.mmap(os.open('f', os.O_RDWR), 0)[0]";
+    let cluster = cluster_with("true");
+    bash(&cluster.mount(1), "head -c 100000 /dev/urandom >f; sync f");
+    let open = || File::options().write(true).open(cluster.mount(1).join("f")).map_err(|it| it.kind());
+    without_store(&cluster, || {
+        let mut python = std::process::Command::new("python3");
+        let mut program = python.args(["-c", LOAD]).current_dir(cluster.mount(0)).spawn().unwrap();
+        eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
+        assert_eq!(open().err(), Some(std::io::ErrorKind::ExecutableFileBusy));
+        program.kill().and_then(|()| program.wait()).unwrap();
+        eventually("the file is free", || open().is_ok());
+    });
 }

@@ -4,7 +4,7 @@
 //! read is only ahead. But one whose thread has gone on to close the file must be, and the kernel does not mind if that fails.
 //!
 //! Each also keeps its pages locked, and a `stat` may have to wait until those are dropped. So one whose thread has gone fails too,
-//! once its file's pages are in doubt.
+//! once its file's pages are in doubt, or if it would keep the file reserved.
 //!
 //! The read ends before it is answered. One that went on would count as having filled pages which a later read has filled.
 
