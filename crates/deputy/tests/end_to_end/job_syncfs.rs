@@ -6,9 +6,9 @@ use std::process::Command;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, stop, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, fsync, stop, succeed, syncfs};
 use crate::jobs::{Job, evict_job, job_arguments};
-use crate::loss::{cluster_with, without_store};
+use crate::loss::{assert_lost, cluster_with, without_store};
 use crate::syncfs::{await_child, is_running};
 
 /// Runs the program with the arguments that are added.
@@ -163,6 +163,21 @@ fn changes_by_a_process_that_enters_a_job_are_saved_before_they_are_answered() {
     visitor.join().unwrap().unwrap();
     kill_all_but_the_job(&job);
     assert_eq!(fs::read_to_string(cluster.mount(1).join("job/entered")).unwrap(), "data");
+}
+
+/// The supervisor is stopped, and so can't end the job first.
+#[test]
+#[should_panic(expected = "known issue: no filter")]
+fn syncfs_by_a_process_that_enters_a_job_reports_a_loss() {
+    let cluster = cluster_with("mkdir job");
+    without_store(&cluster, || {
+        let mut job = Job::start(&mut filtered_job(&cluster, "echo data >lost; echo $$; read"));
+        let dir = format!("/proc/{}/cwd", job.line());
+        stop(&[job.supervisor()]);
+        evict_job(&cluster, &cluster.mount(0).join("job"));
+        assert_lost(fsync(dir.as_ref()));
+        assert!(syncfs(dir.as_ref()).is_err(), "known issue: no filter");
+    });
 }
 
 /// As the entry point of a container.

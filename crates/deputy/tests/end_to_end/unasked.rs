@@ -152,3 +152,20 @@ fn a_reservation_ends_with_a_program_that_is_killed_while_its_page_waits_for_the
         eventually("the file is free", || open().is_ok());
     });
 }
+
+/// For a larger one the kernel fails a `stat` that has no room for it.
+#[test]
+#[should_panic(expected = "known issue: wide inode numbers")]
+fn a_new_files_number_fits_in_32_bits_after_a_cold_start() {
+    let cluster = TestCluster::up("--servers 1 --shards 1");
+    let number_of_new = |name: &str| -> u64 {
+        bash(&cluster.mount(0), &format!("touch {name}; sync -f .; stat -c %i {name}"))
+            .trim()
+            .parse()
+            .unwrap()
+    };
+    assert!(number_of_new("before") < 1 << 32);
+    cluster.kill(&[Node::Mount(0), Node::Server(0)]);
+    cluster.revive();
+    assert!(number_of_new("after") < 1 << 32, "known issue: wide inode numbers");
+}
