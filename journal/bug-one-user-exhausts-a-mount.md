@@ -9,9 +9,13 @@ Dropping old snapshots would refuse nobody, but a listing would then show two mo
 **Locks.** A user took all 16,384 on a shard, and others got `ENOLCK`. That number is promised to a lone program, so a shard now allows twice as many, and a user must leave as many free as it has.
 Each greedy user halves what is left, so it takes 16 user ids to leave none. A fixed reserve would go to the second of them. The test is `sim: limits::a_user_gets_a_lock_though_others…`. It costs a shard up to twice the memory for a session's locks.
 
+**Threads.** One thread stored into 6,000 mapped files, and the servers were paused. The daemon had 6,651 threads: at the end of the lease it dropped each file's pages, and each drop waited for a write-back. With clean pages it had 87.
+A plain limit would deadlock, or let one user keep another's old pages in sight. So only drops of files that are open with `O_RDWR` take turns, 512 for each user (`mount/src/serve/drop_turns.rs`). The test is `threads::stores_in_many_files…`.
+The cost is that user's: while 512 drops wait, its other such files keep their pages.
+
 | Still open | Why |
 |---|---|
-| A user's store through a mapping can't be written back, and that loss makes the mount read-only | The mount can't tell whose store it was, nor whose later change would mean "done" |
-| A user with thousands of mapped files or waiting calls has the daemon start as many threads | Each may block in the kernel until another has run, so a plain limit would deadlock |
+| A user's store through a mapping can't be written back, and that loss makes the mount read-only | A write-back names no user. Any program that has the file mapped may have read the store, and its next change may mean "done". So confining the loss would let that be saved without its parts. What can be done is to remove each way in which a user has a write-back refused |
+| A call that waits can take one of the daemon's threads | It may block in the kernel until another has run. Each costs the user a thread too, so that user's limit on processes bounds them |
 
-No fix for these was built. `deputy run` gives each job a mount of its own, which confines them.
+`deputy run` gives each job a mount of its own, which confines both.

@@ -16,5 +16,6 @@ The removal is now noted as such. `moves::one_that_another_mount_has_removed_is_
 **Why no judge saw it.** The oracle allows `ESTALE` for any removed directory, as the semantics do for one that another mount has removed.
 
 **What is left.** Its right can still go, to another mount that uses it, with an eviction, or from a full cache. It then gives `ESTALE` as before.
+If the removal is lost, those inside get `ENOENT`, and no daemon can mend that. In Linux 6.1 `vfs_rmdir` sets `S_DEAD`, which neither `fs/namei.c` nor FUSE clears. Lookups and listings test it before they send a request.
 
 **Cost.** If the kernel did not have the directory that was removed, as after a killed call, one empty inode stays until then.

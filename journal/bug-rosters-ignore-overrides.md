@@ -10,7 +10,6 @@ A second number in the roster would have changed its stored form for the same ef
 
 **Cost.** After an override, servers are added only by `add-server`, as after any change of them. A server that is taken back must be removed again.
 
-**What is left.** A server with an old roster still takes one from a server that has joined and left since. An honest one is outranked later. A forged one takes that server's key, and whoever has that has the store's keys too.
-Nothing on the old disk can show the removal, so the cure is for operators to sign rosters, or to revoke certificates.
+**What was left.** A server with an old roster took any from a server that had joined and left since. Now [operators sign them](bug-removed-server-brings-a-roster.md).
 
 **Tests.** `overrides::a_server_that_returns_with_a_roster_that_was_given_up_shuts_nobody_out` and `overrides::the_backup_of_a_server_that_has_been_replaced_can_be_gone_on_with`.

@@ -11,6 +11,8 @@ Counting a caller's filters would not do: a container's process has one of its o
 The same holds for the machine's own mounts there: `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, which only virtiofs had.
 And on any kernel `sync_filesystem` returns 0 for a read-only superblock before it calls the file system, so after `remount,ro` no loss is reported. `fsync` works in all these cases.
 
-**Test.** `job_syncfs::changes_by_a_process_that_enters_a_job…`
+Stores can't be saved synchronously either. `syncfs` does start their write-back, but in the source of Linux 6.1 `fuse_writepages_send` ends that once a copy is queued, whatever the daemon answers. [The other ways for an error](syncfs.md#failing-every-caller) each reach only one caller.
+
+**Tests.** `job_syncfs::changes_by_a_process_that_enters_a_job…`. `syncfs_by_a_process_that_enters_a_job_reports_a_loss` is expected to fail.
 
 **Cost.** Such a process is as slow as on a mount with `--sync`.

@@ -1,0 +1,13 @@
+# 32-bit programs without large-file support get `EOVERFLOW` (open)
+
+**Found by** a study of real tools.
+
+**Cause.** The kernel fails their `stat` for an inode number of 2^32 or more (`fs/stat.c`). A number has its shard in the top 16 bits, and [a cold start skips 2^32](bug-restored-disks-go-back-in-time.md).
+
+| Considered | Why not |
+|---|---|
+| Fold numbers into 32 bits | Two files would share one, which promise 5 forbids. `tar` and `cp -a` would take them for links to one file |
+| Fold them only for such callers | The kernel keeps one number for an inode, and shows it to all |
+| Skip fewer at a cold start | A restore could then use a number again, and it would not help on other shards |
+
+**Test.** `unasked::a_new_files_number_fits_in_32_bits_after_a_cold_start` is expected to fail.
