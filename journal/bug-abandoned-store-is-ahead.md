@@ -5,6 +5,7 @@
 **Cause.** Any marks of a server with a higher number stood for its [stamp](bug-old-copy-of-the-store.md). Restored servers count on from the backup's numbers, so the old bucket was ahead by one for each busy second of the lost time.
 
 **Fix.** All marks of one process have the same random number in their names, and list the processes before it, each with its first number. Later marks stand for a stamp only if they are its writer's, or their list gives its number to that writer.
+Marks of earlier formats stand for none, and the list says where those end. The same tester showed the need, with a backup from before the upgrade.
 An object for each process would show that in a listing, but those would pile up.
 
 At first a frozen server that thawed beside its successor lost its stamp, since that deleted it. It took the store to be away, and so did not read that it had to stop. A process now deletes only its own marks, and those that it found at its start.

@@ -13,6 +13,11 @@ const MAX_WRITERS: usize = 256;
 pub(crate) struct Lineage(Vec<(u64, SessionId)>);
 
 impl Lineage {
+    /// Of marks from before format 8, none of which is a stamp. No process has the number 0.
+    pub(crate) fn unsigned() -> Lineage {
+        Lineage(vec![(0, SessionId(0))])
+    }
+
     pub(crate) fn add(&mut self, number: u64, writer: SessionId) {
         if self.0.last().is_none_or(|&(_, last)| last != writer) {
             self.0.push((number, writer));

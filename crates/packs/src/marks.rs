@@ -140,14 +140,16 @@ impl Objects {
         Err(self.error("it does not have the marks that it lists"))
     }
 
-    /// `None` if those marks are damaged or unsigned.
+    /// `None` if those marks are damaged, or this node has no credentials.
     async fn lineage_in(&self, name: MarksName) -> Result<Option<Lineage>, Failure> {
         let key = Key::first(name.pack());
         let bytes = match Contents::of_try(self, key, MAX_BYTES).await {
             Err(Failure::Damaged(_)) => None,
             contents => contents.map(|it| it.slice(0, it.len()))?,
         };
-        Ok(bytes.and_then(|bytes| Some(Lineage::at_end_of(self.notary(key)?.verify(&bytes)?)?.0)))
+        Ok(bytes.zip(self.notary(key)).map(|(bytes, notary)| {
+            notary.verify(&bytes).and_then(Lineage::at_end_of).map_or_else(Lineage::unsigned, |it| it.0)
+        }))
     }
 
     /// Takes them off with the lineages, and empties the objects that don't count.
@@ -292,14 +294,16 @@ impl MarksWriter {
         self.number = self.number.max(stamp.map_or(0, |it| it.number));
         let mut names = Vec::from_iter(self.read.iter().copied().chain(stamp));
         names.sort_by_key(|&name| (stamp.is_some_and(|it| it.random == name.random), name));
+        let mut fallback = Lineage::default();
         for name in names.into_iter().rev() {
             match self.store.runtime().block_on(objects.in_time(objects.lineage_in(name)))? {
+                Ok(Some(lineage)) if lineage == Lineage::unsigned() => fallback = lineage,
                 Ok(Some(lineage)) => return Ok(lineage),
                 Err(Failure::Store(error)) if self.whole.contains(&name) => return Err(error),
                 _ => {}
             }
         }
-        Ok(Lineage::default())
+        Ok(if stamp.is_none() { fallback } else { Lineage::default() })
     }
 
     pub fn write(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {

@@ -46,3 +46,20 @@ fn a_process_that_thaws_beside_its_successor_goes_on_finding_its_stamp() {
     assert_eq!(store.has_stamps(&stamps), Ok(vec![true; 2]));
     assert_eq!(store.has_stamps(&[read_and_write(&mut frozen), stamps[1]]), Ok(vec![true; 2]));
 }
+
+#[test]
+fn a_store_of_format_7_that_a_restore_has_given_up_lacks_the_new_stamps_before_and_after_its_upgrade() {
+    let (site, elsewhere) = (Site::directory(), tempfile::tempdir().unwrap());
+    let restored = Cluster { base: elsewhere.path().into(), ..site.cluster.clone() };
+    let unsigning = Store::open(&site.cluster).unwrap();
+    run(&unsigning, 2);
+    assert!(Command::new("cp").arg("-a").arg(site.root()).arg(elsewhere.path()).status().unwrap().success());
+    run(&unsigning, 9);
+    let (old, current) = (site.store(), run(&site.open(&restored, SERVER), 3));
+    assert_eq!(old.has_stamps(&current), Ok(vec![false; 3]));
+    let upgraded = [3, 3].map(|writes| run(&old, writes)).concat();
+    assert_eq!(
+        [old.has_stamps(&current), old.has_stamps(&upgraded)],
+        [Ok(vec![false; 3]), Ok(vec![true; 6])]
+    );
+}
