@@ -7,10 +7,11 @@ Fills waited for the kernel's size only after *another* mount's change.
 
 **Fix** (`read_for_pages` in `serve/src/server/mapped.rs`). A short read waits until that answer is filed, and is then made again. The truncation takes no page's lock before then.
 
-The same load showed three more faults, which are mended with it:
+The same load showed four more faults, which are mended with it:
 
 - A fill that needed a new size kept its bytes while the kernel discarded every size for a truncation. That was waiting for a purge, and the purge for the fill, which failed after a second. It now waits without bytes, so the purge overtakes it.
 - A page was refused for any thread that waited to cut it. One that will discard it whole harms only stores, so where nothing can store the page is filled.
+- If the mount wrote between a short read and its look at the size, the kernel was given the new size with the old bytes. Such a read is now made again.
 - By reading, a size that a fill had asked to have raised could be raised after a later truncation. That is now checked just before.
 
 **What ext4 does.** Three readers beside one writer, on four busy cores of Linux 7.3. Each cell has the copies with zeros, of all.
@@ -24,7 +25,7 @@ The same load showed three more faults, which are mended with it:
 
 The last two rows are the kernel's own race: it zeroes the end of the last page in place (`truncate_inode_partial_folio`), under a reader that has looked at the size already.
 
-**Tests.** `doubts::sendfile_copies_no_zeros_from_a_file_that_its_own_mount_is_truncating`, and the simulator's `a_page_is_filled_though_a_truncation_waits_to_discard_it…`.
+**Tests.** `doubts::sendfile_copies_no_zeros_from_a_file_that_its_own_mount_is_truncating`, and the simulator's `a_page_is_filled_though_a_truncation_waits_to_discard_it…` and `a_short_fill_is_made_again…`.
 
 **Cost.** A fault or `sendfile` at or beyond the new end waits for as long as the truncation does.
 

@@ -66,7 +66,7 @@ impl<H: Host> Server<H> {
                 && self.host.cached_size(NodeId::of(ino)).await? > filled;
             if !would_show_zeros {
                 self.purges.lock().note_bytes(ino, origin.id, true);
-                match self.await_size(origin, ino, &pages, filled).await {
+                match self.await_size(origin, ino, &call, filled).await {
                     Err(Errno::INPROGRESS) => self.purges.lock().note_bytes(ino, origin.id, false),
                     outcome => return outcome.map(|()| pieces),
                 }
@@ -97,15 +97,20 @@ impl<H: Host> Server<H> {
         Ok(())
     }
 
-    /// For `pages` with bytes up to `filled`. `EIO` unlocks them for whoever they hold up. The kernel asks several times before a
-    /// `SIGBUS`. `EINPROGRESS` says that a truncation must be answered first.
-    async fn await_size(&self, origin: Origin, ino: Ino, pages: &Range<u64>, filled: u64) -> Result<()> {
+    /// For a read that has got bytes up to `filled`. `EIO` unlocks its pages for whoever they hold up. The kernel asks several times before a
+    /// `SIGBUS`. `EINPROGRESS` says that it must be made again, because of a change by this mount.
+    async fn await_size(&self, origin: Origin, ino: Ino, read: &op::Read, filled: u64) -> Result<()> {
+        let pages = self.pages(read.offset, read.len.into());
         let (node, thread, end) = (NodeId::of(ino), origin.request.thread, pages.end);
         let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
         let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
         let mut has_invalidated = false;
         while stuck < PATIENCE && stats <= MAX_STATS {
             let stat = self.call(origin, op::GetAttr { ino }).await?;
+            // With that size the kernel would show zeros in place of a write that has come since.
+            if filled < stat.attr.size.min(read.offset.saturating_add(read.len.into())) {
+                return Err(Errno::INPROGRESS);
+            }
             let may_lack =
                 self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await;
             if may_lack && !std::mem::replace(&mut has_invalidated, true) {

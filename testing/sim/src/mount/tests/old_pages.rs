@@ -1,6 +1,8 @@
 //! Pages and sizes that a kernel has after another client's change has returned.
 
-use deputy_client::{Position, op};
+use std::pin::Pin;
+
+use deputy_client::{CallId, Position, op};
 use deputy_proto::ShardId;
 use deputy_serve::WriteRequest;
 
@@ -91,6 +93,40 @@ fn a_kernel_has_the_right_size_after_its_write_has_overlapped_another_mounts_cut
     rewrite(race, "");
 }
 
+/// Runs `call` until it has sent a request, which must be the only one.
+async fn until_sent(machine: &Machine, call: &mut Pin<Box<impl Future>>) -> CallId {
+    let sent = poll_fn(|context| {
+        assert!(call.as_mut().poll(context).is_pending());
+        machine.requests.borrow().keys().next().copied().map_or(Poll::Pending, Poll::Ready)
+    });
+    sent.await
+}
+
+/// The fill may go on to give the kernel the size with that append, which would show zeros in place of its bytes.
+#[test]
+fn a_short_fill_is_made_again_if_an_append_has_come_before_its_look_at_the_size() {
+    let race = with_a_page(async |thread: &mut Thread, file: &File| {
+        let (machine, inode) = (Rc::clone(&thread.machine), file.inode());
+        let flags = Opening(libc::O_WRONLY | libc::O_APPEND);
+        let appender = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
+        let _lock = thread.lock_page(inode).await;
+        inode.page.bytes.take();
+        let mut fill = Box::pin(thread.fuse_fill(inode.ino, file.handle(), false));
+        let request = until_sent(&machine, &mut fill).await;
+        machine.requests.borrow_mut().get_mut(&request).unwrap().stall = secs(2);
+        let (ino, handle, offset, data) = (inode.ino, appender.handle(), 3, "er".into());
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        let mut other = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            other.machine.scheduler.sleep(secs(1)).await;
+            other.fuse_write(write).await.unwrap();
+        });
+        assert_eq!(fill.await.unwrap(), "older");
+    });
+    assert_eq!(race.end().0, Ok(()));
+}
+
 /// The append is sent for offset 3 and lands at 2. A `stat` then sees the size 3, before the append is answered.
 #[test]
 fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_begin() {
@@ -107,11 +143,7 @@ fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_b
         let write =
             WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
         let mut append = Box::pin(thread.fuse_write(write));
-        let sent = poll_fn(|context| {
-            assert!(append.as_mut().poll(context).is_pending());
-            machine.requests.borrow().keys().next().copied().map_or(Poll::Pending, Poll::Ready)
-        });
-        let request = sent.await;
+        let request = until_sent(&machine, &mut append).await;
         let stall =
             move |machine: &Machine| machine.requests.borrow_mut().get_mut(&request).unwrap().stall = secs(4);
         stall(&machine);
