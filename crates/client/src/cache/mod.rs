@@ -52,7 +52,9 @@ pub(crate) struct Cache {
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
-    unfinished: FxHashMap<Ino, Instant>,
+    unfinished: FxHashMap<Ino, (Instant, u64)>,
+    /// Numbers those events, since several can come at one instant.
+    name_writings: u64,
     /// When the latest `syncfs` began that has saved its work.
     synced_at: Instant,
     /// Each with its end, oldest first.

@@ -42,7 +42,12 @@ impl Cache {
 
     /// This client holds names in `dir` for writing, or has until `now`.
     pub(super) fn note_writing_names(&mut self, dir: Ino, now: Instant) {
-        self.unfinished.insert(dir, now);
+        self.name_writings += 1;
+        self.unfinished.insert(dir, (now, self.name_writings));
+    }
+
+    pub(crate) fn name_writings(&self) -> u64 {
+        self.name_writings
     }
 
     pub(crate) fn has_unfinished_dirs(&self) -> bool {
@@ -62,16 +67,16 @@ impl Cache {
         Vec::from_iter(self.unfinished.contains_key(&ino).then_some(ino))
     }
 
-    /// Its shard has answered a query to finish it, for which this client had stopped writing by `asked`.
-    pub(crate) fn note_finished(&mut self, dir: Ino, asked: Instant) {
+    /// Its shard has answered a query to finish it, for which this client had stopped after so many `name_writings`.
+    pub(crate) fn note_finished(&mut self, dir: Ino, name_writings: u64) {
         self.doubt_changing(dir);
-        if self.unfinished.get(&dir).is_some_and(|&at| at <= asked) {
+        if self.unfinished.get(&dir).is_some_and(|&(_, number)| number <= name_writings) {
             self.unfinished.remove(&dir);
         }
     }
 
     pub(crate) fn forget_finished(&mut self, now: Instant) {
-        self.unfinished.retain(|dir, at| {
+        self.unfinished.retain(|dir, (at, _)| {
             now.since(*at) < FINISHED_AFTER || self.nodes.get(dir).is_some_and(|node| node.writes_names())
         });
     }

@@ -18,6 +18,8 @@ pub(crate) struct Finishing {
     /// Those whose shards have yet to say so.
     pub(crate) dirs: Vec<Ino>,
     pub(crate) began: Instant,
+    /// The cache's count, once it had given those names back.
+    pub(crate) name_writings: u64,
 }
 
 /// A call that waits for everything which was unsaved when it began.

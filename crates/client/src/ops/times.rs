@@ -31,13 +31,16 @@ pub(super) fn learn(at: &mut Attempt<'_>, dir: Ino) -> OpResult<()> {
 /// For a sync that has saved all earlier work: gives back the names in its directories, and has their shards tell others.
 pub(super) fn ensure_finished(at: &mut Attempt<'_>, sync: &mut Syncing) -> OpResult<()> {
     let now = at.now();
-    let Finishing { dirs, began } =
-        sync.finishing.get_or_insert_with(|| Finishing { dirs: finish_dirs(at, &sync.purpose), began: now });
+    let Finishing { dirs, began, name_writings } = sync.finishing.get_or_insert_with(|| Finishing {
+        dirs: finish_dirs(at, &sync.purpose),
+        began: now,
+        name_writings: at.wb.cache.name_writings(),
+    });
     dirs.retain(|&dir| {
         let is_answered = at.call.answers_about(dir).any(|it| matches!(it, Answer::Finished | Answer::Gone));
         if is_answered {
             probe::reached("finished a directory at a sync");
-            at.wb.cache.note_finished(dir, *began);
+            at.wb.cache.note_finished(dir, *name_writings);
         }
         !is_answered && now < *began + PATIENCE
     });

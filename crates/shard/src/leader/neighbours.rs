@@ -39,6 +39,7 @@ pub(super) struct Neighbours {
     /// What is being granted already.
     granting_reads: Spans,
     granting_writes: Spans,
+    is_granting_anchor: bool,
     has_writers: bool,
     has_several_sessions: bool,
     /// When the oldest call began that waits to write.
@@ -80,12 +81,17 @@ impl Neighbours {
     }
 
     pub(super) fn note_grant(&mut self, right: &Right) {
+        self.is_granting_anchor |= *right == Right::anchor(right.ino);
         if right.mode == Mode::Write { &mut self.granting_writes } else { &mut self.granting_reads }
             .add(right);
     }
 
     pub(super) fn is_being_granted(&self, right: &Right) -> bool {
         self.granting_writes.overlap(right) || right.mode == Mode::Write && self.granting_reads.overlap(right)
+    }
+
+    pub(super) fn is_granting_anchor(&self) -> bool {
+        self.is_granting_anchor
     }
 
     pub(super) fn is_granting_writes(&self) -> bool {

@@ -1,5 +1,8 @@
 //! The times of a directory that several clients change. Their clocks are hours apart.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use deputy_client::{NewInode, SetAttr, SetTime, op};
 use deputy_proto::{Attr, Timestamp};
 use deputy_sim::place;
@@ -279,4 +282,42 @@ fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye(
     syncfs(&mut world, b).unwrap();
     world.run_for(secs(30));
     assert_eq!(attr(&mut world, b).nlink, 8, "known issue: a writer that has left unheard hides the times");
+}
+
+/// Each sync also finishes the directories that its neighbours are still filling.
+#[test]
+fn a_directory_is_finished_by_its_writers_sync_though_other_programs_there_sync_too() {
+    for seed in 0..500 {
+        let mut world = World::new(seed, Settings::default());
+        let (writer, reader) = (world.add_client_with(|_| ()), world.add_client_with(|_| ()));
+        let mut programs = Vec::new();
+        for job in 0..6 {
+            let (dir, is_synced) = (format!("job{job}"), Rc::new(Cell::new(false)));
+            let (made, synced) = (dir.clone(), Rc::clone(&is_synced));
+            let mut rng = fastrand::Rng::with_seed(seed * 10 + job);
+            let mut readers = rng.fork();
+            programs.push(world.spawn(writer, async move |fs| {
+                fs.mkdir(&made).await.unwrap();
+                for file in 0..rng.u8(1..8) {
+                    fs.sleep(Duration::from_micros(rng.u64(..20_000))).await;
+                    fs.put(&format!("{made}/f{file}"), "x").await.unwrap();
+                }
+                fs.syncfs().await.unwrap();
+                synced.set(true);
+            }));
+            programs.push(world.spawn(reader, async move |fs| {
+                while !is_synced.get() {
+                    let _ = match readers.u8(..3) {
+                        0 => fs.stat(&dir).await.map(drop),
+                        1 => fs.ls(&dir).await.map(drop),
+                        _ => fs.cat(&format!("{dir}/f0")).await.map(drop),
+                    };
+                    fs.sleep(Duration::from_micros(readers.u64(..20_000))).await;
+                }
+                assert_eq!(fs.stat(&dir).await.unwrap().attr.nlink, 2, "{dir} in seed {seed}");
+            }));
+        }
+        programs.into_iter().for_each(|it| world.join(it));
+        assert!(world.now() < secs(1), "a sync has waited in seed {seed}");
+    }
 }
