@@ -22,4 +22,4 @@
 
 **Seeds.** No seed had both mounts and an override. A second series, from 1,000,000,000, has. The first keeps its load. The second also found [a starved write](bug-write-starves-beside-full-buffer.md).
 
-**Guests.** The staged tests of sizes, appends, copies and moves now run on 6.1 and 6.12. All passed there, but for those that need shared mappings on 6.1. Those that race for thousands of rounds took minutes each under emulation, and run only on the host.
+**Guests.** The staged tests of sizes, appends, copies and moves now run on 6.1 and 6.12, though only one of those of appends in many pieces. All passed there, but for those that need shared mappings on 6.1. Those that race for thousands of rounds took minutes each under emulation, and run only on the host.
