@@ -4,7 +4,7 @@
 
 | Judge | Excused | Now | What showed |
 |---|---|---|---|
-| Oracle | A refused `LOCK_NB`, for any lock that was ever held, after any fault | For 1 s after the release. That time stands still while the holder has unsaved work or no service | Nothing in 8,300 seeds |
+| Oracle | A refused `LOCK_NB`, for any lock that was ever held, after any fault | For 1 s after the release. After a fault, that time stands still while the holder has unsaved work or no service | Nothing in 8,300 seeds |
 | Oracle | A kernel's size, for 8 s after a fault | 2 s, as for a reader's clock | Seed 5795: a size too large after an append in two parts |
 | Oracle | `NotAtEnd`, always | Only if the file ended elsewhere at some moment of the call | Nothing |
 | Oracle | 2.5 s more for a change of size | 2.2 s | Nothing |

@@ -72,7 +72,8 @@ impl Oracle {
         // What was done under a lock is saved before that passes on.
         let is_held_up = |client| {
             !self.health.is_serving(now, client, || false)
-                || self.history.unsaved.iter().any(|change| change.client == client)
+                || !self.health.is_calm(Time::ZERO)
+                    && self.history.unsaved.iter().any(|change| change.client == client)
         };
         self.locks.date_releases(now, is_held_up, |client| gone.contains(&client));
     }
