@@ -9,7 +9,7 @@ Found by a tester of disks, in the [verdict on unreadable objects](bug-unreadabl
 **The cost.** Readers go on waiting for damage that is so slow to show, as on a disk that keeps retrying a sector.
 
 **A service that reports an absent node at once** answers just as it does for damage. But a node has many objects. So before a program gets `EIO`, its mount reads one byte of up to 256 of that shard's other packs, and waits if three fail.
-That takes a listing and those reads once a minute for each damaged pack in use. Readers now also wait for four or more packs that are lost in that way, until an operator deletes them. Servers and `fsck` give their verdict as before, since it deletes nothing.
+That takes a listing and those reads once a minute for each damaged pack in use. A tester of packs showed that four damaged packs then hung their readers for good. So a mount waits for five minutes in all. Servers and `fsck` give their verdict as before, since it deletes nothing.
 A node with fewer objects can't be told from damage by any request. Only time would tell, and a reader of a damaged pack must not wait out a reboot.
 
 **A late listing** hid an upload that was sent again. That now counts only once it is listed, as a server's write does.

@@ -11,7 +11,8 @@ With MinIO holding each of one mount's uploads for 20 s, another mount read its 
 
 Commit 73338cdf never evicts for the store, and relays on a second connection. A mount with a slow link to the servers too could then keep readers waiting without end.
 
-**Cost.** A slow pack that somebody waits for crosses the mount's link once more, and the leader may write it three times. A renewal may be behind 512 KiB.
+**Cost.** A slow pack that somebody waits for crosses the mount's link once more, and the leader may write it three times. A renewal may be behind 384 KiB, and 128 more for each shard.
+A tester of packs found that shards which waited for one of the mount's four turns evicted it, so each now has a turn of its own. With 240 MiB to relay on a loaded machine, readers waited up to 7.9 s, and servers peaked at 400 MiB instead of 170.
 
 **What is left.** A backlog that takes over 4.4 s by both ways. `a_mount_whose_backlog_takes_over_five_seconds…` is expected to fail.
 

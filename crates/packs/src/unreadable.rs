@@ -72,7 +72,7 @@ impl Objects {
         }
     }
 
-    /// Fails if the store can't read other old objects either, so that the verdict on `pack` may be a node's absence.
+    /// Fails for some minutes if the store can't read other old objects either, so that the verdict on `pack` may be a node's absence.
     pub(crate) async fn check_nodes(&self, pack: PackId) -> Result<(), StoreError> {
         let mut latest = self.verdicts.sample.lock().await;
         let judged_at =
@@ -85,11 +85,13 @@ impl Objects {
             let (began, failures) = (Instant::now(), self.failures_beside(pack).await?);
             *latest = Some(Sample { during: began..Instant::now(), failures });
         }
-        if latest.as_ref().is_some_and(|it| it.failures < FAILURES_OF_A_NODE) {
+        if latest.as_ref().is_some_and(|it| it.failures < FAILURES_OF_A_NODE)
+            || !self.verdicts.absence.lock().extend(Instant::now())
+        {
             return Ok(());
         }
         Err(self
-            .error(format!("it cannot read {pack}, nor several other objects; is one of its nodes down?")))
+            .error(format!("it cannot read {pack}, nor several other objects; is one of its nodes down? If not, run deputy fsck")))
     }
 
     async fn failures_beside(&self, pack: PackId) -> Result<usize, StoreError> {

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -11,6 +11,11 @@ use crate::key::Key;
 
 const MAX_VERDICTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
+/// Long enough for a reboot. A bad disk looks the same, and does not return.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
+/// After so long with no sign of one, the next absence is a new one.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1800);
+
 pub(crate) struct Verdicts {
     /// When each object was found to be damaged.
     pub(crate) reached: Mutex<LruCache<Key, Instant>>,
@@ -18,6 +23,20 @@ pub(crate) struct Verdicts {
     pub(crate) witness: tokio::sync::Mutex<Option<Witness>>,
     /// Likewise.
     pub(crate) sample: tokio::sync::Mutex<Option<Sample>>,
+    pub(crate) absence: Mutex<Absence>,
+}
+
+/// From when to when one of the service's nodes has seemed to be down.
+#[derive(Default)]
+pub(crate) struct Absence(Option<Range<Instant>>);
+
+impl Absence {
+    /// It still seems so. Returns whether that is worth waiting for.
+    pub(crate) fn extend(&mut self, now: Instant) -> bool {
+        let start = self.0.take().filter(|it| now - it.end < FORGOTTEN_AFTER).map_or(now, |it| it.start);
+        self.0 = Some(start..now);
+        now - start < LONGEST_ABSENCE
+    }
 }
 
 pub(crate) struct Sample {
@@ -37,6 +56,20 @@ impl Default for Verdicts {
             reached: Mutex::new(LruCache::new(MAX_VERDICTS)),
             witness: None.into(),
             sample: None.into(),
+            absence: Mutex::default(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_wait_five_minutes_for_each_absence_of_a_node() {
+        let (mut absence, start) = (Absence::default(), Instant::now());
+        let waits =
+            [0, 4, 5, 30, 90, 96].map(|minute| absence.extend(start + Duration::from_secs(60 * minute)));
+        assert_eq!(waits, [true, true, false, false, true, false]);
     }
 }
