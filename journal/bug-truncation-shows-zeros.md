@@ -32,8 +32,12 @@ The last two rows are the kernel's own race: it zeroes the end of the last page 
 **What is left.** The page in whose middle a truncation ends is still refused, if another mount makes the file longer before the kernel has zeroed that page. Filling it would show zeros.
 `a_page_is_filled_though_a_truncation_waits_to_zero_its_end…` is expected to fail.
 
-While both of two mounts emptied the file and appended to it, 14 of 636,007 cached reads on one of them still had zeros. Before, 14 of 6,732 had. The programs' own records show two kinds:
+## Beside another mount's truncation
 
-- The reader's mount had an append under way during the other's truncation. The kernel then [brings that append's end back](what-the-kernel-never-asks.md#the-kernel-acts-after-the-answer), over pages that were rightly short.
-  Not built: drop the pages once more before such an append is answered, and hold short fills until that answer is filed.
-- Its truncation overlapped the other's append, and a fresh page was zeroed from the kernel's former size on. That is not traced. Either the truncation's answer brought the larger size, or 7.3 zeroes that page for a `stat` too, where we take it only to wait for it.
+While both of two mounts emptied the file and appended to it, 56 of 491,410 cached reads on one of them still had zeros. Its append had overlapped the other's truncation, and the kernel [brought that append's end back](what-the-kernel-never-asks.md#the-kernel-acts-after-the-answer) over pages that were rightly short.
+
+**Fix.** Those pages are dropped once more just before such an append is answered, and a short fill waits until the answer is filed. Then none of 264,447 had. The drop is repeated while short fills come, at most 16 times.
+The simulator's `no_short_page_is_filled_before_a_write_has_brought_its_end_back` tests the wait. The drop has only that load to show for it.
+
+**Still open** without `CAP_SYS_PTRACE`, where 2 of 636,007 reads had a fresh page zeroed from the kernel's former size on. With it, none had.
+By reading, such a mount can't see where a thread sleeps, and so takes a truncation that waits to zero a page for finished. It has no test.

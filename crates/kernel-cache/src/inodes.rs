@@ -169,6 +169,11 @@ impl Inodes {
         self.0.get_mut(&node).map(|it| (it.has_news, it.ends.version) = (true, NO_VERSION)).is_some()
     }
 
+    /// A write is about to undo what the kernel has learnt of another mount's change.
+    pub(crate) fn renew_news(&mut self, node: NodeId) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.has_news = true);
+    }
+
     pub(crate) fn forget_news(&mut self, node: NodeId) {
         self.0.get_mut(&node).into_iter().for_each(|inode| inode.has_news = false);
     }
@@ -227,6 +232,7 @@ impl Inodes {
         let offset = if write.appends { *size } else { write.offset };
         let end = offset.saturating_add(write.len);
         let may_be_cut = end > *size && inode.version_since >= Some(began);
+        inode.has_news |= may_be_cut;
         if offset != write.offset {
             inode.ends.add(*size);
         }

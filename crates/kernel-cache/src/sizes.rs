@@ -51,6 +51,11 @@ impl KernelCache {
         self.recipients.resizing(NodeId::of(ino))
     }
 
+    /// The threads whose writes may yet raise the kernel's size `above` that.
+    pub fn raisers(&self, ino: Ino, above: u64) -> Vec<Recipient> {
+        self.recipients.raising(NodeId::of(ino), above)
+    }
+
     /// Whether that cutter will discard the pages from `offset` on, and change none of them first.
     pub fn only_discards(&self, cutter: Recipient, offset: u64) -> bool {
         self.recipients.discards_from(cutter).is_some_and(|from| from <= offset)
@@ -89,6 +94,7 @@ impl Reply<'_> {
     pub fn settled_append(&mut self, ino: Ino, write: Write) {
         let overshoots = self.cache.size(ino) < write.offset + write.len;
         self.cache.doubt(NodeId::of(ino), Doubts { essentials: overshoots, pages: false });
+        overshoots.then(|| self.cache.inodes.renew_news(NodeId::of(ino)));
         self.written(ino, Write { appends: false, ..write });
     }
 }

@@ -9,6 +9,7 @@
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ const PATIENCE_WITH_CUTS: Duration = Duration::from_secs(1);
 const MAX_STATS: u32 = 200;
 /// A `stat` that takes longer may have brought an older size, and be waiting for the page. Each such one keeps a thread.
 const STAT_PATIENCE: Duration = Duration::from_millis(50);
+/// Short fills of other files have a drop made again too, and must not hold a write up for long.
+const MAX_DROPS: u32 = 16;
 
 impl<H: Host> Server<H> {
     /// A read into the page cache. `reserves` says that its descriptor is open for writing.
@@ -60,11 +63,7 @@ impl<H: Host> Server<H> {
         loop {
             let pieces = self.call(origin, call.clone()).await?;
             let filled = call.offset + total_length(&pieces);
-            // The kernel puts zeros into the rest of the pages, and shows them up to the size that it has.
-            let would_show_zeros = filled < pages.end
-                && self.is_being_truncated(ino)
-                && self.host.cached_size(NodeId::of(ino)).await? > filled;
-            if !would_show_zeros {
+            if filled >= pages.end || !self.would_show_zeros(ino, filled).await? {
                 self.purges.lock().note_bytes(ino, origin.id, true);
                 match self.await_size(origin, ino, &call, filled).await {
                     Err(Errno::INPROGRESS) => self.purges.lock().note_bytes(ino, origin.id, false),
@@ -76,6 +75,28 @@ impl<H: Host> Server<H> {
             }
             self.host.sleep(pause).await;
             pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+    }
+
+    /// The kernel puts zeros into the rest of a short read's pages, and shows them up to the size that it has, or that a write gives it.
+    async fn would_show_zeros(&self, ino: Ino, filled: u64) -> Result<bool> {
+        self.short_fills.fetch_add(1, Ordering::SeqCst);
+        let mut raisers = self.inspect_cache(|cache| cache.raisers(ino, filled));
+        self.keep_unfiled(&mut raisers).await;
+        Ok(raisers.into_iter().any(|it| !self.are_stuck(&[it]))
+            || self.is_being_truncated(ino) && self.host.cached_size(NodeId::of(ino)).await? > filled)
+    }
+
+    /// Just before the reply is made to an append that the kernel takes to end beyond the file. Short fills wait from then on, but not
+    /// yet, since the drop waits for them.
+    pub(super) async fn drop_short_pages(&self, ino: Ino) {
+        for _ in 0..MAX_DROPS {
+            let (fills, size) =
+                (self.short_fills.load(Ordering::SeqCst), self.inspect_cache(|it| it.size(ino)));
+            self.host.drop_pages(NodeId::of(ino), size..u64::MAX).await;
+            if self.short_fills.load(Ordering::SeqCst) == fills {
+                return;
+            }
         }
     }
 

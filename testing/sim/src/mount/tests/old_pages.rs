@@ -93,6 +93,29 @@ fn a_kernel_has_the_right_size_after_its_write_has_overlapped_another_mounts_cut
     rewrite(race, "");
 }
 
+/// A page that was filled in between would show zeros up to that end.
+#[test]
+fn no_short_page_is_filled_before_a_write_has_brought_its_end_back() {
+    let race = with_a_page(async |thread: &mut Thread, file: &File| {
+        let (machine, ino, handle) = (Rc::clone(&thread.machine), file.inode().ino, file.handle());
+        let writer = thread.open(&path(&machine.vfs.root, "f"), Opening(libc::O_WRONLY)).await.unwrap();
+        let (mut reader, is_filled) =
+            (Thread::new(Rc::clone(&machine), Odds::default()), Rc::new(Cell::new(false)));
+        let note = Rc::clone(&is_filled);
+        machine.scheduler.spawn(Side::Kernel, async move {
+            reader.machine.scheduler.sleep(secs(2)).await;
+            note.set(reader.fuse_fill(ino, handle, false).await.unwrap().is_empty());
+        });
+        let is_sent = || !machine.requests.borrow().is_empty();
+        starved(&machine, thread.write(&writer, 3, "er".into()), is_sent).await.unwrap();
+        assert_eq!((file.inode().attr().size, is_filled.get()), (5, false));
+        thread.refresh(file.inode(), None).await.unwrap();
+        machine.scheduler.sleep(secs(1)).await;
+        assert_eq!((file.inode().attr().size, is_filled.get()), (0, true));
+    });
+    rewrite(race, "");
+}
+
 /// Runs `call` until it has sent a request, which must be the only one.
 async fn until_sent(machine: &Machine, call: &mut Pin<Box<impl Future>>) -> CallId {
     let sent = poll_fn(|context| {
