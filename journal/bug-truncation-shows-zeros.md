@@ -39,5 +39,5 @@ While both of two mounts emptied the file and appended to it, 56 of 491,410 cach
 **Fix.** Those pages are dropped once more just before such an append is answered, and a short fill waits until the answer is filed. Then none of 264,447 had. The drop is repeated while short fills come, at most 16 times.
 The simulator's `no_short_page_is_filled_before_a_write_has_brought_its_end_back` tests the wait. The drop has only that load to show for it.
 
-**Still open** without `CAP_SYS_PTRACE`, where 2 of 636,007 reads had a fresh page zeroed from the kernel's former size on. With it, none had.
+**Still open** without `CAP_SYS_PTRACE`, where at least 2 of 636,007 reads had a fresh page zeroed from the kernel's former size on. With it, none had.
 By reading, such a mount can't see where a thread sleeps, and so takes a truncation that waits to zero a page for finished. It has no test.
