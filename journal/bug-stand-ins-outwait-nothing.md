@@ -10,6 +10,8 @@
 
 A first version had the override count such servers as stopped. It needed a file to outlast a restart, and did not cover the start from backups.
 
+An override could still come before the server's first look at the beacons, as its test showed on a busy machine. "Not looked yet" is now an answer of its own. The override waits for it, and refuses if that server lacks the store.
+
 **Tests.** `stand_ins::*` in the server's tests, and `twins::tests::only_a_server_on_another_machine_…`.
 
 **Cost.** A cold start after most servers have moved takes 5 min 30 s in place of 15 s. So does the trial of a backup, an override beside a server that has just moved, and a reboot of machines without `/etc/machine-id`.

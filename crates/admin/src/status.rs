@@ -47,6 +47,8 @@ pub struct ServerStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Twin {
+    /// The server has yet to look for one, and no running servers have vouched for it.
+    Unknown,
     /// The server last ran elsewhere, or before a reboot, and is waiting to see whether that process answers.
     MayRun,
     Runs,

@@ -153,7 +153,7 @@ impl Health {
                 let advice = "Stop the copy, and restart the other if it waits. Try a backup only with a copy of the store";
                 self.report(format!("server {id} also runs elsewhere, with the same store"), None, advice);
             }
-            None => {}
+            Some(Twin::Unknown) | None => {}
         }
     }
 

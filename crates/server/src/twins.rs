@@ -66,7 +66,7 @@ pub(crate) fn site(address: &str) -> io::Result<u32> {
 
 impl Twins {
     pub(crate) fn new(store: Store, server: ServerId, site: u32) -> Twins {
-        Twins { store, server, site, is_established: false.into(), twin: Mutex::default() }
+        Twins { store, server, site, is_established: false.into(), twin: Some(Twin::Unknown).into() }
     }
 
     pub(crate) fn is_established(&self) -> bool {
@@ -74,7 +74,7 @@ impl Twins {
     }
 
     pub(crate) fn twin(&self) -> Option<Twin> {
-        *self.twin.lock().unwrap()
+        self.twin.lock().unwrap().filter(|twin| *twin == Twin::Runs || !self.is_established())
     }
 
     /// Looks for twins, and answers them, until `twins` is dropped.
@@ -157,6 +157,7 @@ mod tests {
         store.create().unwrap();
         let start =
             |site| Process(Twins::new(store.clone(), ServerId(0), site), Watch::default(), Instant::now());
+        assert_eq!(start(1).0.twin(), Some(Twin::Unknown));
         assert_eq!(start(1).look_after(Duration::ZERO), (true, None));
         let (mut live, mut copy) = (start(1), start(2));
         assert_eq!(live.look_after(Duration::ZERO), (true, None), "a restart in place waits for nothing");

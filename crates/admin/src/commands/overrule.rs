@@ -53,6 +53,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(from) = admin.readmitted.filter(|from| !statuses.servers.contains_key(from)) {
         bail!("there is no server {from}. If it has been removed, use a cluster.toml that lists it");
     }
+    if let Some(server) = statuses.answers().find(|it| it.twin == Some(Twin::Unknown)) {
+        bail!(
+            "nothing was done, since server {} can't tell without the object store whether it also runs elsewhere",
+            server.id
+        );
+    }
     if let Some(server) = statuses.answers().find(|it| it.twin.is_some()) {
         bail!(
             "nothing was done, since server {} may also be running elsewhere; see `deputy status`",
@@ -143,6 +149,8 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
             reasons.any(|it| matches!(it, Some(Waiting::Peers { silent }) if silent.iter().any(runs)));
         drop(reasons);
         let is_unsure = statuses.answers().any(|it| it.twin == Some(Twin::MayRun));
+        let is_looking =
+            statuses.answers().any(|it| it.twin == Some(Twin::Unknown) && it.store_failure.is_none());
         if is_unsure && !std::mem::replace(&mut has_explained, true) {
             println!(
                 "A server is making sure that it runs only once. If it has moved, that takes the store lease and a tenth."
@@ -150,8 +158,8 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
         }
         let leases = statuses.answers().flat_map(|it| &it.shards).map(|it| outlasting(it.replica.known));
         let lease = leases.max().unwrap_or_default();
-        let patience = if is_unsure { PATIENCE + lease } else { GREETING_TIME };
-        if !(lacks_news || is_unsure) || began.elapsed() > patience {
+        let patience = if is_unsure || is_looking { PATIENCE + lease } else { GREETING_TIME };
+        if !(lacks_news || is_unsure || is_looking) || began.elapsed() > patience {
             return statuses;
         }
         sleep(POLL_INTERVAL);

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use deputy_admin::commands::overrule;
 use deputy_packs::Store;
 use deputy_proto::ServerId;
+use deputy_server::Server;
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
 
@@ -28,6 +29,11 @@ fn moved_with_a_lease_of(store_lease: Duration) -> TestCluster {
     cluster
 }
 
+fn override_without_the_last(cluster: &TestCluster) -> anyhow::Result<()> {
+    let (cluster, stopped) = (cluster.option.clone(), vec![2]);
+    overrule::run(overrule::Args { cluster, shard: None, from: None, stopped, accept_data_loss: true })
+}
+
 #[test]
 fn a_majority_that_is_started_elsewhere_outwaits_the_store_lease() {
     let lease = Duration::from_secs(20);
@@ -44,15 +50,18 @@ fn an_override_with_a_blank_server_elsewhere_outwaits_the_store_lease() {
     let (mut cluster, began) = (moved_with_a_lease_of(lease), Instant::now());
     std::fs::remove_dir_all(cluster.settings(ALL[1]).data).unwrap();
     ALL[..2].iter().for_each(|id| cluster.restart(*id));
-    let (option, stopped) = (cluster.option.clone(), vec![2]);
-    overrule::run(overrule::Args {
-        cluster: option,
-        shard: None,
-        from: None,
-        stopped,
-        accept_data_loss: true,
-    })
-    .unwrap();
+    override_without_the_last(&cluster).unwrap();
     eventually("it serves", || cluster.admin().cluster_status().leader(ROOT_SHARD).map(drop));
     assert!(began.elapsed() > lease);
+}
+
+#[test]
+fn no_override_counts_on_a_server_that_has_not_looked_for_its_twin() {
+    let mut cluster = moved_with_a_lease_of(Duration::from_secs(20));
+    cluster.restart(ALL[0]);
+    let store = deputy_cluster::Store::Directory { path: "unmounted".into() };
+    let description = deputy_cluster::Cluster { store, ..cluster.description.clone() };
+    let _stand_in = Server::start(&description, cluster.settings(ALL[1])).unwrap();
+    let complaint = override_without_the_last(&cluster).unwrap_err().to_string();
+    assert!(complaint.contains("server 1"), "{complaint}");
 }
