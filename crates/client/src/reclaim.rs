@@ -23,6 +23,9 @@ const ORPHAN_IDLE: Duration = Duration::from_secs(10);
 const SPARE_NAMES: usize = 32;
 /// And at most this many of those with one, which this client will probably remove or rename.
 const NAMES_IN_USE: usize = 1024;
+/// A directory with this many entries may not be sent again unasked. The one last used stays for this long, even in a full cache.
+const LARGE_DIR: usize = 1 << 14;
+const LARGE_DIR_IDLE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Reclaimer {
@@ -135,8 +138,11 @@ fn shrink_cache(wb: &mut Writeback<'_>) {
         return;
     }
     probe::reached("shrank the cache");
-    for ino in wb.cache.least_recently_used() {
-        if excess > 0 && may_release(wb, ino) {
+    let by_age = Vec::from_iter(wb.cache.least_recently_used());
+    let spared = by_age.iter().copied().rfind(|&ino| wb.cache[ino].weight() > LARGE_DIR);
+    let spared = spared.filter(|&dir| wb.rt.now().since(wb.cache[dir].used_at()) < LARGE_DIR_IDLE);
+    for ino in by_age {
+        if excess > 0 && Some(ino) != spared && may_release(wb, ino) {
             let shard = wb.cache[ino].home();
             excess = excess.saturating_sub(wb.cache[ino].weight());
             wb.release(ino);

@@ -345,3 +345,20 @@ fn a_new_leader_or_an_eviction_in_the_middle_of_a_handover_costs_only_time() {
         }
     }
 }
+
+/// `rm` sorts what it has listed before it begins.
+#[test]
+fn a_directory_that_fits_in_no_cache_and_is_not_sent_unasked_is_emptied_with_few_questions() {
+    let mut settings = Settings::default();
+    settings.policy.max_entries_unasked = 1000;
+    let (mut world, a, _) = cluster_with(settings, |_| ());
+    let files = |count| Vec::from_iter((0..count).map(|file| format!("d/00/{file:05}")));
+    make_tree(&mut world, (a, a), files(20_000));
+    let remover = world.add_client_with(|config| config.cache_items = 10_000);
+    assert_eq!(ls(&mut world, remover, "d/00").len(), 20_000);
+    world.run_for(secs(1));
+    let asked = pass(&mut world, remover, files(FILES), async |fs, path| {
+        stat(fs, path).await.and(unlink(fs, path).await)
+    });
+    assert!(asked <= 5 * FEW, "{asked} questions for {FILES} files");
+}
