@@ -159,6 +159,28 @@ fn an_open_file_outlives_its_name_after_an_eviction_that_lost_nothing() {
     world.audit();
 }
 
+/// Directories never count as open, so nothing asks for it again.
+#[test]
+#[should_panic(expected = "known issue: a removed directory ends with an eviction")]
+fn an_open_directory_that_its_mount_has_removed_outlasts_an_eviction() {
+    let (mut world, a, _) = cluster_with(Settings::default(), |config| config.has_kernel = true);
+    let ino = must(&mut world, a, async |fs| {
+        fs.mkdir("d/removed").await.and(fs.syncfs().await)?;
+        let dir = fs.stat("d/removed").await?.ino;
+        fs.call(Call::OpenDir { dir }).await?;
+        fs.rmdir("d/removed").await.and(fs.syncfs().await).and(Ok(dir))
+    });
+    let stat_later = |world: &mut World| {
+        world.run_for(secs(30));
+        world.run(a, async move |fs| fs.call(Call::GetAttr { ino }).await.map(drop))
+    };
+    assert_eq!(stat_later(&mut world), Ok(()));
+    world.evict(a, ShardId(0));
+    let outcome = stat_later(&mut world);
+    assert_ne!(outcome, Err(FsError::Stale), "known issue: a removed directory ends with an eviction");
+    outcome.unwrap();
+}
+
 /// The shard can't tell that mount from a dead one, whose files must not be kept for ever.
 #[test]
 #[should_panic(expected = "known issue: a removed file does not wait for an evicted mount")]
