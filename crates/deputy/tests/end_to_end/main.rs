@@ -58,7 +58,6 @@ mod stress;
 mod subdir;
 mod syncfs;
 mod terminal_jobs;
-mod threads;
 mod times;
 mod tools;
 mod tree;

@@ -320,13 +320,8 @@ impl Kernel for Linux {
         let drop = move |channel: &Channel| {
             channel.notifier.inval_inode(INodeNo(node.0), range.start.cast_signed(), len)
         };
-        let turn = self.mappable_files.turn_to_drop(node).await;
-        let in_turn = move |channel: &Channel| {
-            let _turn = turn;
-            drop(channel)
-        };
         // It fails only if the kernel has no such inode, or the connection has ended.
-        let _ = self.unblock(in_turn).await;
+        let _ = self.unblock(drop).await;
     }
 
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {

@@ -8,11 +8,10 @@ use fuser::OpenFlags;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::drop_turns::{DropTurns, Turn};
 use crate::task::Task;
 
 #[derive(Default)]
-pub(super) struct MappableFiles(Mutex<State>, DropTurns);
+pub(super) struct MappableFiles(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -21,18 +20,17 @@ struct State {
     files: FxHashMap<NodeId, Mappable>,
 }
 
+#[derive(Default)]
 struct Mappable {
-    /// The first to open it.
-    user: u32,
     handles: usize,
 }
 
 impl MappableFiles {
-    pub(super) fn opened(&self, (thread, user): (Task, u32), handle: Handle, node: NodeId, flags: OpenFlags) {
+    pub(super) fn opened(&self, thread: Task, handle: Handle, node: NodeId, flags: OpenFlags) {
         if flags.0 & libc::O_ACCMODE == libc::O_RDWR {
             let mut state = self.0.lock();
             state.handles.insert(handle, (node, thread));
-            state.files.entry(node).or_insert(Mappable { user, handles: 0 }).handles += 1;
+            state.files.entry(node).or_default().handles += 1;
         }
     }
 
@@ -53,11 +51,6 @@ impl MappableFiles {
         let state = self.0.lock();
         let is_sole = |node| nodes.contains(node) && state.files[node].handles == 1;
         state.handles.values().filter(|(node, _)| is_sole(node)).map(|it| it.1).collect()
-    }
-
-    pub(super) async fn turn_to_drop(&self, node: NodeId) -> Option<Turn> {
-        let user = self.0.lock().files.get(&node)?.user;
-        self.1.take(user, node).await
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {

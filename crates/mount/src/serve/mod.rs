@@ -2,7 +2,6 @@
 
 mod callers;
 mod dispatch;
-mod drop_turns;
 mod file_clock;
 mod host;
 mod leaving;
