@@ -166,3 +166,34 @@ os.close(terminal); until(lambda: state(supervisor) == 'Z')
 assert open(sys.argv[2] + '/last').read() == 'words'"#,
     );
 }
+
+#[test]
+fn signals_reach_a_command_in_a_group_of_its_own_and_the_child_that_a_script_waits_for() {
+    at_a_shell(
+        r#"
+shell("""
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+if sys.argv[1:]: tty.setcbreak(0); os.setpgid(0, 0)
+print('waits'); signal.sigwait([signal.SIGINT]); sys.exit(7)""")
+press('$RUN $PY "$JOB" leaves\n'); see('waits'); press('\x03')
+assert status() == 7
+press("""$RUN sh -c 'trap : INT; $PY "$JOB"; exit'\n"""); see('waits')
+os.killpg(os.tcgetpgrp(terminal), signal.SIGINT)
+assert status() == 7"#,
+    );
+}
+
+#[test]
+fn a_job_can_open_its_terminal_by_name_and_gets_whole_lines_once_roots_is_no_longer_raw() {
+    at_a_shell(
+        r#"
+shell("""
+print('opened', os.isatty(os.open('/dev/stderr', os.O_WRONLY)))
+while not termios.tcgetattr(0)[3] & termios.ICANON: select.select([], [], [], 0.02)""")
+modes = termios.tcgetattr(terminal)
+press('stty -icanon; $RUN $PY "$JOB"\n'); see('"$JOB"\r\n')
+assert see('\n').strip() == 'opened True'
+termios.tcsetattr(terminal, termios.TCSANOW, modes)
+assert status() == 0"#,
+    );
+}

@@ -72,9 +72,11 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
-    let terminal = match user.as_ref().is_some_and(User::is_another) {
-        true => terminal::prepare(&inherited).context("cannot give the job a terminal of its own")?,
-        false => None,
+    let terminal = match user.as_ref().filter(|user| user.is_another()) {
+        Some(user) => {
+            terminal::prepare(&inherited, user.uid).context("cannot give the job a terminal of its own")?
+        }
+        None => None,
     };
     let (terminal, session) = terminal.unzip();
     let command_in = command(&args.command, user.clone(), session, &options)?;

@@ -278,7 +278,9 @@ fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Termi
         Some(terminal) => terminal.signal(signal).map(|group| unistd::Pid::from_raw(group.as_raw_pid())),
         None => Some(unistd::getpgrp()),
     };
-    let group = unistd::getpgid(Some(process)).ok().filter(|_| is_from_terminal || number == SIGTSTP);
+    // Nothing shows whether a signal was sent to this process's group, which such a job has left.
+    let is_for_group = is_from_terminal || own.is_some() && !matches!(number, SIGUSR1 | SIGUSR2);
+    let group = unistd::getpgid(Some(process)).ok().filter(|_| is_for_group);
     let signalled = group.and_then(|_| signal_foreground());
     match group {
         Some(_) if group == signalled => {}

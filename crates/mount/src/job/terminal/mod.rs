@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{Mode, OFlags, Uid, fchown, open};
 use rustix::process::{Pid, Signal, kill_process_group};
 use rustix::termios::tcgetpgrp;
 
@@ -31,7 +31,10 @@ pub(super) struct Unconnected {
 
 /// `None` if this process has no terminal.
 #[allow(unsafe_code)]
-pub(super) fn prepare(inherited: &[BorrowedFd<'_>]) -> io::Result<Option<(Unconnected, Session)>> {
+pub(super) fn prepare(
+    inherited: &[BorrowedFd<'_>],
+    owner: Uid,
+) -> io::Result<Option<(Unconnected, Session)>> {
     let Some((outer, descriptors)) = Outer::find(inherited)? else { return Ok(None) };
     let master = open("/dev/ptmx", ACCESS | OFlags::NONBLOCK, Mode::empty())?;
     // SAFETY: it is given no memory.
@@ -42,6 +45,8 @@ pub(super) fn prepare(inherited: &[BorrowedFd<'_>]) -> io::Result<Option<(Unconn
             .map(|number| OwnedFd::from_raw_fd(number))
     };
     let (terminal, probe) = (other_end(ACCESS)?, other_end(ACCESS | OFlags::NONBLOCK)?);
+    // So that the job can open `/dev/stderr`. Without `CAP_CHOWN` it runs all the same.
+    fchown(&terminal, Some(owner), None).ok();
     let (news, reports) = io::pipe()?;
     let relay = Relay::new(outer, master, probe, descriptors.contains(&0))?;
     Ok(Some((Unconnected { relay, news }, Session { terminal, descriptors, reports })))
@@ -51,11 +56,11 @@ impl Unconnected {
     /// Call once the [`Session`] has begun. Also returns its command.
     pub(super) fn connect(self) -> io::Result<(Terminal, Pid)> {
         let Unconnected { relay, mut news } = self;
-        let command = session::read_command(&mut news)?;
+        let (command, first_group) = (session::read_id(&mut news)?, session::read_id(&mut news)?);
         let (ended, leash) = io::pipe()?;
         let (master, is_asked_to_stop) = (Arc::downgrade(&relay.master), Arc::clone(&relay.is_asked_to_stop));
         let thread = thread::Builder::new().name("terminal".into());
-        let relay = thread.spawn(move || relay.run(command, news, &ended))?;
+        let relay = thread.spawn(move || relay.run((command, first_group), news, &ended))?;
         Ok((Terminal { master, is_asked_to_stop, leash, relay }, command))
     }
 }

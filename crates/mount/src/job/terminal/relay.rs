@@ -72,7 +72,7 @@ impl Relay {
     }
 
     /// Until the job has `ended`, or root's terminal hangs up. The job's then does so too.
-    pub(super) fn run(mut self, command: Pid, news: PipeReader, ended: &PipeReader) {
+    pub(super) fn run(mut self, command: (Pid, Pid), news: PipeReader, ended: &PipeReader) {
         if self.carry(command, news, ended).is_ok() {
             let mut shown = 0;
             while shown < MAX_LAST_BYTES
@@ -84,7 +84,12 @@ impl Relay {
         self.outer.give_back();
     }
 
-    fn carry(&mut self, command: Pid, news: PipeReader, ended: &PipeReader) -> io::Result<()> {
+    fn carry(
+        &mut self,
+        (command, first_group): (Pid, Pid),
+        news: PipeReader,
+        ended: &PipeReader,
+    ) -> io::Result<()> {
         let mut news = Some(news);
         loop {
             let when = |holds: bool, flags| if holds { flags } else { PollFlags::empty() };
@@ -109,8 +114,13 @@ impl Relay {
                 self.read_keys()?;
             }
             if !self.keys.is_empty() {
-                let count = unless_early(write(&self.master, &self.keys))?;
-                self.keys.drain(..count.unwrap_or(0));
+                let has_strayed =
+                    tcgetpgrp(&self.master) == Ok(first_group) && getpgid(Some(command)) == Ok(command);
+                let count = unless_early(write(&self.master, &self.keys))?.unwrap_or(0);
+                if has_strayed {
+                    self.signal_for(&self.keys[..count], command)?;
+                }
+                self.keys.drain(..count);
             }
             // What the command wrote before it stopped comes first.
             if has_news && self.show_output()? == 0 {
@@ -120,13 +130,32 @@ impl Relay {
         }
     }
 
+    /// For a command that has made a `group` of its own in the background, as `timeout` does. The terminal's signals miss that.
+    fn signal_for(&self, keys: &[u8], group: Pid) -> io::Result<()> {
+        use SpecialCodeIndex as Key;
+        let modes = tcgetattr(&self.master)?;
+        for (key, signal) in
+            [(Key::VINTR, Signal::INT), (Key::VQUIT, Signal::QUIT), (Key::VSUSP, Signal::TSTP)]
+        {
+            let key = modes.special_codes[key];
+            if modes.local_modes.contains(LocalModes::ISIG) && key != 0 && keys.contains(&key) {
+                // It may have ended.
+                let _ = kill_process_group(group, signal);
+            }
+        }
+        Ok(())
+    }
+
     fn look(&mut self) -> io::Result<()> {
         self.copy_size()?;
         if !self.outer.is_ours() || self.outer.is_taken() {
             return Ok(());
         }
-        self.wants_keys |= tcgetattr(&self.master)?.local_modes != self.modes;
-        if !self.wants_keys && !self.has_been_in_front {
+        let has_own_modes = tcgetattr(&self.master)?.local_modes != self.modes;
+        self.wants_keys |= has_own_modes;
+        // Another job may have had the keyboard when they were copied.
+        let were_raw = (tcgetattr(&self.outer.file)?.local_modes - self.modes).contains(LocalModes::ICANON);
+        if !has_own_modes && (were_raw || !self.has_been_in_front) {
             self.copy_modes()?;
         }
         // Even an empty read takes the lock that a waiting reader holds. Nothing shows one that waits in `poll`.

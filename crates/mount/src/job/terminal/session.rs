@@ -1,7 +1,7 @@
 //! The session on a job's terminal.
 //!
 //! Its leader is a process between the supervisor and the command, since Ctrl-Z stops only a group with a parent in its session.
-//! The leader reports the command's id, and then a byte for each stop. It leaves the command's status for the supervisor to reap.
+//! The leader reports the ids of the command and its first group, and then a byte for each stop. It leaves the command's status for the supervisor to reap.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -20,7 +20,7 @@ pub(in crate::job) struct Session {
     pub(super) reports: PipeWriter,
 }
 
-pub(super) fn read_command(news: &mut PipeReader) -> io::Result<Pid> {
+pub(super) fn read_id(news: &mut PipeReader) -> io::Result<Pid> {
     let mut id = [0; _];
     news.read_exact(&mut id)?;
     Pid::from_raw(i32::from_ne_bytes(id)).ok_or(io::ErrorKind::InvalidData.into())
@@ -49,7 +49,9 @@ impl Session {
             exit();
         }
         setpgid(None, Some(group))?;
-        (&self.reports).write_all(&getpid().as_raw_pid().to_ne_bytes())?;
+        for id in [getpid(), group] {
+            (&self.reports).write_all(&id.as_raw_pid().to_ne_bytes())?;
+        }
         mask.thread_set_mask()?;
         Ok(leader)
     }
