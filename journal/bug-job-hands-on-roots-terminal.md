@@ -19,3 +19,14 @@
 **Tests.** `terminal_jobs::a_terminal_that_a_job_hands_to_another_process…`. The others there drive an interactive shell: modes, sizes, Ctrl-Z, a shell in the job, a pager, the background and a hang-up.
 
 **Cost.** At a terminal, such a job no longer shares the process group of `deputy run`. Lines that are typed ahead go to the job, whether it reads them or not. `SIGKILL` to `deputy run` can leave the terminal raw. The relay wakes 20 times a second.
+
+## What a tester of the fix found
+
+| Bug | Fix |
+|---|---|
+| Once the job had the keys, Ctrl-C missed `timeout`, which leaves its group | The relay signals such a command itself |
+| A signal to the group of `deputy run` reached only the command, and a shell went on waiting for its child | Nothing tells it from one to the process, so both go to the job's foreground. `SIGSTOP` can't be passed on |
+| The user could not open `/dev/stderr` | It owns the terminal |
+| A job that started while another had the keys kept raw modes | They are copied again when root's terminal reads lines again |
+
+The last two tests of `terminal_jobs` cover them.

@@ -10,12 +10,12 @@ Dropping old snapshots would refuse nobody, but a listing would then show two mo
 Each greedy user halves what is left, so it takes 16 user ids to leave none. A fixed reserve would go to the second of them. The test is `sim: limits::a_user_gets_a_lock_though_others…`. It costs a shard up to twice the memory for a session's locks.
 
 **Threads.** One thread stored into 6,000 mapped files, and the servers were paused. The daemon had 6,651 threads: at the end of the lease it dropped each file's pages, and each drop waited for a write-back. With clean pages it had 87.
-A plain limit would deadlock, or let one user keep another's old pages in sight. So only drops of files that are open with `O_RDWR` take turns, 512 for each user (`mount/src/serve/drop_turns.rs`). The test is `threads::stores_in_many_files…`.
-The cost is that user's: while 512 drops wait, its other such files keep their pages.
+A plain limit would deadlock, or let one user keep another's old pages in sight. So a fix had only drops of files that are open with `O_RDWR` take turns, 512 for each user.
+**That was undone.** A tester showed old bytes in a mapping 8 s after another mount's write, since a file that waits for a turn keeps its pages. What is left to try is to answer such write-backs at once, so that no drop waits.
 
 | Still open | Why |
 |---|---|
 | A user's store through a mapping can't be written back, and that loss makes the mount read-only | A write-back names no user. Any program that has the file mapped may have read the store, and its next change may mean "done". So confining the loss would let that be saved without its parts. What can be done is to remove each way in which a user has a write-back refused |
-| A call that waits can take one of the daemon's threads | It may block in the kernel until another has run. Each costs the user a thread too, so that user's limit on processes bounds them |
+| Each mapped file with a store, and each call that waits, can take one of the daemon's threads | It may block in the kernel until another has run |
 
 `deputy run` gives each job a mount of its own, which confines both.

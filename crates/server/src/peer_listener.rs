@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use deputy_net::{BlockingLink, Link, Role, Roster};
 use deputy_proto::{ServerId, Stamp};
 use deputy_replica::ShardInput;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
@@ -51,10 +51,14 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
 pub(crate) fn take_roster(shared: &Shared, link: Link) {
     let mut link = BlockingLink::new(link);
     if let Ok((roster, stamp)) = link.receive::<(Roster, Option<Stamp>)>(MAX_ROSTER_BYTES, ROSTER_PATIENCE)
-        && roster.is_an_operators(&shared.credentials)
         && stamp.is_none_or(|stamp| shared.store.has_stamps(&[stamp]).is_ok_and(|found| found == [true]))
     {
-        shared.adopt(roster);
+        match roster.is_an_operators(&shared.credentials) {
+            true => shared.adopt(roster),
+            false => warn!(
+                "a newer server's roster is not signed; if this server is left out, give it the current cluster.toml"
+            ),
+        }
     }
 }
 
