@@ -285,6 +285,10 @@ fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Termi
     match group {
         Some(_) if group == signalled => {}
         Some(group) if group == process => _ = kill_process_group(command, signal),
+        // Its own terminal has hung up, and has no foreground any more.
+        Some(group) if signalled.is_none() => {
+            _ = Pid::from_raw(group.as_raw()).map(|it| kill_process_group(it, signal))
+        }
         _ => processes::signal(&[command], signal),
     }
 }
