@@ -1,4 +1,4 @@
-# Another user's job could hand root's terminal to a process outside the job
+# Another user's job can hand root's terminal to a process outside the job (open)
 
 **Found by** the author of [the filter against typing](bug-job-types-into-roots-terminal.md).
 
@@ -6,7 +6,12 @@
 
 **Cause.** The job shared the terminal, and nothing takes one descriptor of it back without ending them all.
 
-**Fix.** The job gets a pseudo-terminal, which hangs up at its end (`mount/src/job/terminal`). The filter stays, for any further terminal that root passes on purpose.
+**A cure was built, and taken out again.** It is whole at 0b01ed14. The manual promises that the command shares the terminal and the process group of `deputy run`, and this cure ends both. By the cause above, no cure keeps that promise. So it waits for a decision to give the promise up. A tester also found four regressions in it, and `kill -STOP %1` never came to work.
+`a_terminal_that_a_job_hands_to_another_process…` is expected to fail. The rest describes the cure.
+
+## The cure
+
+The job gets a pseudo-terminal, which hangs up at its end (`mount/src/job/terminal`). The filter stays, for any further terminal that root passes on purpose.
 
 | Question | Choice |
 |---|---|
