@@ -5,7 +5,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Baselines and evidence**
 - [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
 - [Bugs that the checks found](bugs.md)
-- [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
 - [Stored formats](stored-formats.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)
@@ -84,6 +84,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
+- [Mapped pages on a hidden node](hidden-node.md): built apart, and not merged
+- [What the kernel never asks](what-the-kernel-never-asks.md), so that no daemon can mend it
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
@@ -98,10 +100,12 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 Each says how it showed, its cause, its fix, its test and what the fix cost. The README lists [those that are open](../docs/KNOWN_ISSUES.md).
 
+- [A mount saved into the bucket that a restore had given up](bug-abandoned-store-is-ahead.md)
 - [A SeaweedFS node that was away gave EIO for healthy files](bug-absent-node-passes-for-damage.md)
 - [W4: an acknowledgement passed a batch that then bounced](bug-acknowledgement-passes-a-bounce.md)
 - [S7: an ACL's mask lets a group in](bug-acl-mask-lets-a-group-in.md)
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
+- [The kernel kept too large a size after an append beside another mount's cut](bug-append-ends-where-it-was-to-begin.md)
 - [An append was answered and never written](bug-append-is-taken-for-the-rest-of-another.md)
 - [An append of many pieces was torn, and returned its full count](bug-append-is-torn-with-a-full-count.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
@@ -123,6 +127,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`CAP_CHOWN` alone gave away another's setuid file](bug-cap-chown-gives-away-a-setuid-file.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
+- [Two changes of servers that began together did not see each other](bug-changes-of-servers-at-once.md)
 - [`deputy check` could excuse an honest mount's eviction as a liar](bug-check-excuses-an-overstep.md)
 - [`deputy check` blamed the locks for its own `close`](bug-checker-ends-its-own-lock.md)
 - [Damage to checkpoints added up unseen](bug-checkpoints-rot-at-rest.md)
@@ -163,15 +168,18 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`open` with `O_CREAT` gave `ESTALE`](bug-estale-after-two-lost-creates.md)
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bug-evicted-for-a-prompt.md)
 - [A program that nobody had written got `SIGBUS` after two evictions](bug-evicted-program-loses-its-pages.md)
+- [An I/O error in a compaction of the log aborted the server](bug-failed-compaction-panics.md)
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)
 - [A look at a caller that failed or was late lost its read](bug-failed-look-loses-a-read.md)
 - [A failed repeat abandoned a slow read, over and over](bug-failed-repeat-ends-a-slow-read.md)
 - [What was only in the page cache passed for saved](bug-failed-sync-passes-for-saved.md)
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
+- [A rename gave `EINVAL` for a cycle, after the kernel had missed a move](bug-false-cycle-after-a-missed-move.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
 - [A fault beside a copy into its file gave `SIGBUS` (partly open)](bug-fault-beside-a-copy-gives-sigbus.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
+- [A finished directory showed the present, if other programs on its writer's mount synced too](bug-finished-directory-shows-the-present.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)
 - [One client's flood keeps a dead holder for good](bug-flood-keeps-a-dead-holder.md)
 - [One writable mapping made every read fail where looks are forbidden](bug-forbidden-look-fails-reads.md)
@@ -189,9 +197,11 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A shard that had just filled up refused work that a mount had answered](bug-full-shard-refuses-answered-work.md)
 - [A full Garage got a healthy mount evicted (P3)](bug-full-store-evicts-a-healthy-mount.md)
 - [A store that was full to its last block never freed shared packs (H6)](bug-full-store-keeps-shared-packs.md)
+- [Garage loses confirmed objects at a power cut, without `chattr +S` (open)](bug-garage-loses-objects-at-a-power-cut.md)
 - [A mapped file that only grew gave `SIGBUS`](bug-growing-file-gives-sigbus.md)
 - [A guardian could be killed while it started](bug-guardian-dies-as-it-starts.md)
 - [A guest of `make test` stalled](bug-guest-stalls-in-boot.md)
+- [The guide's backup and restore could destroy saved data](bug-guide-backup-destroys-data.md)
 - [Half of a rename outlived `fsck --repair`](bug-half-a-rename-outlives-the-repair.md)
 - [A hang-up ended a mount under `nohup`](bug-hang-up-ends-a-mount-under-nohup.md)
 - [A handback passed batches that were sent again](bug-handback-passes-a-repeated-batch.md)
@@ -200,26 +210,33 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After an override, newly synced files gave EIO (L7)](bug-holes-are-shared-after-an-override.md)
 - [A directory of millions of names has its shard change leader again and again](bug-huge-directory-changes-leaders.md)
 - [A shard with one huge directory could write no checkpoint](bug-huge-directory-gets-no-checkpoint.md)
+- [`rm -rf` of five million entries took hours](bug-huge-directory-leaves-the-cache.md)
 - [A listing that fits in no reply never ends](bug-huge-listing-never-ends.md)
 - [One follower's hung disk gave everybody ENOSPC](bug-hung-disk-fills-memory.md)
 - [A leader whose disk hangs keeps the lead, after one slow sync elsewhere](bug-hung-leader-stays-after-a-slow-sync.md)
 - [Idle threads kept so much memory that an empty file system was full](bug-idle-threads-keep-memory.md)
 - [`init` overwrote a live cluster's keys](bug-init-overwrites-keys.md)
+- [A job inside a job outlived the outer one, and notes were left behind](bug-inner-job-outlives-the-outer.md)
 - [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
 - [A job's `http_proxy` took its mount from the store](bug-job-daemon-takes-the-jobs-proxy.md)
 - [A job's renames failed with `EXDEV`](bug-job-directory-in-another-namespace.md)
 - [`deputy run --user` could give that user root's directory](bug-job-gives-away-anothers-directory.md)
+- [Another user's job can hand root's terminal to a process outside the job (open)](bug-job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bug-job-succeeds-over-work-elsewhere.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bug-job-types-into-roots-terminal.md)
+- [A job that was started below an overlay uploaded into that](bug-job-uploads-into-an-overlay.md)
 - [A job's `ulimit` killed its daemon](bug-jobs-limit-kills-its-daemon.md)
 - [The judges saw neither a refused page nor an old one](bug-judges-miss-refused-and-old-pages.md)
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
+- [After a killed append of many pieces, a later append overwrote saved bytes](bug-killed-append-leaves-a-short-size.md)
 - [A killed `ftruncate` or `write` left its own kernel with the old size](bug-killed-call-leaves-an-old-size.md)
+- [A synchronous mount's crash passed on no loss for a killed call's change](bug-killed-call-on-a-synchronous-mount.md)
 - [A job that was killed with its cgroup left a daemon that could not be killed](bug-killed-cgroup-leaves-a-daemon.md)
 - [After a killed `copy_file_range`, stores to a mapped page vanished](bug-killed-copy-spoils-a-page.md)
 - [A job succeeded over what its killed inner job had written elsewhere](bug-killed-inner-job-leaves-work-unsaved.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
+- [A killed program kept its file reserved](bug-killed-program-keeps-its-reservation.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)](bug-last-page-loses-bytes.md)
 - [A forgotten --form, given late, did nothing](bug-late-form-does-nothing.md)
 - [A founder deposed a new shard's healthy leader](bug-late-founder-deposes-the-leader.md)
@@ -241,6 +258,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
 - [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)
+- [A disk from a time that a restore gave up replaced the good replicas](bug-lost-disk-joins-without-the-store.md)
 - [A read of a lost file gave `ESTALE` instead of `EIO`](bug-lost-file-reads-as-stale.md)
 - [A file whose removal was lost kept its pages](bug-lost-removal-keeps-its-pages.md)
 - [A lost store went on showing after the loss was accepted](bug-lost-store-goes-on-showing.md)
@@ -252,6 +270,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H3: a mount with 140,000 open files hung after two pauses](bug-many-open-files-hang.md)
 - [A reader beside a far mount waits for many round trips (open)](bug-many-round-trips-to-a-far-mount.md)
 - [L2: a mapped page undoes a write](bug-mapped-page-undoes-a-write.md)
+- [A shard drops its half of a committed change that no longer fits (open)](bug-misfit-commit-is-dropped.md)
 - [One misplaced checkpoint replaced a shard on all its servers](bug-misplaced-checkpoint.md)
 - [On Garage 2.2, one refused write ended compaction](bug-missing-key-ends-compaction.md)
 - [A mount could exit before it had recorded its last loss](bug-mount-exits-before-its-last-loss.md)
@@ -263,7 +282,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`mv` of the store to another disk loses synced files (open)](bug-mv-of-the-store.md)
 - [The name of a mapped file aborted the mount](bug-name-of-a-mapping-aborts-the-mount.md)
 - [A create gives `ENOSPC` when its mount has 65,536 rights on names](bug-name-rights-give-enospc.md)
+- [After an override, no tool could reach a saved tree that had lost its name](bug-nameless-trees-after-an-override.md)
 - [W8: `EINTR` for any signal, and appends made twice](bug-needless-eintr.md)
+- [After a crash, a new build could find every replica in doubt](bug-new-build-doubts-every-replica.md)
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
@@ -277,6 +298,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
 - [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
 - [Five seeds beyond the usual range fail (open)](bug-oracle-false-alarms.md)
+- [An outer job killed an inner job's daemon, and said that all was saved](bug-outer-job-kills-an-inner-daemon.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
 - [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)
 - [`deputy override` gave up on a slow store](bug-override-gives-up-on-a-slow-store.md)
@@ -310,7 +332,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A limit on the mounts' rate evicted a healthy mount](bug-refused-mount-is-evicted.md)
 - [The owning group got in while an ACL was taken away](bug-removed-acl-lets-the-group-in.md)
 - [A valid rename of a directory gave `ENOENT`](bug-removed-ancestor-fails-a-rename.md)
+- [After `fsck --repair`, a directory gave `ENOENT` or got its mount evicted](bug-removed-copy-outlives-the-repair.md)
 - [A directory that its own mount had removed gave `ESTALE`](bug-removed-directory-gives-estale.md)
+- [A removed server's roster was accepted](bug-removed-server-brings-a-roster.md)
 - [A rename gave `ESTALE` after two changes by another mount](bug-rename-spends-its-second-pass.md)
 - [A replaced checkpoint made the disk look smaller](bug-replaced-checkpoint-shrinks-the-disk.md)
 - [A mount that had been replaced lost work in silence](bug-replaced-mount-loses-work-in-silence.md)
@@ -321,11 +345,13 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Root's `fallocate` took a setuid bit](bug-roots-fallocate-drops-setuid.md)
 - [Mounts kept a newer roster after a restore, and hung](bug-roster-outlives-a-restore.md)
 - [A roster shut out the servers that an override needed](bug-rosters-ignore-overrides.md)
+- [A damaged log entry stops its server when a purge moves it (open)](bug-rotten-entry-stops-a-purge.md)
 - [The watch on a long route ended before the answer could come](bug-route-watch-ends-early.md)
 - [With more than three servers, a mount could circle between two](bug-search-for-a-leader-circles.md)
 - [A batch that bounced twice stalled its stream](bug-second-bounce-stalls-a-stream.md)
 - [`deputy down`, interrupted and run again, succeeded over lost work](bug-second-down-hides-a-loss.md)
 - [A second mount covered a live one, and `sync -f` missed its loss](bug-second-mount-covers-the-first.md)
+- [After one killed write, the next could not be killed while the servers were away](bug-second-write-cannot-be-killed.md)
 - [W9: an mtime that was set on a directory read as the present](bug-set-directory-time-reads-as-the-present.md)
 - [A cut of just under 2 s outlasted the patience](bug-short-cut-outlasts-the-patience.md)
 - [Reading a 75 KB log took 1.5 GB of the mount's memory](bug-short-pieces-pin-their-segments.md)
@@ -341,6 +367,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A checkpoint's chunks were asked for again each second](bug-slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)
 - [With a slow store, a loaded library could be overwritten](bug-slow-store-unprotects-a-library.md)
+- [A slow way to the store, or an uneven store, evicted a healthy mount](bug-slow-upload-evicts.md)
 - [A small sync waited out an outage of the store (P6)](bug-small-sync-waits-for-the-store.md)
 - [An outage of Garage's data disk gave EIO for a healthy file](bug-small-witnesses-pass-without-disks.md)
 - [Small synced appends filled a disk of the planned size (P4)](bug-small-writes-fill-the-disk.md)
@@ -348,9 +375,12 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W7: a name that was renamed away still resolved](bug-stale-names.md)
 - [After a stall of the store, the collector rested twenty times as long](bug-stall-earns-the-collector-a-rest.md)
 - [256 waiting calls stopped every query of a mount](bug-stalled-queries-block-a-mount.md)
+- [Servers that were started elsewhere served beside those that were only cut off](bug-stand-ins-outwait-nothing.md)
 - [P7: a `stat` of a saved file waits for the store, behind another program's call (half open)](bug-stat-waits-behind-another-call.md)
 - [`status` forgot that clients could not reach a server](bug-status-forgets-an-unreachable-server.md)
+- [`status` was healthy beside a damaged pack](bug-status-misses-a-damaged-pack.md)
 - [`status` called a cluster healthy whose store took no writes](bug-status-misses-a-full-store.md)
+- [`status` was healthy while the servers refused a mount of an older release](bug-status-misses-a-refused-release.md)
 - [`status` said "healthy" while a mount could save nothing](bug-status-misses-a-stuck-mount.md)
 - [P9: a mount that is stopped gives `EINTR`](bug-stopping-mount-gives-eintr.md)
 - [A mount that the store refused took writes, and was evicted](bug-store-refuses-a-healthy-mount.md)
@@ -375,6 +405,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)
 - [A store that throttled kept rebooted servers down](bug-throttling-keeps-rebooted-servers-down.md)
 - [A crash at a new log file made a later start discard the whole log](bug-torn-header-spoils-a-log.md)
+- [An override on a trial of a backup stopped a live shard](bug-trial-reaches-a-live-server.md)
+- [`sendfile` and cached reads gave zeros beside their own mount's truncation](bug-truncation-shows-zeros.md)
+- [An address that leads to two buckets takes uploads into the wrong one (narrowed)](bug-two-buckets-at-one-address.md)
 - [Two `replace-server` commands fought, and put shards on a removed server](bug-two-changes-of-servers-fight.md)
 - [Two dead servers could not be replaced (H8)](bug-two-dead-servers-cannot-be-replaced.md)
 - [Two empty disks took a shard back in time (L3)](bug-two-empty-disks.md)
@@ -383,6 +416,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Two of three servers were up, and nothing brought the shard back (H8)](bug-two-of-three-never-serve.md)
 - [Two reads of resident bytes made a mount spin for ever (H1)](bug-two-reads-spin-for-ever.md)
 - [A shared pack counted as mended on a try that the store never confirmed](bug-unconfirmed-mend-counts.md)
+- [A server had to be replaced after an interrupted override](bug-unfinished-override-leaves-a-server-aside.md)
 - [A quiet directory went on showing the present (half open)](bug-unheard-goodbye-hides-times.md)
 - [An unknown `--user` gave status 2, like a failed `make`](bug-unknown-user-gives-status-2.md)
 - [S3: a user's unlocks got the mount evicted](bug-unlocks-evict-the-mount.md)
@@ -398,8 +432,10 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A valid rename was taken for a cycle](bug-valid-rename-taken-for-a-cycle.md)
 - [A lying client could have half of a change across shards applied](bug-vote-outlives-its-abort.md)
 - [After a restore of disks and store, a mount or server from the lost time was taken for part of the new history](bug-what-outlives-a-full-restore.md)
+- [32-bit programs without large-file support get `EOVERFLOW` (open)](bug-wide-inode-numbers.md)
 - [A woken thread passed for one that had filed its reply](bug-woken-thread-passes-for-asleep.md)
 - [L8: a mount wrote under a lock that had moved on](bug-write-after-the-lock-has-moved.md)
 - [A write-back undid another mount's truncation](bug-write-back-undoes-a-cut.md)
+- [A write to a contested file starved while other programs kept the buffer full](bug-write-starves-beside-full-buffer.md)
 - [A hidden write within a file passed for an append](bug-write-within-a-file-passes-for-an-append.md)
 - [After an override, a small file read as zeros](bug-zeros-after-an-override.md)

@@ -31,3 +31,5 @@ These were thought through, and not built:
 - Keeping the pages through a `chmod`. They must go before the last right does, since the mount hears of no write after that. It would take a right on the contents alone, and the other cases would stay.
 - Skipping the pages that are held. FUSE has no such drop, and no request tells the mount which they are: the read may be from another file system.
 - Putting new bytes into the pages with `FUSE_NOTIFY_STORE`. A mapping would show old ones until then, and the kernel drops the pages anyway when it takes the other mount's size or mtime.
+
+[Passthrough to a hidden node](hidden-node.md) mends it from Linux 6.9 on, but has regressions of its own, and is not merged.
