@@ -459,6 +459,7 @@ impl Marks {
                 self.write(|_| ()).inspect_err(|error| debug!(%error, "cannot write the marks"))?;
             }
         }
+        self.stamps.look_for_claimed();
         // It serves nothing yet, and a write that hung would hold up the ticket.
         if known.iter().all(|(_, it)| matches!(it.role, Role::Recovering | Role::Spare)) {
             return Ok(());

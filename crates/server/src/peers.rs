@@ -14,7 +14,7 @@ use deputy_net::{Addresses, Credentials, Roster};
 use deputy_proto::{Note, ServerId, ShardId};
 use deputy_shard::Shard;
 
-pub(crate) use self::frame::{Claim, PeerFrame};
+pub(crate) use self::frame::{Claim, Claims, PeerFrame};
 use self::sender::Sender;
 use crate::counters::Counters;
 

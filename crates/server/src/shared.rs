@@ -19,7 +19,7 @@ use crate::counters::Counters;
 use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
-use crate::peers::{Claim, Peers};
+use crate::peers::{Claims, Peers};
 use crate::thread_limit::ThreadLimit;
 use crate::twins::Twins;
 use crate::waits::Waits;
@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     pub(crate) marks: Arc<Marks>,
     pub(crate) twins: Arc<Twins>,
     /// Those of other servers, until they are answered.
-    pub(crate) claims: Mutex<BTreeMap<ServerId, BTreeMap<ShardId, Claim>>>,
+    pub(crate) claims: Mutex<BTreeMap<ServerId, Claims>>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,

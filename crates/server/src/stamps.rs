@@ -45,6 +45,9 @@ struct State {
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
     of_peers: BTreeMap<ServerId, (Instant, Stamp)>,
+    /// Those of peers that can't reach the store: to be looked for, and found.
+    claimed: BTreeMap<ServerId, Stamp>,
+    confirmed: BTreeMap<ServerId, Stamp>,
     for_clients: Option<Stamp>,
     /// Another server has said that the disk is from its history.
     is_vouched_for: bool,
@@ -147,6 +150,34 @@ impl Stamps {
         if state.of_peers.insert(peer, (Instant::now(), stamp)).is_none_or(|(_, old)| old != stamp) {
             state.unchecked_since.get_or_insert_with(Instant::now);
         }
+    }
+
+    /// Whether the store has been seen to have that stamp. Otherwise it will be looked for.
+    pub(crate) fn on_claimed(&self, peer: ServerId, stamp: Stamp) -> bool {
+        let mut state = self.state.lock().unwrap();
+        let is_confirmed = state.confirmed.get(&peer) == Some(&stamp);
+        if !is_confirmed {
+            state.claimed.insert(peer, stamp);
+        }
+        is_confirmed
+    }
+
+    /// It blocks if there are any. A peer goes on claiming one that is not found.
+    pub(crate) fn look_for_claimed(&self) {
+        let claimed = std::mem::take(&mut self.state.lock().unwrap().claimed);
+        if !claimed.is_empty()
+            && let Ok(found) = self.store.has_stamps(&Vec::from_iter(claimed.values().copied()))
+        {
+            let confirmed =
+                claimed.into_iter().zip(found).filter_map(|(it, is_found)| is_found.then_some(it));
+            self.state.lock().unwrap().confirmed.extend(confirmed);
+        }
+    }
+
+    /// The disk's stamp, while the store has said nothing of it.
+    pub(crate) fn unchecked(&self) -> Option<Stamp> {
+        let state = self.state.lock().unwrap();
+        state.own.filter(|_| !state.is_disk_vetted && !state.has_gone_back)
     }
 
     pub(crate) fn is_check_due(&self) -> bool {

@@ -2,16 +2,17 @@
 //!
 //! After a restore of disks and store, terms come again, and Raft would take a disk from the lost time for one of its own.
 //! But that time began an era whose name no other disk has. So such a server *claims* its eras, and hears nobody until one that knows them vouches for it.
+//!
+//! If the servers ran on after the backup, only the restored ones' cold start sets the two times apart. Until then the peer also looks for the disk's stamp.
 
-use std::collections::BTreeMap;
 use std::thread;
 use std::time::Duration;
 
-use deputy_proto::ShardId;
+use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Replica, Role, era_start};
 use deputy_shard::Shard;
 
-use crate::peers::{Claim, PeerFrame};
+use crate::peers::{Claim, Claims, PeerFrame};
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -23,7 +24,7 @@ pub(crate) fn run(shared: &Shared) {
         let heard = std::mem::take(&mut *shared.claims.lock().unwrap());
         let mut frames = Vec::new();
         if shared.marks.stamps().may_hear_peers() {
-            let known = heard.into_iter().filter(|(_, claims)| are_ours(shared, claims));
+            let known = heard.into_iter().filter(|(peer, claims)| are_ours(shared, *peer, claims));
             frames.extend(known.map(|(peer, _)| (peer, PeerFrame::Vouch)));
         } else if let Some(claims) = own_claims(shared) {
             let peers = shared.membership.peer_addresses().into_keys();
@@ -34,7 +35,7 @@ pub(crate) fn run(shared: &Shared) {
 }
 
 /// `None` until every replica has replayed its log.
-fn own_claims(shared: &Shared) -> Option<BTreeMap<ShardId, Claim>> {
+fn own_claims(shared: &Shared) -> Option<Claims> {
     let claim = |replica: &mut Replica<Shard>| {
         let (status, era) = (replica.status(), replica.machine().era());
         let claim = Claim { term: status.term, era, name: replica.machine().name_of_era(era) };
@@ -45,20 +46,23 @@ fn own_claims(shared: &Shared) -> Option<BTreeMap<ShardId, Claim>> {
     let all: Vec<_> = shards.map(|shard| shared.on_replica(shard, claim).ok()?).collect::<Option<_>>()?;
     // A replica that holds nothing fits any history.
     let holds_any = all.iter().any(|&(.., holds)| holds);
-    Some(
-        all.into_iter().filter(|&(.., holds)| holds == holds_any).map(|(shard, it, _)| (shard, it)).collect(),
-    )
+    let held = all.into_iter().filter(|&(.., holds)| holds == holds_any);
+    let shards = held.map(|(shard, claim, _)| (shard, claim)).collect();
+    Some(Claims { shards, unchecked_stamp: shared.marks.stamps().unchecked() })
 }
 
 /// Whether this server holds some of those shards, and has been through what is claimed for each.
-fn are_ours(shared: &Shared, claims: &BTreeMap<ShardId, Claim>) -> bool {
+fn are_ours(shared: &Shared, peer: ServerId, claims: &Claims) -> bool {
+    let is_stamp_found =
+        || claims.unchecked_stamp.is_none_or(|it| shared.marks.stamps().on_claimed(peer, it));
     let finding = |(&shard, &Claim { term, era, name })| {
         let compare = move |replica: &mut Replica<Shard>| {
             let status = replica.status();
             let fits = replica.machine().name_of_era(era) == name && era_start(term) <= status.term;
-            (status.last_index > 0).then_some(fits)
+            (status.last_index > 0).then_some((fits, status.role))
         };
-        shared.on_replica(shard, compare).unwrap_or(Some(false))
+        let Ok(compared) = shared.on_replica(shard, compare) else { return Some(false) };
+        compared.map(|(fits, role)| fits && (role != Role::Recovering || is_stamp_found()))
     };
-    claims.iter().filter_map(finding).min() == Some(true)
+    claims.shards.iter().filter_map(finding).min() == Some(true)
 }

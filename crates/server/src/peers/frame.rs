@@ -18,11 +18,19 @@ pub(crate) enum PeerFrame {
     Capacity(capacity::Report),
     Stamp(Stamp),
     Census { shard: ShardId, census: Bytes, may_relay: bool },
-    Claims(BTreeMap<ShardId, Claim>),
+    Claims(Claims),
     Vouch,
 }
 
-/// How far one replica's history has got. See `vouching.rs`.
+/// What a server says of its disk. See `vouching.rs`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Claims {
+    pub(crate) shards: BTreeMap<ShardId, Claim>,
+    /// The disk's, unless the server has been able to look for it.
+    pub(crate) unchecked_stamp: Option<Stamp>,
+}
+
+/// How far one replica's history has got.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub(crate) term: u64,

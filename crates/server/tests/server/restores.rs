@@ -27,8 +27,8 @@ fn await_all(cluster: &TestCluster) {
     eventually("all take part", || ALL.iter().all(|id| is_well(replica(cluster, *id))).then_some(()));
 }
 
-/// Has audits add to the log, and stops once every disk has a new stamp.
-fn work_and_stop(cluster: &mut TestCluster) {
+/// Has audits add to the log until every disk has a new stamp.
+fn work(cluster: &TestCluster) {
     await_all(cluster);
     let stamps = || ALL.map(|id| std::fs::read(cluster.settings(id).data.join("stamp")).ok());
     let before = stamps();
@@ -36,6 +36,10 @@ fn work_and_stop(cluster: &mut TestCluster) {
         cluster.admin().audit(false, PATIENCE).unwrap();
         stamps().iter().zip(&before).all(|(now, before)| now != before).then_some(())
     });
+}
+
+fn work_and_stop(cluster: &mut TestCluster) {
+    work(cluster);
     ALL.into_iter().for_each(|id| cluster.stop(id));
 }
 
@@ -84,6 +88,29 @@ fn a_disk_from_a_time_that_a_restore_gave_up_takes_no_part_though_its_server_lac
         cluster.stop(LAST);
         shell(&cluster, "rm -r server-2; mv aside server-2");
     }
+}
+
+/// The servers ran on after the backup, so the lost time has no era of its own.
+#[test]
+fn a_disk_that_a_restore_from_snapshots_missed_takes_no_part_though_its_server_lacks_the_store() {
+    let mut cluster = TestCluster::start(3, 1);
+    work(&cluster);
+    eventually("all is copied while the log stands still", || {
+        let committed = replica(&cluster, LAST).commit_index;
+        shell(&cluster, "rm -rf backup restored; mkdir backup; until cp -a server-[01] backup; do :; done");
+        shell(&cluster, "until cp -aT store restored; do :; done");
+        ALL.iter().all(|id| replica(&cluster, *id).last_index == committed).then_some(())
+    });
+    // A disk's next stamp may have been in the store already.
+    work(&cluster);
+    work_and_stop(&mut cluster);
+    shell(&cluster, "rm -r server-[01]; mv backup/* .");
+    cluster.description.store = Store::Directory { path: "restored".into() };
+    ALL[..2].iter().for_each(|id| cluster.restart(*id));
+
+    start_without_the_store(&mut cluster, LAST);
+    eventually("it has missed the store for a while", || cluster.status(LAST).store_failure);
+    assert_the_others_go_on(&mut cluster);
 }
 
 #[test]
