@@ -181,14 +181,18 @@ fn collects_its_packs(cluster: TestCluster) {
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
 }
 
-/// What `fsck` says of an empty cluster, one of whose disks has been given a recorded checkpoint. That names no cluster, and is ahead of every log.
-fn check_beside_a_checkpoint_from(archive: &str, has_a_log_aside: bool) -> String {
+/// An empty cluster, one of whose disks has been given a recorded checkpoint. That names no cluster, and is ahead of every log.
+fn with_a_checkpoint_from(archive: &str, has_a_log_aside: bool) -> TestCluster {
     let (cluster, other) = (TestCluster::up("--servers 3 --shards 2 --mounts 0"), recorded(archive));
     cluster.kill(&cluster.layout.started_nodes());
     let [ours, theirs] = [&cluster, &other].map(|it| it.layout.disk(0).join("checkpoints/0"));
     fs::copy(theirs, ours).unwrap();
     has_a_log_aside.then(|| fs::create_dir(cluster.layout.disk(0).join("log.damaged")).unwrap());
     cluster.revive();
+    cluster
+}
+
+fn quick_check(cluster: &TestCluster) -> String {
     let report = String::from_utf8(cluster.command("fsck --quick").output().unwrap().stdout).unwrap();
     assert!(report.contains("Checked"), "{report}");
     report
@@ -197,14 +201,18 @@ fn check_beside_a_checkpoint_from(archive: &str, has_a_log_aside: bool) -> Strin
 #[test]
 fn another_clusters_checkpoint_of_an_old_format_replaces_no_shard() {
     for archive in ["6.tar.xz", "7.tar.xz"] {
-        let report = check_beside_a_checkpoint_from(archive, false);
-        assert!(report.starts_with("Checked 1 inodes"), "{report}");
+        let cluster = with_a_checkpoint_from(archive, false);
+        eventually("that disk's server has rejoined", || {
+            let report = quick_check(&cluster);
+            assert!(report.starts_with("Checked 1 inodes, 0 entries, 0 packs"), "{report}");
+            report.contains("and 6 replicas")
+        });
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue: no log can judge the checkpoint")]
 fn another_clusters_old_checkpoint_replaces_no_shard_beside_a_damaged_log() {
-    let report = check_beside_a_checkpoint_from("7.tar.xz", true);
+    let report = quick_check(&with_a_checkpoint_from("7.tar.xz", true));
     assert!(report.starts_with("Checked 1 inodes"), "known issue: no log can judge the checkpoint");
 }
