@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Job, LogWrite, Machine, Role};
 
-use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
+use crate::disk::{self, Checkpoints, DiskError, FULL_DISK_PAUSE, Log, LogWriter};
 use crate::inbox::{Event, Inbox};
 
 const CROWDING_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica that has stopped saves no checkpoint, and its rotten entry must not let the log fill the disk.
+const ROT_PATIENCE: Duration = Duration::from_secs(300);
 /// An idle shard keeps its checkpoint for good, so that is read back now and then, while the state is there to replace it.
 const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
@@ -128,7 +130,7 @@ pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<I
         let status = shard.status.lock();
         (status.role != Role::Loading).then_some(status.log_bytes)
     };
-    let mut has_garbage = true;
+    let (mut has_garbage, mut rotten_since) = (true, None);
     loop {
         let is_trimmed = match trims.recv_timeout(CROWDING_INTERVAL) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -137,11 +139,25 @@ pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<I
         has_garbage |= is_trimmed;
         let live = shards.iter().map(live_bytes).sum::<Option<u64>>();
         let is_short = shards.iter().any(|shard| shard.status.lock().is_disk_short);
-        if has_garbage && live.is_some_and(|live| log.is_cramped(live)) {
+        let outcome = if has_garbage && live.is_some_and(|live| log.is_cramped(live)) {
             has_garbage = false;
-            log.compact().unwrap_or_else(|error| error.stop());
+            log.compact()
         } else if is_trimmed || live.is_some_and(|live| log.is_crowded(live, is_short)) {
-            log.purge().unwrap_or_else(|error| error.stop());
+            log.purge()
+        } else {
+            continue;
+        };
+        match outcome {
+            Ok(()) => rotten_since = None,
+            Err(DiskError::Rotten(_))
+                if rotten_since.get_or_insert_with(Instant::now).elapsed() < ROT_PATIENCE =>
+            {
+                for shard in log.rotten_shards() {
+                    tracing::error!(%shard, "a log entry is damaged; a checkpoint will replace it");
+                    shards[usize::from(shard.0)].answer(Event::Closure(Box::new(|it| it.on_log_damaged())));
+                }
+            }
+            Err(error) => error.stop(),
         }
     }
 }

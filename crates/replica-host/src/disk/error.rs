@@ -11,6 +11,9 @@ pub enum DiskError {
     Io { path: PathBuf, error: io::Error },
     #[error("{path}: {error}")]
     Log { path: PathBuf, error: Box<raft_engine::Error> },
+    /// The log is still of use, and is rid of the entry once that is trimmed.
+    #[error("{0} has a damaged entry that can't be moved")]
+    Rotten(PathBuf),
     #[error("{0} is in use by another server process")]
     InUse(PathBuf),
     #[error("{path} belongs to {found}, not to {expected}")]

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use deputy_proto::{ShardId, decode, encode};
 use deputy_replica::{Entry, HardState, LogWrite, Payload, Position, contain};
 use parking_lot::RwLock;
+use raft_engine::Error::Corruption;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::{Entry as Record, EntryType};
 
@@ -110,8 +111,11 @@ impl Log {
             && files::usage(&self.0.path) > (2 * live_bytes).max(LEAST_FREE_BYTES / 4)
     }
 
-    /// Moves all that is live to new files, and deletes the old. Writers wait meanwhile. After an error nothing more is written.
+    /// Moves all that is live to new files, and deletes the old. Writers wait meanwhile. After an error other than `Rotten`, nothing more is written.
     pub(crate) fn compact(&self) -> Result<(), DiskError> {
+        if !self.rotten_shards().is_empty() {
+            return Err(DiskError::Rotten(self.0.path.clone()));
+        }
         let (_no_reads, mut is_broken) = (self.0.reading.write(), self.0.appending.write());
         // The engine panics if the disk fails here.
         let outcome = contain(|| {
@@ -126,7 +130,22 @@ impl Log {
     /// few entries of one shard only at the tenth purge that finds them in the way.
     pub(crate) fn purge(&self) -> Result<(), DiskError> {
         let _no_reads = self.0.reading.write();
-        self.0.engine.purge_expired_files().map(drop).at(&self.0.path)
+        match self.0.engine.purge_expired_files() {
+            // Only a read fails so. The engine has synced its deletions by then, and frees no file that is still needed.
+            Err(Corruption(_)) => Err(DiskError::Rotten(self.0.path.clone())),
+            outcome => outcome.map(drop).at(&self.0.path),
+        }
+    }
+
+    /// Those with an entry that fails its checksum. It reads all.
+    pub(crate) fn rotten_shards(&self) -> Vec<ShardId> {
+        let (engine, _no_purge) = (&self.0.engine, self.0.reading.read());
+        let is_rotten = |&group: &u64| {
+            (engine.first_index(group).unwrap_or(1)..=engine.last_index(group).unwrap_or(0))
+                .any(|index| matches!(engine.get_entry::<RaftEntries>(group, index), Err(Corruption(_))))
+        };
+        let groups = engine.raft_groups().into_iter().filter(|&group| group != SCRATCH_GROUP);
+        groups.filter(is_rotten).map(|group| ShardId((group % GENERATION) as u16)).collect()
     }
 }
 

@@ -245,6 +245,50 @@ fn an_idle_shard_pins_no_dead_files_on_a_disk_that_is_near_its_limit() {
     hosts.until("the first file is gone", |_| !first.exists());
 }
 
+/// Flips a bit in an entry of idle shard 1 on running server 0, and loads shard 0 until that file is gone.
+fn outlives_a_rotten_entry(hosts: &mut Hosts) {
+    hosts.form();
+    hosts.save_one(1);
+    // It is current again only when its disk has the entry.
+    hosts.stop(0);
+    hosts.start(0);
+    hosts.settle();
+    assert_eq!(hosts.status(0, 1).checkpoint_index, 0);
+    let first = log_files(&hosts.dir(0)).remove(0);
+    let (bytes, file) = (fs::read(&first).unwrap(), fs::File::options().write(true).open(&first).unwrap());
+    for at in (0..used_len(&bytes)).step_by(hosts.padding * 3 / 4).skip(1) {
+        file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    }
+    drop(file);
+
+    hosts.until("the rotten file is gone", |hosts| {
+        hosts.save(0, 8);
+        hosts.settle();
+        !first.exists()
+    });
+    hosts.until("a checkpoint has replaced the entry", |hosts| hosts.status(0, 1).checkpoint_index > 0);
+    hosts.stop(0);
+    hosts.start(0);
+    hosts.settle();
+    assert!(!hosts.dir(0).join("log.damaged").exists());
+    (0..3).for_each(|number| hosts.stop(number));
+}
+
+#[test]
+fn a_server_outlives_a_rotten_entry_that_a_purge_meets() {
+    let mut hosts = Hosts::new();
+    (hosts.padding, hosts.limits.checkpoint_after_bytes) = (100_000, 64 << 20);
+    outlives_a_rotten_entry(&mut hosts);
+}
+
+#[test]
+fn a_server_outlives_a_rotten_entry_on_a_nearly_full_disk() {
+    let mut hosts = Hosts::new();
+    let _disk = Tmpfs::mount(hosts.dir(0), "80m");
+    (hosts.padding, hosts.limits.checkpoint_after_bytes) = (100_000, 4 << 20);
+    outlives_a_rotten_entry(&mut hosts);
+}
+
 #[test]
 fn servers_that_were_started_blank_can_be_formed_in_turn() {
     let mut hosts = Hosts::new();

@@ -142,6 +142,20 @@ impl Hosts {
         });
     }
 
+    /// Unlike `save`, it submits few more while the disks are slow.
+    pub(crate) fn save_one(&mut self, shard: usize) {
+        let confirmed = |hosts: &Hosts| hosts.wiring.confirmed[shard].lock().unwrap().len();
+        self.settle();
+        let (before, mut submit_at) = (confirmed(self), Instant::now());
+        self.until("a number is saved", |hosts| {
+            if submit_at <= Instant::now() {
+                (hosts.serial, submit_at) = (hosts.serial + 1, Instant::now() + Duration::from_secs(5));
+                hosts.handles(shard).for_each(|handle| handle.submit(hosts.serial - 1..hosts.serial, 0));
+            }
+            confirmed(hosts) > before
+        });
+    }
+
     /// Waits until every running replica is well, and holds the same numbers, the confirmed ones among them.
     pub(crate) fn settle(&mut self) {
         for shard in 0..SHARDS {

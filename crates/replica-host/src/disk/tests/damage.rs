@@ -7,14 +7,17 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use deputy_proto::ShardId;
 use raft_engine::Engine;
 use tempfile::TempDir;
 
 use super::crashes::watch_for_crashes;
 use super::power_cut::{Disk, Image};
-use super::workload::{BUSY, IDLE, Workload, assert_usable, files, load, newest, open};
+use super::workload::{BUSY, IDLE, Workload, apart, assert_usable, files, load, newest, open};
+use crate::disk::error::DiskError;
 use crate::disk::files::drop_from_cache;
 use crate::disk::layout::Queue;
+use crate::disk::log::Log;
 use crate::disk::log_files::LogFiles;
 use crate::disk::steps::WATCHER;
 use crate::disk::tmpfs::Tmpfs;
@@ -157,18 +160,27 @@ fn nothing_is_appended_behind_a_write_that_is_only_in_the_page_cache() {
     assert_usable(&disk.0, workload);
 }
 
-/// A purge that fails stops the server.
+/// Meanwhile the busy shard's log is trimmed and cleared, and none of that may be forgotten.
 #[test]
-#[should_panic(expected = "known issue: a purge fails at a damaged entry")]
-fn a_purge_gets_past_an_idle_shards_entry_that_has_rotted() {
-    let disk = tempfile::tempdir().unwrap();
-    let (log, mut workload) = (open(disk.path()).unwrap(), Workload::default());
-    workload.write(&log, 0).unwrap();
-    let path = newest(disk.path(), Queue::Append).path;
-    let flipped = [!fs::read(&path).unwrap()[200]];
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&flipped, 200).unwrap();
-    for turn in 1..40 {
-        workload.write(&log, turn).unwrap();
-        log.purge().expect("known issue: a purge fails at a damaged entry");
+fn a_purge_gets_past_an_idle_shards_entry_that_has_rotted_once_that_is_trimmed() {
+    for purge in [Log::purge, Log::compact] {
+        let (disk, mut workload) = (tempfile::tempdir().unwrap(), Workload::default());
+        apart(|| {
+            let log = open(disk.path()).unwrap();
+            workload.write(&log, 0).unwrap();
+            let path = newest(disk.path(), Queue::Append).path;
+            writable(&path).write_all_at(&[!fs::read(&path).unwrap()[200]], 200).unwrap();
+            for turn in 1..40 {
+                workload.write(&log, turn).unwrap();
+                assert!(matches!(purge(&log), Ok(()) | Err(DiskError::Rotten(_))));
+            }
+            let idle = ShardId(IDLE as u16);
+            assert!(purge(&log).is_err());
+            assert_eq!(log.rotten_shards(), [idle]);
+
+            workload.trim_first(&log, IDLE).and_then(|()| purge(&log)).unwrap();
+            assert!(!path.exists());
+        });
+        assert_usable(disk.path(), workload);
     }
 }

@@ -76,6 +76,14 @@ impl Workload {
         (shard, LogWrite { state, clear, entries: vec![entry], trim, ..LogWrite::default() })
     }
 
+    pub(super) fn trim_first(&mut self, log: &Log, shard: usize) -> Result<(), DiskError> {
+        let (state, entries) = &mut self.attempted[shard];
+        let (state, trim) = (state.clone(), Some(entries.remove(0).position.index));
+        log.writer(ShardId(shard as u16)).write(vec![LogWrite { state, trim, ..LogWrite::default() }])?;
+        self.confirmed = self.attempted.clone();
+        Ok(())
+    }
+
     pub(super) fn write_and_purge(&mut self, log: &Log, turns: u64) {
         for turn in 0..turns {
             self.write(log, turn).and_then(|()| log.purge()).unwrap();
