@@ -16,8 +16,13 @@ A replica with an uncommitted tail takes no entries of a new override until a re
 
 **Cost.** One more exchange of reports after an override.
 
-**What is left** is part of [the marks' window](bug-restored-disks-go-back-in-time.md). A shard confirms a batch only after a later entry, and each disk that has that entry knows the batch to be committed.
-So the server must have died between those two entries, every disk with the second must be lost, and no mark may show the loss. Disks and store are then just as after a leader's death, when nothing was confirmed.
-`a_passed_over_disk_keeps_its_tail_though_no_mark_…` is expected to fail. Marks name only the latest override that lost something, so the same goes for a server that was away through two.
+## If no mark shows the loss
 
-To copy the tail to a file was not built. It is of no use without the state before it, so each dead leader that returns after an override would have to keep a whole copy of its shards.
+A shard confirms a batch only after a later entry, and each disk that has that entry knows the batch to be committed. If the server died between those two entries, every disk with the second is lost,
+and no mark shows the loss, then disks and store are just as after a leader's death, when nothing was confirmed. Marks name only the latest override that lost something, so the same goes for a server that was away through two.
+
+**Fix.** The report that shows such a cut has the host copy the shard to `passed-over/`, before the replica gets another message. A tail is of no use without the state before it, so the copy is a disk with checkpoint and log. If the copy fails, the replica stands aside.
+
+**Tests.** `replica-host: overrides::*`. One goes back to the copy by a second override.
+
+**Cost.** Each leader that dies under load and returns after an override keeps a copy of that shard until an operator removes it. Its replica answers nothing while it copies.

@@ -8,8 +8,9 @@ use std::thread::JoinHandle;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Config, Limits, Machine};
+use parking_lot::Mutex;
 
-use crate::disk::{self, Checkpoints, DiskError, Identity};
+use crate::disk::{self, Checkpoints, Copier, DiskError, Identity};
 use crate::handle::Handle;
 use crate::inbox::Inbox;
 use crate::runner::Runner;
@@ -33,6 +34,7 @@ impl<M: Machine> Host<M> {
         mut sink: impl FnMut(ShardId) -> Box<dyn Sink<M>>,
     ) -> Result<Host<M>, DiskError> {
         let log = disk::open(dir, identity)?;
+        let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity, log: log.clone() }));
         let (trimmed, trims) = mpsc::sync_channel(1);
         let inboxes: Vec<_> =
             (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
@@ -47,7 +49,7 @@ impl<M: Machine> Host<M> {
             let config =
                 Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
             let (runner, machine_config) =
-                (Runner::new(inbox.clone(), workers, sink(shard)), machine_config(shard));
+                (Runner::new(inbox.clone(), workers, copier.clone(), sink(shard)), machine_config(shard));
             host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
             host.handles.push(Handle { inbox });
         }

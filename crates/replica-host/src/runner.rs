@@ -4,10 +4,12 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deputy_proto::Instant;
-use deputy_replica::{Action, Config, Machine, Replica, Status, Stored, Waiting};
+use deputy_proto::{Instant, ServerId};
+use deputy_replica::{Action, Config, Machine, PeerMessage, Replica, Status, Stored, Waiting};
+use parking_lot::Mutex;
 
 use crate::clock::now;
+use crate::disk::Copier;
 use crate::inbox::{Closure, Delivery, Event, Inbox};
 use crate::sink::Sink;
 use crate::workers::Workers;
@@ -18,12 +20,19 @@ const MAX_DEFERRED_CLOSURES: usize = 1024;
 pub(crate) struct Runner<M: Machine> {
     inbox: Arc<Inbox<M>>,
     workers: Workers<M>,
+    /// Shards take turns, so that no two count on the same room.
+    copier: Arc<Mutex<Copier>>,
     sink: Box<dyn Sink<M>>,
 }
 
 impl<M: Machine> Runner<M> {
-    pub(crate) fn new(inbox: Arc<Inbox<M>>, workers: Workers<M>, sink: Box<dyn Sink<M>>) -> Runner<M> {
-        Runner { inbox, workers, sink }
+    pub(crate) fn new(
+        inbox: Arc<Inbox<M>>,
+        workers: Workers<M>,
+        copier: Arc<Mutex<Copier>>,
+        sink: Box<dyn Sink<M>>,
+    ) -> Runner<M> {
+        Runner { inbox, workers, copier, sink }
     }
 
     pub(crate) fn run(mut self, config: Config, machine_config: M::Config) {
@@ -75,7 +84,7 @@ impl<M: Machine> Runner<M> {
         for event in delivery.events {
             match event {
                 Event::Input(input) => replica.machine_mut().on_input(now, input),
-                Event::Message(from, message) => replica.on_message(from, message),
+                Event::Message(from, message) => self.on_message(replica, from, message),
                 Event::PeerLost(server) => replica.on_peer_lost(server),
                 Event::PeerCongested(server) => replica.on_peer_congested(server),
                 Event::Closure(closure) => closure(replica),
@@ -85,6 +94,23 @@ impl<M: Machine> Runner<M> {
             }
         }
         self.feed(replica.machine_mut(), delivery.requests, delivery.has_made_room);
+    }
+
+    fn on_message(&self, replica: &mut Replica<M>, from: ServerId, message: PeerMessage) {
+        let before = replica.tail_passed_over_by();
+        replica.on_message(from, message);
+        if replica.tail_passed_over_by() != before {
+            let status @ Status { shard, .. } = replica.status();
+            match self.copier.lock().copy(&status) {
+                Ok(copy) => {
+                    tracing::warn!(%shard, copy = %copy.display(), "an override has passed over the end of the log")
+                }
+                Err(error) => {
+                    tracing::error!(%shard, %error, "cannot copy what an override has passed over; a restart tries again");
+                    replica.on_copying_aside_failed();
+                }
+            }
+        }
     }
 
     fn feed(&mut self, machine: &mut M, requests: Vec<Vec<M::Input>>, has_made_room: bool) {
@@ -130,8 +156,7 @@ impl<M: Machine> Runner<M> {
             }
         }
         if old.membership != *membership {
-            let numbers =
-                |servers: &[deputy_proto::ServerId]| servers.iter().map(|id| id.0).collect::<Vec<_>>();
+            let numbers = |servers: &[ServerId]| servers.iter().map(|id| id.0).collect::<Vec<_>>();
             let (voters, learners) = (numbers(&membership.voters), numbers(&membership.learners));
             tracing::info!(%shard, ?voters, ?learners, placement = ?numbers(&membership.placement), "members");
         }

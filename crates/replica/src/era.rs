@@ -140,11 +140,11 @@ pub(crate) fn given_up_at(position: Position, cuts: &[Cut]) -> Option<&Cut> {
     next.filter(|cut| position.index > cut.kept.index || position.term > cut.kept.term)
 }
 
-/// Whether the override numbered `setback`, which is known to have given up something, has gone on without the entry at `last`.
+/// The number of the override that has gone on without the entry at `last`.
 /// That may then have been committed, though its holder never heard so.
-pub(crate) fn may_have_given_up(last: Position, cuts: &[Cut], setback: u64) -> bool {
-    setback > overrides(last.term)
-        && given_up_at(last, cuts).is_some_and(|cut| last > cut.kept && overrides(cut.era) == setback)
+pub(crate) fn override_without(last: Position, cuts: &[Cut]) -> Option<u64> {
+    let cut = given_up_at(last, cuts).filter(|cut| last > cut.kept)?;
+    Some(overrides(cut.era)).filter(|&number| number > overrides(last.term))
 }
 
 /// Whether two histories have begun the same era from different entries.

@@ -29,6 +29,8 @@ pub(super) const LEAST_FREE_BYTES: u64 = RESERVE_BYTES / 2;
 pub(super) const FILE_BYTES: u64 = 32 << 20;
 /// The engine purges only a log of more files than this.
 const UNPURGED_FILES: u64 = 4;
+/// So much of a log is copied at a time.
+const COPIED_BYTES: u64 = 4 << 20;
 const STATE_KEY: &[u8] = b"standing";
 /// A group number is a shard's number, plus this for each time that its log was cleared.
 const GENERATION: u64 = 1 << 16;
@@ -259,6 +261,27 @@ impl LogReader {
     pub(super) fn read(&self, first: u64, last: u64) -> Result<Vec<Entry>, DiskError> {
         let group = self.log.group(self.shard).unwrap_or(self.shard.0.into());
         (first..=last).map(|index| self.entry(group, index)).collect()
+    }
+
+    /// Writes the hard state, and all entries from `first` on, to another log.
+    pub(super) fn copy(&self, first: u64, to: &Log) -> Result<(), DiskError> {
+        let Some(group) = self.log.group(self.shard) else { return Ok(()) };
+        let (engine, mut writer) = (&self.log.0.engine, to.writer(self.shard));
+        let state = hard_state(engine, group).unwrap_or_default();
+        let mut write =
+            |entries| writer.write(vec![LogWrite { state: state.clone(), entries, ..LogWrite::default() }]);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in first.max(engine.first_index(group).unwrap_or(1))..=engine.last_index(group).unwrap_or(0)
+        {
+            let entry = self.entry(group, index)?;
+            bytes += entry.bytes();
+            entries.push(entry);
+            if bytes >= COPIED_BYTES {
+                write(std::mem::take(&mut entries))?;
+                bytes = 0;
+            }
+        }
+        write(entries)
     }
 
     fn entry(&self, group: u64, index: u64) -> Result<Entry, DiskError> {

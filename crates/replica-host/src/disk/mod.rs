@@ -5,6 +5,7 @@
 //! log/                  every shard's log and hard state, in one raft-engine
 //! log.damaged[.N]/      logs that were found damaged, as they were; only an operator removes them
 //! checkpoints/N         shard N's checkpoint; beside it N.new while it is replaced, N.incoming while fetched
+//! passed-over/N-T-I/    shard N up to entry I of term T, which an override went on without; only an operator removes it
 //! ```
 //!
 //! Damage is reported and then treated as absence: the start-up rule covers both. A failed sync stops the
@@ -20,6 +21,7 @@ mod inspection;
 mod layout;
 mod log;
 mod log_files;
+mod passed_over;
 mod patient;
 mod placed;
 mod salvage;
@@ -40,6 +42,7 @@ pub(crate) use self::checkpoints::Checkpoints;
 pub use self::error::DiskError;
 pub use self::identity::Identity;
 pub(crate) use self::log::{Log, LogReader, LogWriter};
+pub(crate) use self::passed_over::Copier;
 pub(crate) use self::patient::FULL_DISK_PAUSE;
 
 /// The bytes that logs and checkpoints take on the disk in `dir`, as far as they can be read.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, RwLock, mpsc};
 use std::time::{Duration, Instant};
 
 use deputy_proto::{ServerId, ShardId, decode, encode};
-use deputy_replica::{Limits, PeerMessage, Role, Status};
+use deputy_replica::{Limits, PeerMessage, Replica, Role, Status};
 use deputy_replica_host::{DiskError, Handle, Host, Identity, Sink, format};
 use tempfile::TempDir;
 
@@ -128,6 +128,41 @@ impl Hosts {
 
     pub(crate) fn status(&self, number: usize, shard: usize) -> Status {
         self.hosts[number].as_ref().unwrap().handles()[shard].status()
+    }
+
+    /// Runs `work` on a server's replica of shard 0. `None` if that server is stopped.
+    pub(crate) fn ask<T: Send + 'static>(
+        &self,
+        number: usize,
+        work: impl FnOnce(&mut Replica<Ledger>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, answer) = mpsc::channel();
+        self.hosts[number].as_ref()?.handles()[0].with(move |replica| drop(sender.send(work(replica))));
+        Some(answer.recv().unwrap())
+    }
+
+    /// Stops all just as the `leader` of shard 0 has logged a number that nobody else has, and returns that.
+    pub(crate) fn stop_with_a_tail(&mut self, leader: usize) -> u64 {
+        self.until("only the leader has the entry", |hosts| {
+            hosts.until("it leads", |hosts| hosts.status(leader, 0).role == Role::Leader);
+            hosts.settle();
+            hosts.serial += 1;
+            let (wiring, value) = (hosts.wiring.clone(), hosts.serial - 1);
+            let before = hosts.ask(leader, move |replica| {
+                *wiring.handles.write().unwrap() = Default::default();
+                // Earlier numbers may still wait, and only a few are logged without a majority.
+                replica.machine_mut().waiting.push_front(value);
+                replica.is_leading().then(|| replica.status().last())
+            });
+            let ends = [0, 1, 2].map(|number| hosts.ask(number, |replica| replica.status().last()));
+            (0..3).for_each(|number| hosts.stop(number));
+            let is_staged = (0..3).all(|number| (ends[number] > before.flatten()) == (number == leader));
+            if !is_staged {
+                (0..3).for_each(|number| hosts.start(number));
+            }
+            is_staged
+        });
+        self.serial - 1
     }
 
     /// Has `shard` confirm at least `count` more numbers.

@@ -4,4 +4,5 @@ mod disks;
 mod hosts;
 #[path = "../../../replica/tests/protocol/ledger.rs"]
 mod ledger;
+mod overrides;
 mod tmpfs;

@@ -445,13 +445,13 @@ fn a_disk_that_was_passed_over_is_not_replaced_by_a_checkpoint() {
 
 /// Server 2 has a saved entry that it does not know to be committed, and an override gives that up. Returns whether it keeps
 /// the entry when it is back, after so many `later` ones. It may have been running all the while, out of everybody's reach.
-fn keeps_its_tail(is_marked: bool, later: usize, was_running: bool) -> bool {
+fn keeps_its_tail(later: usize, was_running: bool) -> bool {
     let mut cluster = Cluster::of(3);
     let old = back_up(&mut cluster, &[0, 1]);
     let kept = cluster.status(0).last_index;
     cluster.crash(1);
     cluster.save(1);
-    is_marked.then(|| cluster.write_marks());
+    cluster.write_marks();
     let process = cluster.servers[2].replica.take();
     restore(&mut cluster, &old);
     cluster.go_on_with(&[0, 1]);
@@ -471,15 +471,8 @@ fn keeps_its_tail(is_marked: bool, later: usize, was_running: bool) -> bool {
 #[test]
 fn a_disk_that_was_passed_over_keeps_saved_entries_that_it_did_not_know_to_be_committed() {
     for later in [0, 3000] {
-        assert!(keeps_its_tail(true, later, false) && keeps_its_tail(true, later, true));
+        assert!(keeps_its_tail(later, false) && keeps_its_tail(later, true));
     }
-}
-
-/// Disks and store are just as if a leader had died before it could send that entry to the others.
-#[test]
-#[should_panic(expected = "known issue: a passed-over tail")]
-fn a_passed_over_disk_keeps_its_tail_though_no_mark_shows_the_loss() {
-    assert!(keeps_its_tail(false, 0, false), "known issue: a passed-over tail");
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub(crate) struct Ledger {
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
-    waiting: VecDeque<u64>,
+    pub waiting: VecDeque<u64>,
     proposed: VecDeque<u64>,
     confirmed: VecDeque<u64>,
 }
