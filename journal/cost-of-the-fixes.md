@@ -129,17 +129,18 @@ The farm's extra round trips probably come from `syncfs` giving back its names i
 
 ## Since 2a979389
 
-The store lease, stamps and twins, reading back, doubts about pages, and the looks at callers and their ancestors, all together. Old and new in turn, three times each, on a 32-core virtual machine that ran nothing else.
+The store lease, stamps and twins, reading back, signatures, doubts about pages, and the looks at callers and their ancestors, all together. Old and new in turn, three times each, on a 32-core virtual machine that ran nothing else.
 
     scripts/bench-case farm --sessions 4000 --seconds 20 --files 2000
     RUNS=1 scripts/bench-worker target/release/deputy job
 
-| | 2a979389 | d67abbcf |
+| | 2a979389 | c8cefcdc |
 |---|---|---|
-| Farm with contents, saved a second | 301,000; 292,000; 433,000 | 261,000; 396,000; 437,000 |
-| Its `syncfs` p99, s | 3.7; 5.1; 2.7 | 5.9; 2.7; 3.2 |
-| `tar x` and `syncfs` of 10,000 files, s | 5.7; 4.9; 5.1 | 5.8; 4.9; 5.1 |
-| `rm -rf` and `syncfs`, s | 1.6; 1.1; 1.1 | 1.6; 1.1; 1.2 |
-| Processor time that the host withheld, s | 48; 114; 1 | 102; 0; 2 |
+| Farm with contents, saved a second | 325,000; 347,000; 369,000 | 384,000; 349,000; 381,000 |
+| `tar x` and `syncfs` of 10,000 files, s | 5.8; 6.2; 5.7 | 6.3; 5.9; 5.8 |
+| `rm -rf` and `syncfs`, s | 1.38; 1.37; 1.34 | 1.47; 1.48; 1.46 |
+| Processor time that the host withheld, s | 20; 72; 41 | 16; 24; 18 |
 
-The farm's rate follows the last row, and not the build, so these runs show no cost. They could hide one of a tenth. The store was a directory, so they leave out the reading back of writes to S3. Evictions were not recorded.
+`rm -rf` takes 7% longer. The farm and `tar` show no cost, but the host withheld more from the older build, so they could hide one of a tenth. The store was a directory, so they leave out the reading back of writes to S3. Evictions were not recorded.
+
+An earlier series on another machine had 301,000, 292,000 and 433,000 for 2a979389, and 261,000, 396,000 and 437,000 for d67abbcf. There `tar` and `rm -rf` were level.
