@@ -19,3 +19,5 @@ They are then unsaved work like any other. If the session lives, nobody can have
 
 **What is left.** The write-back still waits if another mount has taken the right, if a lock of this mount's may have been lost, or for room while the store is away. Nor is a program seen whose descriptor another process, or a thread that has ended, has opened.
 `doubts::an_msync_that_waits_for_the_servers_can_be_killed` shows the first, and is expected to fail.
+
+**A write behind a fault (open).** A tester of the mount could not kill half of its appenders while the servers were away, if another program was loading the file's last page. The fault has that page locked, and waits for a lease. `a_write_to_a_page_that_a_fault_waits_for…` stages it. No fix was tried: to fail the fill would give the reader `SIGBUS`.

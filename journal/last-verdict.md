@@ -1,5 +1,7 @@
 # The verdict on the last entry
 
+The doubt that is chosen here [has since been removed](bug-new-build-doubts-every-replica.md).
+
 **Problem,** found by reading. Each entry carries a digest of the leader's verdicts on *earlier* entries ([log-of-decisions.md](log-of-decisions.md)), and a batch is confirmed as soon as its own
 entry is applied. Say that the leader confirms one and dies, and its successor is a build that refuses it. That one's digest is then the standard. If every server was upgraded, the batch is gone and nobody
 objects; if not, the replica that is right is the one that stops. The simulator shows it with the planted bug `RefuseRemovals`: a file whose removal was synced is back.

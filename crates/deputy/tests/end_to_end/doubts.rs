@@ -269,6 +269,37 @@ fn a_killed_programs_store_is_a_loud_loss_if_its_mount_is_evicted_and_covers_no_
     assert!(seen == "Sld\n" || syncfs(&cluster.mount(0)).is_err(), "{seen}");
 }
 
+/// The kernel drops the page before it sends the write, and no signal ends its wait for that page's lock.
+#[test]
+#[should_panic(expected = "known issue: a write behind a fault can't be killed")]
+fn a_write_to_a_page_that_a_fault_waits_for_can_be_killed() {
+    let cluster = TestCluster::up("--mounts 1 --shards 1");
+    bash(&cluster.mount(0), "echo old >f; sync -f .");
+    let mut writer = start(&cluster.mount(0), "exec 3>>f; echo; read -r || :; echo more >&3", "true");
+    let mapping = Mapping::new(&File::open(cluster.mount(0).join("f")).unwrap(), ProtFlags::READ).unwrap();
+    cluster.servers().into_iter().for_each(|server| cluster.pause_every_thread(server));
+    // The lease ends meanwhile.
+    thread::sleep(Duration::from_secs(3));
+    let has_ended = thread::scope(|scope| {
+        let bytes = mapping.bytes();
+        scope.spawn(|| std::hint::black_box(bytes[0]));
+        eventually("the fault waits", || has_thread_in("self", &["filemap_fault"]));
+        drop(writer.stdin.take());
+        let stack = format!("/proc/{}/stack", writer.id());
+        eventually("the write waits", || {
+            fs::read_to_string(&stack).unwrap().contains("fuse_file_write_iter")
+        });
+        writer.kill().unwrap();
+        // Any other call ends within 1.25 s.
+        thread::sleep(Duration::from_secs(3));
+        let has_ended = writer.try_wait().unwrap().is_some();
+        cluster.resume(&cluster.servers());
+        has_ended
+    });
+    writer.wait().unwrap();
+    assert!(has_ended, "known issue: a write behind a fault can't be killed");
+}
+
 /// The write-back needs a right that another mount has taken. No signal ends the kernel's wait for that page.
 #[test]
 #[should_panic(expected = "known issue: msync can't be killed")]

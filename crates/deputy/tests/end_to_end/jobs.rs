@@ -30,7 +30,7 @@ fn job(dir: &Path, script: &str) -> Command {
 }
 
 /// Runs `script` in a mount namespace of its own, in the cluster's directory. `$0` is the program.
-fn on_another_machine(cluster: &TestCluster, script: &str) -> String {
+pub(crate) fn on_another_machine(cluster: &TestCluster, script: &str) -> String {
     let mut unshare = Command::new("unshare");
     unshare.args(["--mount", "bash", "-euo", "pipefail", "-c", script, DEPUTY]);
     succeed(unshare.current_dir(cluster.layout.root()))

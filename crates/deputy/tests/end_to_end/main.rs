@@ -58,6 +58,7 @@ mod stress;
 mod subdir;
 mod syncfs;
 mod terminal_jobs;
+mod threads;
 mod times;
 mod tools;
 mod tree;

@@ -63,3 +63,20 @@ fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
         "known issue: mv deletes packs that it has not copied"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a mount saves into an overlay")]
+fn a_mount_below_an_overlay_on_the_store_confirms_nothing_that_others_cannot_read() {
+    let script = r#"
+        mkdir changes below; mount -t tmpfs none changes; mkdir changes/{upper,work}; touch below.log
+        mount -t overlay -o lowerdir=store,upperdir=changes/upper,workdir=changes/work none store
+        "$0" mount below --cluster cluster.toml 2>below.log &
+        trap 'kill $!; wait' EXIT
+        until grep -q 'mounted path' below.log; do kill -0 $!; sleep 0.05; done
+        echo data >below/f; sync below/f; echo synced"#;
+    let cluster = crate::loss::cluster_with("true");
+    assert_eq!(crate::jobs::on_another_machine(&cluster, script), "synced\n");
+    let read = std::fs::read(cluster.mount(1).join("f")).map_err(|error| error.raw_os_error());
+    assert_ne!(read, Err(Some(nix::libc::EIO)), "known issue: a mount saves into an overlay");
+    assert_eq!(read.unwrap(), b"data\n");
+}
