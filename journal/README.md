@@ -134,7 +134,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A chrooted process outlived its killed job](bug-chrooted-process-outlives-its-job.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
-- [Without a policy on the bucket, a client can change shared packs and marks (open)](bug-client-writes-under-shared.md)
+- [Without a policy on the bucket, a client could change shared packs and marks](bug-client-writes-under-shared.md)
 - [Two mounts that rearranged directories hung each other](bug-climbs-wait-for-each-other.md)
 - [W6: `close` succeeded on a write that the mount knew was lost](bug-close-succeeds-on-a-lost-write.md)
 - [A read gave `EIO` if its descriptor was closed meanwhile](bug-closed-descriptor-fails-a-read.md)
@@ -297,7 +297,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
 - [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
-- [Five seeds beyond the usual range fail (open)](bug-oracle-false-alarms.md)
+- [Seeds beyond the usual range failed](bug-oracle-false-alarms.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bug-outer-job-kills-an-inner-daemon.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
 - [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)
@@ -312,7 +312,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [The packs of a disk that was kept aside were collected](bug-packs-of-a-passed-over-disk.md)
 - [A panic in applying an entry ended every server](bug-panic-in-applying-ends-the-server.md)
 - [A large answer's parts keep others waiting (open)](bug-parts-keep-others-waiting.md)
-- [A disk that an override has passed over drops its last half second (open)](bug-passed-over-disk-drops-its-tail.md)
+- [A disk that an override had passed over dropped the end of its log](bug-passed-over-disk-drops-its-tail.md)
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [A plain append gave `EBUSY`](bug-plain-append-gives-ebusy.md)
@@ -340,12 +340,13 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A mount that had been replaced lost work in silence](bug-replaced-mount-loses-work-in-silence.md)
 - [Replicas that differed went on serving](bug-replicas-that-differ-serve.md)
 - [Restored disks took a shard back in time (L4)](bug-restored-disks-go-back-in-time.md)
+- [After a restore from snapshots, one missed disk stopped every shard for good](bug-restored-servers-vouch-for-a-missed-disk.md)
 - [A returning server took more than its memory](bug-returning-server-overruns-its-memory.md)
 - [A server took the right store for an old copy](bug-right-store-passes-for-a-copy.md)
 - [Root's `fallocate` took a setuid bit](bug-roots-fallocate-drops-setuid.md)
 - [Mounts kept a newer roster after a restore, and hung](bug-roster-outlives-a-restore.md)
 - [A roster shut out the servers that an override needed](bug-rosters-ignore-overrides.md)
-- [A damaged log entry stops its server when a purge moves it (open)](bug-rotten-entry-stops-a-purge.md)
+- [A damaged log entry stopped its server when a purge moved it](bug-rotten-entry-stops-a-purge.md)
 - [The watch on a long route ended before the answer could come](bug-route-watch-ends-early.md)
 - [With more than three servers, a mount could circle between two](bug-search-for-a-leader-circles.md)
 - [A batch that bounced twice stalled its stream](bug-second-bounce-stalls-a-stream.md)
