@@ -11,6 +11,8 @@ To compare the store's inode at each start would fail or hang jobs while the sto
 
 **Test.** `jobs::a_job_starts_below_an_overlay_on_the_store_only_if…`
 
+A tester of that fix passed it with an overlay on only the cluster's own directory. The check now looks there: `no_job_starts_below_an_overlay_on_its_clusters_part…`.
+
 **Cost.** None where no overlay is mounted. Elsewhere a store that hangs delays a job's start by 2 s.
 
-**What is left.** `deputy mount` has no other mount to compare with. Below such an overlay it too saves into that.
+**What is left.** `deputy mount` has no other mount to compare with. Below such an overlay it too saves into that. So does a job, by reading, if the overlay covers only one shard's directory.

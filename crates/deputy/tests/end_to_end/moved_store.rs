@@ -80,3 +80,12 @@ fn a_mount_below_an_overlay_on_the_store_confirms_nothing_that_others_cannot_rea
     assert_ne!(read, Err(Some(nix::libc::EIO)), "known issue: a mount saves into an overlay");
     assert_eq!(read.unwrap(), b"data\n");
 }
+
+#[test]
+fn no_job_starts_below_an_overlay_on_its_clusters_part_of_the_store() {
+    let script = r#"
+        mkdir changes; mount -t tmpfs none changes; mkdir changes/{upper,work}; part=$(echo store/*)
+        mount -t overlay -o lowerdir=$part,upperdir=changes/upper,workdir=changes/work none $part
+        "$0" run mnt0 -- true 2>said || echo $?; grep -c 'an overlay covers' said"#;
+    assert_eq!(crate::jobs::on_another_machine(&crate::loss::cluster_with("true"), script), "125\n1\n");
+}

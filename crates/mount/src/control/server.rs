@@ -131,7 +131,7 @@ impl Server {
             }
             Request::ShowOverlay => {
                 ensure!(is_owner, "only root or the mount's owner may ask where its store is");
-                Ok(to_value(overlay::above(&self.profile.store)?)?)
+                Ok(to_value(overlay::above(&self.profile.store, self.profile.cluster)?)?)
             }
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");

@@ -58,7 +58,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let is_nested = control::ask(&args.existing, &Request::IsForJob)?;
     let cluster = options.cluster.load()?;
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
-    if let own @ Some(_) = overlay::above(&cluster.resolved_store())? {
+    if let own @ Some(_) = overlay::above(&cluster.resolved_store(), cluster.id)? {
         ensure!(
             own == control::ask(&args.existing, &Request::ShowOverlay)?,
             "an overlay covers the object store here, so nobody else would find what the job saves"
