@@ -11,3 +11,5 @@
 **Test.** `sim: bulk::a_directory_that_fits_in_no_cache…`
 
 **Cost.** A mount's cache can stay over its limit by one directory. A program that pauses for ten seconds is slow again, until it lists the directory anew.
+
+**Left.** The spared directory still counts towards the cache's excess, so all else is released each time. Leaving its weight out is yet to be tried.

@@ -1,9 +1,7 @@
 # Mapped pages on a hidden node
 
-**This was built apart, and is not in the product.** It is on the branch `hidden`, at 27dac0fa, with the tests that are named here.
-It mends the loss: a tester lost none of the reads of which the product lost 3 in 31. But that tester also found seven regressions, and [some remain](#what-is-left). Three of those take only plain use or an eviction: old bytes from `sendfile` after a store, old bytes on a mount that is cut off, and a loss though all was saved.
-
-Not tried: to choose passthrough for each inode, only when its first opener can store. Files that are only read, or only written, would then keep today's path and today's cost.
+**This was built apart, and is not in the product.** It is on the branch `hidden`, at c256b5b8, with the tests that are named here.
+It mends the loss: a tester lost none of the reads of which the product lost 3 in 31. But that tester also found seven regressions, and some remain that narrow promises. The plainest is old bytes from `sendfile` after a store.
 
 ## The problem
 
@@ -49,8 +47,9 @@ Instead it is 2^63 - 1 bytes long, and the daemon refuses to fill a page beyond 
 
 **This mount's changes are patched in.** `FUSE_NOTIFY_STORE` could put the bytes there, but gives no order with write-backs on their way. A `pwrite` to the hidden node does. Whole pages that are cut off or punched are dropped, as on ext4.
 
-**Pages are kept** while the file is reserved under a lease, or once any of them has been written back. When the lease ends, the others go, unless stores are waiting. A read makes its page dirty when it takes hold, so before any other drop the daemon asks for write-backs.
-After an eviction it reserves the file again. If that is refused, or another mount has changed a kept page, it declares a loss and drops them. Readers' pages that were kept go before the reservation does.
+**Pages are kept** while the file is reserved under a lease, or stores to it are waiting. A read makes its page dirty when it takes hold, so before any drop the daemon asks for write-backs.
+When the lease ends, pages with saved stores go under watch, as below. The daemon has a digest of each as it was last written back or patched, and keeps any that differs.
+If some are kept, it reserves the file again after an eviction. If that is refused, or another mount has changed a kept page, it declares a loss and drops them. Readers' pages that were kept go before the reservation does.
 
 **The gap between that decision and the drop** can't be closed, since no request comes with a store. But the page is then written back as it goes. To declare a loss for that would punish plain stores, which are saved.
 So the daemon splices the page into a pipe, and each sync compares it with what was written back. Only a read can have changed it.
@@ -87,8 +86,9 @@ These are rough. An earlier series, against an older build, had 444 and 560 for 
 
 - Mounts without passthrough keep the old path, and the bug.
 - On 7.3, `sendfile` and `splice` can miss a store that is not yet written back, for some 5 ms after an earlier one of that page. A loop of the two got old bytes 498 times of 500. A cached page is used with no request, and one that is being filled can't be dropped.
-- A mount that is cut off keeps the pages that it has stored to, and all of a file with new stores, so loads can give old bytes. That ends in a declared loss, even if every store was saved and no read was under way.
-  Left to try: drop those too, and watch them as in the gap. That takes a hash of each page as it was written back, and keeps them all in memory until the file is closed.
+- A mount that is cut off keeps all of a file with unsaved stores, and the saved pages that it has no room to watch: beyond 64 MiB of a file, or 256 pipes of 1 MiB in all.
+  Watched pages stay in memory until their file is closed, so each end of a lease uses room up. Each sync of the file hashes them all.
+- A direct read that outlasts the lease is a declared loss, even with no eviction. While stored pages were kept, it was saved.
 - Passthrough forbids `FOPEN_KEEP_CACHE`, so each `open` drops the visible node's pages. It waits for any that `sendfile` or `posix_fadvise` is reading, and no signal ends that.
 - `MADV_REMOVE` is refused. It was served for a while, but takes only the hidden inode's lock: in 472 of 1,870 races a write's patch landed after the hole.
 - The kernel no longer counts a closed, mapped descriptor as a writer, so that mount can run the file or take a lease meanwhile, and `IN_CLOSE_WRITE` comes before its stores.
@@ -96,3 +96,22 @@ These are rough. An earlier series, against an older build, had 444 and 560 for 
 - Before 6.16 a page is written back from a copy, and may be gone before the daemon can take hold of it. A first store and its `msync` that both fall into the gap are then a needless loss. That was read, not seen.
 - A drop that is under way can meet a page that was reclaimed or dropped, filled anew and then taken hold of, all before it gets there. That page is not watched. That too was read, not seen.
 - The simulator's kernel has no passthrough, so only real mounts test this path.
+
+## What that does to the promises
+
+| Left | The promise that it narrows | A cure |
+|---|---|---|
+| Old bytes from kept pages | Faults cost only time; a reader's mapping shows every mount's writes | For room: more pipes, or letting go of pages once no read can have them. Beside unsaved stores: drop around the dirty pages. Neither was tried |
+| A loss though all was saved, beyond that room | Faults cost only time; an eviction loses only what was unsaved | The same |
+| A read that outlasts the lease is a loss | No call fails while servers are dead. Without passthrough that read is lost in silence | Write the watched page back, if nothing has changed those bytes since. Not tried |
+| `sendfile` misses a store | `sendfile` and `splice` give fresh bytes; POSIX holds on one mount | See below |
+| `open` waits behind `sendfile` | A call that waits can be killed | Only for files that don't pass through |
+| `MADV_REMOVE`, private pages, closed writers | POSIX holds on one mount | None is known |
+| Each `open` is slower | None | See below |
+
+**`sendfile`.** Neither a store nor the use of a cached page sends a request, so the store has to be stopped while a copy exists. Two ways were thought of, and neither was tried.
+The daemon could dirty the hidden page and hold its write-back until the copy has gone, which stalls stores for those 5 ms. Or it could drop the hidden page under watch, which makes a direct read beside a `sendfile` a loss.
+
+**Passthrough only if a file's first opener can store** was written, and left out. Of 98 tests, 87 passed, three hung, and eight were cut short or not run.
+The three set the hidden connection's `max_background` to zero, and count on a reader's release there to start it again. A reader no longer gets there. That is the likely cause, and was not checked.
+It has a price: a file that is first opened only to read or to write keeps the silent loss until all have closed it, and an overwritten library gives `read` old bytes again.

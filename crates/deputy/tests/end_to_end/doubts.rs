@@ -283,7 +283,7 @@ fn a_write_to_a_page_that_a_fault_waits_for_can_be_killed() {
     let has_ended = thread::scope(|scope| {
         let bytes = mapping.bytes();
         scope.spawn(|| std::hint::black_box(bytes[0]));
-        eventually("the fault waits", || has_thread_in("self", &["filemap_fault"]));
+        eventually("the fault waits", || has_thread_in("self", &["filemap_fault", "folio_wait"]));
         drop(writer.stdin.take());
         let stack = format!("/proc/{}/stack", writer.id());
         eventually("the write waits", || {
