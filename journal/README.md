@@ -203,12 +203,13 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A guest of `make test` stalled](bug-guest-stalls-in-boot.md)
 - [The guide's backup and restore could destroy saved data](bug-guide-backup-destroys-data.md)
 - [Half of a rename outlived `fsck --repair`](bug-half-a-rename-outlives-the-repair.md)
-- [A hang-up ended a mount under `nohup`](bug-hang-up-ends-a-mount-under-nohup.md)
 - [A handback passed batches that were sent again](bug-handback-passes-a-repeated-batch.md)
+- [A hang-up ended a mount under `nohup`](bug-hang-up-ends-a-mount-under-nohup.md)
 - [An override just after a restart ended all sessions](bug-hasty-override-ends-sessions.md)
 - [A hidden append landed in another mount's hole](bug-hidden-append-lands-in-a-hole.md)
 - [After an override, newly synced files gave EIO (L7)](bug-holes-are-shared-after-an-override.md)
 - [A directory of millions of names has its shard change leader again and again](bug-huge-directory-changes-leaders.md)
+- [A huge directory emptied its mount's cache](bug-huge-directory-empties-the-cache.md)
 - [A shard with one huge directory could write no checkpoint](bug-huge-directory-gets-no-checkpoint.md)
 - [`rm -rf` of five million entries took hours](bug-huge-directory-leaves-the-cache.md)
 - [A listing that fits in no reply never ends](bug-huge-listing-never-ends.md)
@@ -276,7 +277,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A mount could exit before it had recorded its last loss](bug-mount-exits-before-its-last-loss.md)
 - [A mount with no session was not told that an override had given up its work](bug-mount-without-a-session-misses-an-override.md)
 - [Two mounts showed different times for one quiet directory](bug-mounts-disagree-on-a-directorys-time.md)
-- [Calls on a file with a mapped store can't be killed while the servers are away (open)](bug-msync-cannot-be-killed.md)
+- [Calls on a file with a mapped store could not be killed while the servers were away (half open)](bug-msync-cannot-be-killed.md)
 - [On old kernels `munmap` returns before its stores have arrived (half open)](bug-munmap-does-not-wait.md)
 - [`munmap` undid an mtime that was set after the last store](bug-munmap-undoes-a-set-mtime.md)
 - [`mv` of the store to another disk loses synced files (open)](bug-mv-of-the-store.md)
@@ -296,8 +297,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
-- [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
 - [Seeds beyond the usual range failed](bug-oracle-false-alarms.md)
+- [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bug-outer-job-kills-an-inner-daemon.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
 - [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)

@@ -9,6 +9,16 @@
 **A cure was built, and taken out again.** It is whole at 0b01ed14. The manual promises that the command shares the terminal and the process group of `deputy run`, and this cure ends both. By the cause above, no cure keeps that promise. So it waits for a decision to give the promise up. A tester also found four regressions in it, and `kill -STOP %1` never came to work.
 `a_terminal_that_a_job_hands_to_another_process…` is expected to fail. The rest describes the cure.
 
+## Cures that would keep the promise
+
+These were thought through, and not built.
+
+| Idea | Why it fails |
+|---|---|
+| Refuse to send the descriptor | A filter can't see into `sendmsg`. And a process of that user outside can take it with `pidfd_getfd` |
+| A pseudo-terminal for the standard streams alone, in the same process group | The group's controlling terminal is still root's. Any `/dev/tty` opens it, and a process outside can pass in a directory that has one |
+| Hang up at the job's end, if anybody else still holds the terminal | A descriptor that lies unread in a socket shows in no process. And it would end root's login for a job that had only used a shared `ssh` connection |
+
 ## The cure
 
 The job gets a pseudo-terminal, which hangs up at its end (`mount/src/job/terminal`). The filter stays, for any further terminal that root passes on purpose.

@@ -1,6 +1,6 @@
 # Mapped pages on a hidden node
 
-**This was built apart, and is not in the product.** It is on the branch `hidden`, at c256b5b8, with the tests that are named here.
+**This was built apart, and is not in the product.** Its code, with the tests that are named here, was on a branch that has not been kept.
 It mends the loss: a tester lost none of the reads of which the product lost 3 in 31. But that tester also found seven regressions, and some remain that narrow promises. The plainest is old bytes from `sendfile` after a store.
 
 ## The problem

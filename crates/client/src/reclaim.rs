@@ -30,6 +30,8 @@ const LARGE_DIR_IDLE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Reclaimer {
     due: Instant,
+    /// The large directory that stayed when the cache was last full.
+    spared: Option<Ino>,
 }
 
 impl Reclaimer {
@@ -50,7 +52,7 @@ impl Reclaimer {
             }
             wb.cache.forget_finished(now);
             release_idle_orphans(wb);
-            shrink_cache(wb);
+            shrink_cache(wb, &mut self.spared);
         }
         self.set_timer(wb.rt);
     }
@@ -132,17 +134,21 @@ fn release_idle_orphans(wb: &mut Writeback<'_>) {
 }
 
 /// Releases the least recently used nodes, if the cache is over its limit.
-fn shrink_cache(wb: &mut Writeback<'_>) {
-    let mut excess = wb.cache.excess_weight();
-    if excess == 0 {
+fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Option<Ino>) {
+    let may_stay = |wb: &Writeback<'_>, dir| {
+        let is_in_use = |node: &Node| wb.rt.now().since(node.used_at()) < LARGE_DIR_IDLE;
+        wb.cache.get(dir).is_some_and(|node| node.weight() > LARGE_DIR && is_in_use(node))
+    };
+    *spared = spared.filter(|&dir| may_stay(wb, dir));
+    if wb.cache.excess_weight(*spared) == 0 {
         return;
     }
     probe::reached("shrank the cache");
     let by_age = Vec::from_iter(wb.cache.least_recently_used());
-    let spared = by_age.iter().copied().rfind(|&ino| wb.cache[ino].weight() > LARGE_DIR);
-    let spared = spared.filter(|&dir| wb.rt.now().since(wb.cache[dir].used_at()) < LARGE_DIR_IDLE);
+    *spared = by_age.iter().copied().rfind(|&dir| may_stay(wb, dir));
+    let mut excess = wb.cache.excess_weight(*spared);
     for ino in by_age {
-        if excess > 0 && Some(ino) != spared && may_release(wb, ino) {
+        if excess > 0 && Some(ino) != *spared && may_release(wb, ino) {
             let shard = wb.cache[ino].home();
             excess = excess.saturating_sub(wb.cache[ino].weight());
             wb.release(ino);
@@ -154,7 +160,7 @@ fn shrink_cache(wb: &mut Writeback<'_>) {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Mode, Seq, Span};
+    use deputy_proto::{Grant, Mode, Seq, Span};
 
     use super::*;
     use crate::fixtures::*;
@@ -174,5 +180,25 @@ mod tests {
         assert_eq!([held_at(wb, 1000), held_at(wb, 2000)], [Some(2), Some(1)]);
         wb.rt.waiters_mut().remove(Ticket::default());
         assert_eq!(held_at(wb, 3000), None);
+    }
+
+    #[test]
+    fn a_directory_that_is_larger_than_the_cache_leaves_half_of_it_to_others_while_in_use() {
+        let names = Vec::from_iter((0..2 * LARGE_DIR).map(|it| format!("{it:08}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let config = crate::Config { cache_items: 80, ..config() };
+        let mut rig = Rig::holding_with(config, dir_grant(Mode::Read, Span::Whole, &names));
+        let (wb, mut reclaimer) = (&mut rig.writeback(), Reclaimer::default());
+        let mut after_reading = |files: std::ops::Range<u64>, millis| {
+            wb.rt.set_now(at(millis));
+            for ino in files.map(Ino) {
+                wb.cache.install(wb.rt, SHARD, Seq(0), Grant { ino, ..file_grant(Mode::Read) });
+            }
+            reclaimer.on_timer(wb, &mut Prefixes::default());
+            (wb.cache.get(DIR).is_some(), (10..100).filter(|&it| wb.cache.get(Ino(it)).is_some()).count())
+        };
+        assert_eq!(after_reading(10..40, 1000), (true, 30));
+        assert_eq!(after_reading(40..100, 2000), (true, 30));
+        assert_eq!(after_reading(0..0, 11_000), (false, 30));
     }
 }

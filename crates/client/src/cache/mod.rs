@@ -245,12 +245,15 @@ impl Cache {
     }
 
     /// If the cache may be over its limit, returns how much weight to shed so that there is room for a while.
-    pub(crate) fn excess_weight(&mut self) -> usize {
-        if self.weight_at_most <= self.max_weight {
+    /// The directory `spared` takes at most half of the room, however large it is.
+    pub(crate) fn excess_weight(&mut self, spared: Option<Ino>) -> usize {
+        let spared = spared.map_or(0, |dir| self[dir].weight());
+        let limit = self.max_weight + spared.saturating_sub(self.max_weight / 2);
+        if self.weight_at_most <= limit {
             return 0;
         }
         self.recount();
-        self.weight_at_most.saturating_sub(self.max_weight - self.max_weight / 8)
+        self.weight_at_most.saturating_sub(limit - self.max_weight / 8)
     }
 
     /// Call after removing many nodes.
