@@ -4,6 +4,7 @@ mod attr;
 mod connection;
 mod device;
 mod device_number;
+mod dirty_limit;
 mod guardian;
 mod loop_device;
 mod mount_table;
@@ -16,6 +17,7 @@ pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount, remove_dead_mounts};
 pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
+pub(crate) use dirty_limit::DirtyLimit;
 pub(crate) use mount_table::{MountEntry, MountTable};
 pub(crate) use namespaces::{
     ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,

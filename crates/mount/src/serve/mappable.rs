@@ -1,6 +1,10 @@
 //! The open files that programs may have mapped for writing. The kernel releases one after its last write-back.
+//!
+//! When a lease ends, each file with a store takes a thread, which hides that page until it can be written back. So while there are
+//! many such files, the kernel is let have only few dirty pages.
 
 use std::collections::hash_map::Entry;
+use std::io;
 
 use deputy_client::Handle;
 use deputy_kernel_cache::NodeId;
@@ -8,7 +12,12 @@ use fuser::OpenFlags;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::kernel::{DeviceNumber, DirtyLimit};
 use crate::task::Task;
+
+/// The limit begins above so many files with pages, and ends at half as many.
+const MANY_FILES: usize = 256;
+const MAX_DIRTY_PAGES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct MappableFiles(Mutex<State>);
@@ -18,6 +27,9 @@ struct State {
     /// With each, the thread that has opened it.
     handles: FxHashMap<Handle, (NodeId, Task)>,
     files: FxHashMap<NodeId, Mappable>,
+    /// Those of `files` of which a page has been filled.
+    filled: FxHashSet<NodeId>,
+    dirty_limit: Option<io::Result<DirtyLimit>>,
 }
 
 #[derive(Default)]
@@ -34,6 +46,17 @@ impl MappableFiles {
         }
     }
 
+    /// Call before a read for pages is answered.
+    pub(super) fn filling(&self, node: NodeId, mount: DeviceNumber) {
+        let state = &mut *self.0.lock();
+        state.filled.extend(state.files.contains_key(&node).then_some(node));
+        if state.filled.len() > MANY_FILES && state.dirty_limit.is_none() {
+            state.dirty_limit = Some(DirtyLimit::set(mount, MAX_DIRTY_PAGES).inspect_err(|error| {
+                tracing::warn!(%error, "cannot limit dirty pages in /sys/class/bdi; each mapped file may take a thread");
+            }));
+        }
+    }
+
     pub(super) fn released(&self, handle: Handle) {
         let mut state = self.0.lock();
         if let Some(Entry::Occupied(mut file)) =
@@ -41,8 +64,12 @@ impl MappableFiles {
         {
             file.get_mut().handles -= 1;
             if file.get().handles == 0 {
-                file.remove();
+                let (node, _) = file.remove_entry();
+                state.filled.remove(&node);
             }
+        }
+        if state.filled.len() <= MANY_FILES / 2 {
+            state.dirty_limit = None;
         }
     }
 
