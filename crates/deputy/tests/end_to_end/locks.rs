@@ -107,7 +107,7 @@ fn random_sequences_of_every_kind_of_lock_get_the_answers_that_tmpfs_gives() {
 
 /// Whether a `flock` is free just after its last `close`, while the read-ahead that `read_ahead` starts can't end. The kernel
 /// does not say that a `close` is the last, and releases the file only after its reads.
-fn is_free_after_close(read_ahead: impl FnOnce(&File)) -> bool {
+fn is_free_after_close(read_ahead: impl FnOnce(File)) -> bool {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let [here, there] = shared_file(&cluster);
     let [holder, rival] = [&here, &here].map(|path| File::open(path).unwrap());
@@ -115,8 +115,7 @@ fn is_free_after_close(read_ahead: impl FnOnce(&File)) -> bool {
     // The writer has the file to itself now, so a read waits for it.
     fs::write(there, [1; 4]).unwrap();
     cluster.pause(&[Node::Mount(1)]);
-    read_ahead(&holder);
-    drop(holder);
+    read_ahead(holder);
     let outcome = rival.try_lock();
     cluster.resume(&[Node::Mount(1)]);
     rival.lock().unwrap();
@@ -132,7 +131,7 @@ fn read_ahead(file: &File) {
 
 #[test]
 fn a_flock_ends_at_its_last_close_though_the_file_is_being_read_ahead() {
-    assert!(is_free_after_close(read_ahead));
+    assert!(is_free_after_close(|file| read_ahead(&file)));
 }
 
 /// If it went on, the mount would take pages for fresh that the kernel has had from a later read, and may have had for long.
@@ -154,10 +153,58 @@ fn read_ahead_that_a_close_has_failed_does_not_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: late release")]
 fn a_flock_ends_at_its_last_close_though_another_thread_has_the_file_read_ahead() {
-    let by_another = |file: &File| thread::scope(|scope| drop(scope.spawn(|| read_ahead(file))));
-    assert!(is_free_after_close(by_another), "known issue: late release");
+    let by_another = |file: File| thread::scope(|scope| scope.spawn(|| read_ahead(&file)).join().unwrap());
+    assert!(is_free_after_close(by_another));
+}
+
+#[test]
+fn a_flock_ends_with_its_last_mapping_though_the_file_is_being_read_ahead() {
+    assert!(is_free_after_close(|file| {
+        let mapping = Mapping::view(&file);
+        drop(file);
+        mapping.read_ahead();
+    }));
+}
+
+#[test]
+fn a_flock_that_only_a_live_threads_read_ahead_keeps_refuses_no_other_mount() {
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
+    let [here, there] = shared_file(&cluster);
+    let [holder, rival] = [here, cluster.mount(2).join("dir/lock")].map(|path| File::open(path).unwrap());
+    holder.lock().unwrap();
+    let mapping = Mapping::view(&holder);
+    fs::write(there, [1; 4]).unwrap();
+    cluster.pause(&[Node::Mount(1)]);
+    drop(holder);
+    mapping.read_ahead();
+    eventually("the read waits", || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") == 1.0);
+    drop(mapping);
+    let outcome = rival.try_lock();
+    cluster.resume(&[Node::Mount(1)]);
+    outcome.unwrap();
+}
+
+/// The first `close` fails the fault's read-ahead. It then reads by itself, and would get `SIGBUS` if that kept failing.
+#[test]
+fn a_fault_outlasts_any_number_of_closes_of_its_locked_file() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let [here, there] = shared_file(&cluster);
+    let holder = File::open(here).unwrap();
+    holder.lock().unwrap();
+    let mapping = Mapping::view(&holder);
+    fs::write(there, [1; 4]).unwrap();
+    cluster.pause(&[Node::Mount(1)]);
+    let page = mapping.bytes();
+    thread::scope(|scope| {
+        let load = scope.spawn(|| page[0]);
+        for _ in 0..20 {
+            eventually("it waits", || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") == 1.0);
+            drop(holder.try_clone().unwrap());
+        }
+        cluster.resume(&[Node::Mount(1)]);
+        assert_eq!(load.join().unwrap(), 1);
+    });
 }
 
 /// The files are last held by mappings, since `munmap` does not wait for a stopped mount as `close` does.

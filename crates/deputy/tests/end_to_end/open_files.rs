@@ -68,6 +68,11 @@ impl Mapping {
         unsafe { self.0.add(offset).write_volatile(byte) }
     }
 
+    pub(crate) fn read_ahead(&self) {
+        // SAFETY: exactly the mapping.
+        unsafe { mm::madvise(self.0.cast(), 2 * PAGE, mm::Advice::WillNeed) }.unwrap();
+    }
+
     /// Reads it in, and keeps it from being reclaimed.
     pub(crate) fn lock_first_page(&self) {
         // SAFETY: within the mapping.

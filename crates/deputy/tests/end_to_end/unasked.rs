@@ -153,6 +153,45 @@ fn a_reservation_ends_with_a_program_that_is_killed_while_its_page_waits_for_the
     });
 }
 
+/// Whether another mount can write a file once `let_go` has ended its use here, while read-ahead can't end.
+fn is_unreserved_after(let_go: fn(File, &dyn Fn())) -> bool {
+    let cluster = cluster_with("true");
+    bash(&cluster.mount(1), "head -c 100000 /dev/urandom >f; sync f");
+    let open = |mount| File::options().read(true).write(true).open(cluster.mount(mount).join("f"));
+    let await_read = || {
+        eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
+        assert_eq!(open(1).unwrap_err().kind(), std::io::ErrorKind::ExecutableFileBusy);
+    };
+    let mut is_free = false;
+    without_store(&cluster, || {
+        let_go(open(0).unwrap(), &await_read);
+        // This follows any release.
+        fs::metadata(cluster.mount(0)).unwrap();
+        is_free = open(1).is_ok();
+    });
+    is_free
+}
+
+#[test]
+fn a_reservation_ends_at_the_last_close_though_read_ahead_waits_for_the_store() {
+    assert!(is_unreserved_after(|file, await_read| {
+        Mapping::view(&file).read_ahead();
+        await_read();
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known issue: read-ahead keeps a reservation")]
+fn a_reservation_ends_with_the_last_mapping_though_read_ahead_waits_for_the_store() {
+    let is_free = is_unreserved_after(|file, await_read| {
+        let mapping = Mapping::view(&file);
+        drop(file);
+        mapping.read_ahead();
+        await_read();
+    });
+    assert!(is_free, "known issue: read-ahead keeps a reservation");
+}
+
 /// For a larger one the kernel fails a `stat` that has no room for it.
 #[test]
 #[should_panic(expected = "known issue: wide inode numbers")]

@@ -126,9 +126,25 @@ impl Linux {
     pub(crate) fn check_lock(&self, check: LockCheck) {
         let host = self.mount.wait().host();
         run(async move {
+            host.read_ahead.contending(check.ino, Tid(0)).await;
             host.reader().catch_up().await;
             host.driver.check_lock(check);
         });
+    }
+
+    /// Makes a lock call again if it `has_met` a lock that only read-ahead may have kept.
+    pub(super) async fn past_read_ahead<T, F: Future<Output = T>>(
+        &self,
+        (ino, thread): (Ino, Tid),
+        call: impl Fn() -> F,
+        has_met: fn(&T) -> bool,
+    ) -> T {
+        let outcome = call().await;
+        if !has_met(&outcome) || !self.read_ahead.contending(ino, thread).await {
+            return outcome;
+        }
+        self.reader().catch_up().await;
+        call().await
     }
 
     pub(crate) fn device(&self) -> &Device {
