@@ -517,7 +517,6 @@ fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: syncfs breaks a lease")]
 fn syncfs_keeps_a_write_lease_whose_opener_has_ended() {
     const REOPEN: &str = "
 import threading, time
@@ -544,7 +543,7 @@ while thread.is_alive(): thread.join(0.01)
 assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').read() == bytes([48, 7])";
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let status = start_leaseholder(&cluster, &format!("{first}{SCRIPT}")).wait().unwrap();
-    assert_ne!(status.code(), Some(LEASE_IS_BROKEN), "known issue: syncfs breaks a lease");
+    assert_ne!(status.code(), Some(LEASE_IS_BROKEN), "syncfs has broken the lease");
     assert!(status.success(), "{status}");
 }
 

@@ -29,7 +29,7 @@ use super::overdue::Overdue;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, DeviceNumber, OwnCalls};
+use crate::kernel::{Device, OwnCalls, leased_files};
 use crate::placement::{Placement, become_real_time};
 use crate::task::Task;
 
@@ -170,16 +170,16 @@ impl Linux {
         thread: Tid,
     ) -> Result<()> {
         let written = pin!(async {
-            let openers = self.mappable_files.sole_openers(&nodes);
             let mount = self.own_calls().device_number();
-            let leased: FxHashSet<u64> = match openers.is_empty() {
-                true => FxHashSet::default(),
-                false => self.pool.unblock(move || leases_of(openers, mount)).await,
+            let leased = match self.mappable_files.may_have_lease(&nodes) {
+                // If that can't be told, an `open` does less harm than a drop.
+                true => self.pool.unblock(move || leased_files(mount)).await.unwrap_or_default(),
+                false => FxHashSet::default(),
             };
             for node in nodes {
                 let opened = self.unblock(move |channel| channel.own_calls.with_pages(node, call));
                 // A drop writes them back too, breaks no lease, and works wherever the mount is.
-                if leased.contains(&node.0) || opened.await.is_err() {
+                if leased.contains(&Ino(node.0)) || opened.await.is_err() {
                     self.drop_pages(node, 0..u64::MAX).await;
                 }
             }
@@ -198,17 +198,6 @@ impl Linux {
         let channel = Arc::clone(self.channel.wait());
         self.pool.unblock(move || work(&channel)).await.map_err(errno)
     }
-}
-
-/// Threads share their descriptors. A program may have any number, and must not hold up everybody's syncs.
-fn leases_of(threads: FxHashSet<Task>, mount: DeviceNumber) -> FxHashSet<u64> {
-    const MAX_THREADS: usize = 1024;
-    const MAX_DESCRIPTORS: usize = 2048;
-    let mut processes = FxHashSet::default();
-    let is_new = |thread: &Task| thread.belonging().is_some_and(|it| processes.insert(it.process));
-    let each_once = threads.into_iter().take(MAX_THREADS).filter(is_new);
-    let leases = each_once.flat_map(Task::leases).take(MAX_DESCRIPTORS).flatten();
-    leases.filter(|it| DeviceNumber::new(it.device[0], it.device[1]) == mount).map(|it| it.ino).collect()
 }
 
 /// Unlike `fsync` it takes no lock of the inode's.

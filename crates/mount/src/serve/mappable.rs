@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::kernel::{DeviceNumber, DirtyLimit};
-use crate::task::Task;
 
 /// The limit begins above so many files with pages, and ends at half as many.
 const MANY_FILES: usize = 256;
@@ -24,8 +23,7 @@ pub(super) struct MappableFiles(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// With each, the thread that has opened it.
-    handles: FxHashMap<Handle, (NodeId, Task)>,
+    handles: FxHashMap<Handle, NodeId>,
     files: FxHashMap<NodeId, Mappable>,
     /// Those of `files` of which a page has been filled.
     filled: FxHashSet<NodeId>,
@@ -38,10 +36,10 @@ struct Mappable {
 }
 
 impl MappableFiles {
-    pub(super) fn opened(&self, thread: Task, handle: Handle, node: NodeId, flags: OpenFlags) {
+    pub(super) fn opened(&self, handle: Handle, node: NodeId, flags: OpenFlags) {
         if flags.0 & libc::O_ACCMODE == libc::O_RDWR {
             let mut state = self.0.lock();
-            state.handles.insert(handle, (node, thread));
+            state.handles.insert(handle, node);
             state.files.entry(node).or_default().handles += 1;
         }
     }
@@ -59,8 +57,7 @@ impl MappableFiles {
 
     pub(super) fn released(&self, handle: Handle) {
         let mut state = self.0.lock();
-        if let Some(Entry::Occupied(mut file)) =
-            state.handles.remove(&handle).map(|it| state.files.entry(it.0))
+        if let Some(Entry::Occupied(mut file)) = state.handles.remove(&handle).map(|it| state.files.entry(it))
         {
             file.get_mut().handles -= 1;
             if file.get().handles == 0 {
@@ -73,11 +70,10 @@ impl MappableFiles {
         }
     }
 
-    /// Of those `nodes` that have one handle. No other can have a lease.
-    pub(super) fn sole_openers(&self, nodes: &FxHashSet<NodeId>) -> FxHashSet<Task> {
+    /// Whether one of `nodes` has a single handle. No other can have a lease.
+    pub(super) fn may_have_lease(&self, nodes: &FxHashSet<NodeId>) -> bool {
         let state = self.0.lock();
-        let is_sole = |node| nodes.contains(node) && state.files[node].handles == 1;
-        state.handles.values().filter(|(node, _)| is_sole(node)).map(|it| it.1).collect()
+        nodes.iter().any(|node| state.files.get(node).is_some_and(|it| it.handles == 1))
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {
