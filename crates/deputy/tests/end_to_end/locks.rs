@@ -185,12 +185,12 @@ fn a_flock_that_only_a_live_threads_read_ahead_keeps_refuses_no_other_mount() {
     outcome.unwrap();
 }
 
-/// The first `close` fails the fault's read-ahead. It then reads by itself, and would get `SIGBUS` if that kept failing.
+/// The first refusal fails the fault's read-ahead. It then reads by itself, and would get `SIGBUS` if that kept failing.
 #[test]
-fn a_fault_outlasts_any_number_of_closes_of_its_locked_file() {
+fn a_fault_outlasts_any_number_of_tries_at_its_files_lock() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let [here, there] = shared_file(&cluster);
-    let holder = File::open(here).unwrap();
+    let [holder, rival] = [&here, &here].map(|path| File::open(path).unwrap());
     holder.lock().unwrap();
     let mapping = Mapping::view(&holder);
     fs::write(there, [1; 4]).unwrap();
@@ -200,7 +200,7 @@ fn a_fault_outlasts_any_number_of_closes_of_its_locked_file() {
         let load = scope.spawn(|| page[0]);
         for _ in 0..20 {
             eventually("it waits", || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") == 1.0);
-            drop(holder.try_clone().unwrap());
+            assert!(matches!(rival.try_lock(), Err(TryLockError::WouldBlock)));
         }
         cluster.resume(&[Node::Mount(1)]);
         assert_eq!(load.join().unwrap(), 1);

@@ -139,18 +139,32 @@ fn a_mapping_on_a_stopped_mount_does_not_show_what_has_been_overwritten() {
 /// The kernel releases a file only after its reads.
 #[test]
 fn a_reservation_ends_with_a_program_that_is_killed_while_its_page_waits_for_the_store() {
-    const LOAD: &str = "import mmap, os; mmap.mmap(os.open('f', os.O_RDWR), 0)[0]";
+    assert!(is_unreserved_at_once_by_a_kill("pass"));
+}
+
+#[test]
+fn a_reservation_ends_soon_if_that_program_had_only_the_mapping_left() {
+    is_unreserved_at_once_by_a_kill("os.closerange(3, 99)");
+}
+
+fn is_unreserved_at_once_by_a_kill(before_load: &str) -> bool {
+    let load =
+        format!("import mmap, os; page = mmap.mmap(os.open('f', os.O_RDWR), 0); {before_load}; page[0]");
     let cluster = cluster_with("true");
     bash(&cluster.mount(1), "head -c 100000 /dev/urandom >f; sync f");
     let open = || File::options().write(true).open(cluster.mount(1).join("f")).map_err(|it| it.kind());
     without_store(&cluster, || {
         let mut python = std::process::Command::new("python3");
-        let mut program = python.args(["-c", LOAD]).current_dir(cluster.mount(0)).spawn().unwrap();
+        let mut program = python.args(["-c", &load]).current_dir(cluster.mount(0)).spawn().unwrap();
         eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
         assert_eq!(open().err(), Some(std::io::ErrorKind::ExecutableFileBusy));
         program.kill().and_then(|()| program.wait()).unwrap();
+        // This follows any release.
+        fs::metadata(cluster.mount(0)).unwrap();
+        let is_free = open().is_ok();
         eventually("the file is free", || open().is_ok());
-    });
+        is_free
+    })
 }
 
 /// Whether another mount can write a file once `let_go` has ended its use here, while read-ahead can't end.
@@ -162,14 +176,12 @@ fn is_unreserved_after(let_go: fn(File, &dyn Fn())) -> bool {
         eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
         assert_eq!(open(1).unwrap_err().kind(), std::io::ErrorKind::ExecutableFileBusy);
     };
-    let mut is_free = false;
     without_store(&cluster, || {
         let_go(open(0).unwrap(), &await_read);
         // This follows any release.
         fs::metadata(cluster.mount(0)).unwrap();
-        is_free = open(1).is_ok();
-    });
-    is_free
+        open(1).is_ok()
+    })
 }
 
 #[test]
