@@ -22,8 +22,12 @@ A mapping, `read` or `sendfile` that waits for such a page asks for it again, an
 **That fix left the read running** after its reply. It could later lift a shield, or mark bytes as fresh, for a page that the kernel had long had from another read. A write-back could then have undone a write, though none was seen to.
 Now the read is interrupted, and the `close` waits for its reply. `locks::read_ahead_that_a_close_has_failed_does_not_go_on` failed before.
 
-**Still open** if another thread started the read-ahead, the mount can't see the thread, or the kernel holds the read back behind 1,024 others: `…though_another_thread_has_the_file_read_ahead`.
-Such a read looks just like one that its thread waits for, and to fail that would give the program an error. Waiting for it in `close`, or turning off `FUSE_ASYNC_READ`, would have programs wait for the store where they now do not.
+**Another thread's read-ahead still kept the lock,** and so did any after a `munmap`, of which no request tells. Now a lock is refused, on any mount, only after the holder's mount has failed the file's read-ahead.
+Such a read looks just like one that its thread waits for, and to fail that would give the program an error. The thread's kernel stack tells them apart. One that has ended, or is seen to run on eight times, waits for none.
+To do this at each `close` was tried first, but then every `fork` and `exec` ended its parent's read-ahead.
+Tests: `locks::…though_another_thread_has_the_file_read_ahead`, `a_flock_ends_with_its_last_mapping…`, `a_flock_that_only_a_live_threads…` and `a_fault_outlasts_any_number_of_tries…`.
+
+The cost is that a rival's refused call ends the holder's read-ahead. A lock is still refused if the mount can't see the thread, that gets no processor for a second, or the kernel holds the read back behind 1,024 others.
 
 **Siblings, found later.** An unlock, which every `close` makes, could follow its owner's query and undo the grant. And a call that was made to ask again could leave its first grant at the shard.
 [One order for queries and unlocks](bug-refused-downgrade-loses-the-write-lock.md) mends both. `sim: locks::an_unlock_does_not_undo…`, `a_call_gets_its_lock_however_often…`, `a_process_that_is_killed_with_two_calls…`, `a_call_beside_a_close…`.

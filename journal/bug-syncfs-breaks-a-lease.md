@@ -14,7 +14,9 @@ It does the same if its `open` would have to wait. `/proc/locks` would miss none
 **A bug that the fix brought,** found by a tester. It read a process's descriptors once for each such thread, so 1,000 threads with 4,000 descriptors held up every `syncfs` for 62 s. Now it reads each process's once, and 2,048 in all.
 Test: `mapped_pages::syncfs_is_not_held_up_by_a_program_with_many_threads_and_descriptors`.
 
-**Cost.** Each `syncfs` reads one file in `/proc` for each of those descriptors. A leased file loses its cached pages.
+**It missed leases** if that thread had ended or passed the descriptor on, if only a mapping was left, or if the mount lacked `CAP_SYS_PTRACE`. So it reads `/proc/locks` after all, and no descriptor (`mount/src/kernel/file_leases.rs`).
+Test: `mapped_pages::syncfs_keeps_a_write_lease_whose_opener_has_ended`.
 
-**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, the descriptor is beyond that limit, or the mount lacks `CAP_SYS_PTRACE`. `it_keeps_one_whose_opener_has_ended` is expected to fail.
-Before 6.18 nothing has changed, and the test is expected to fail: there a drop does not wait for write-backs that are under way, and only `fsync` does.
+**Cost.** Those 30 ms, for a `syncfs` beside a mapped file that has one descriptor, and for setting such a file's mtime. A leased file loses its cached pages.
+
+**Still open.** The lease is broken, though with no wait, if it is taken after that look, or lies beyond the table's first megabyte. Each page of the table costs a walk from its start, so without that limit one user's locks could hold up all syncs.
