@@ -6,13 +6,20 @@
 
 **Cause.** A job's daemon finds the store in its caller's mount namespace. The overlay shows the marker and the newest marks from below, so it passes every check.
 
-**Fix.** A job that finds the store on an overlay starts only if the machine's mount finds it on the same one. To refuse all overlays would stop a cluster that lives in one container.
-To compare the store's inode at each start would fail or hang jobs while the store is away or being moved.
+**The first fix** had a job compare its overlay with that of the machine's mount. A tester passed it with an overlay on only the cluster's own directory. It did nothing for `deputy mount`, or for an overlay that came later. It is gone.
 
-**Test.** `jobs::a_job_starts_below_an_overlay_on_the_store_only_if…`
+**Fix.** No look from the mount's side can tell: an overlay, a mirror and a fresh copy all show what the servers wrote. So the mount writes a token, and a server looks for it (`packs/src/tokens.rs`).
+An upload counts only in the directory, by device and inode, where one was found. After three misses the mount relays its packs, and tries another token every 2 s. A server that can't tell says nothing, and after half a second all are asked.
+The first token is written in the background, so a store that is away or full stops no mount. An overlay on one shard's directory was refused already, as another file system.
 
-A tester of that fix passed it with an overlay on only the cluster's own directory. The check now looks there: `no_job_starts_below_an_overlay_on_its_clusters_part…`.
+| Other way | Why not |
+|---|---|
+| The server looks for each upload, or for the first | That adds a round trip to an upload for which a recall may wait. A mount that is 1.5 s away would be evicted |
+| In a directory too, the token is a try at the scratch pack | Built first. Each job's start then synced the store four times, and made shard 0's directory in the overlay if that was yet to come |
 
-**Cost.** None where no overlay is mounted. Elsewhere a store that hangs delays a job's start by 2 s.
+**Tests.** `moved_store::a_mount_that_starts_below_an_overlay…`, `a_mount_whose_store_is_covered…`, `a_job_below_an_overlay…`, and `packs: tokens::`.
 
-**What is left.** `deputy mount` has no other mount to compare with. Below such an overlay it too saves into that. So does a job, by reading, if the overlay covers only one shard's directory.
+**Cost.** Two new messages. With S3, each writable mount's start takes about eight more small requests, its own and a server's. Its first upload waits for those, and so for a server that can read the store. None of that was timed.
+
+**What is left,** by reading. Servers write no tokens, so one that is below an overlay shelves into that, and finds the tokens of mounts beside it. A bucket is proved only once.
+An overlay may remember that a pack was missing, and its mount then gets `EIO` for that.

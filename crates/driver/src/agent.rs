@@ -104,6 +104,7 @@ impl Agent {
             Stored::Hashed(hashed) => self.tell(|core| core.on_hashed(now, hashed)),
             Stored::Uploaded(pack) => self.tell(|core| core.on_uploaded(now, pack)),
             Stored::ToRelay(part) => self.tell(|core| core.relay(part)),
+            Stored::Token(..) => unreachable!("a driver sends those itself"),
             Stored::Fetched { id, attempt, index, result } => {
                 let Some(mut read) = self.reads.remove(&id) else { return };
                 let outcome = match read.fetched(attempt, index, result) {

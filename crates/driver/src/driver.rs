@@ -12,8 +12,8 @@ use deputy_client::{
     Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
-use deputy_packs::Packs;
-use deputy_proto::{Ino, Instant, LockCheck};
+use deputy_packs::{Lookers, Packs};
+use deputy_proto::{Ino, Instant, LockCheck, Reply, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
 use crate::agent::{Agent, CallResult, Notice, Output};
@@ -43,6 +43,10 @@ struct Shared {
 
 struct State {
     agent: Agent,
+    servers: Vec<ServerId>,
+    last_heard: Option<ServerId>,
+    /// For the first server that is heard to look for.
+    early_token: Option<u64>,
     waiting: FxHashMap<CallId, Callback>,
     stakes: Stakes,
     on_stakes: Box<dyn FnMut(Stakes) + Send>,
@@ -75,9 +79,15 @@ impl Driver {
         let mailbox = Mailbox::new(dialer.waker());
         let address = mailbox.address(CLIENT);
         packs.relay_through(move |part| address.post(Stored::ToRelay(part)));
+        let address = mailbox.address(CLIENT);
+        packs.show_tokens_through(move |token, lookers| address.post(Stored::Token(token, lookers)));
+        let servers = config.servers.clone();
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
         let state = State {
             agent,
+            servers,
+            last_heard: None,
+            early_token: None,
             waiting: FxHashMap::default(),
             stakes: Stakes::default(),
             on_stakes: Box::new(on_stakes),
@@ -285,15 +295,31 @@ impl State {
         }
     }
 
+    fn ask_for(&mut self, token: u64, lookers: Lookers, dialer: &mut Dialer) {
+        self.early_token = self.last_heard.is_none().then_some(token);
+        for &server in if lookers == Lookers::All { &self.servers } else { self.last_heard.as_slice() } {
+            dialer.send(CLIENT, server, ShardId(0), &Request::LookFor { token });
+        }
+    }
+
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
         let now = now();
         while let Some(event) = dialer.poll_event() {
+            if let DialEvent::Reply { server, .. } = event {
+                self.last_heard = Some(server);
+                self.early_token.take().inspect(|&token| self.ask_for(token, Lookers::One, dialer));
+            }
             match event {
+                DialEvent::Servers(ref servers) => self.servers.clone_from(servers),
+                DialEvent::Reply { reply: Reply::LookedFor { token, verdict }, .. } => {
+                    self.agent.packs().on_looked_for(token, verdict);
+                    continue;
+                }
                 DialEvent::Stamp(stamp) => self.agent.packs().expect_stamp(stamp),
-                DialEvent::Reply { reply: deputy_proto::Reply::Relayed { number, is_taken }, .. } => {
+                DialEvent::Reply { reply: Reply::Relayed { number, is_taken }, .. } => {
                     self.agent.packs().on_relayed(number, is_taken)
                 }
-                DialEvent::Reply { shard, reply: deputy_proto::Reply::Welcome { .. }, .. } => {
+                DialEvent::Reply { shard, reply: Reply::Welcome { .. }, .. } => {
                     self.agent.packs().on_welcomed(shard)
                 }
                 _ => {}
@@ -313,7 +339,10 @@ impl State {
             });
         }
         while let Some((_, answer)) = mailbox.take() {
-            self.agent.on_stored(now, answer);
+            match answer {
+                Stored::Token(token, lookers) => self.ask_for(token, lookers, dialer),
+                answer => self.agent.on_stored(now, answer),
+            }
         }
         self.agent.report_store_trouble(now.instant);
         if self.agent.core().deadline().is_some_and(|due| due <= now.instant) {

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use bytes::Bytes;
 use deputy_client::{CallId, Hashed};
 use deputy_net::{ClientKey, Waker};
-use deputy_packs::ReadError;
+use deputy_packs::{Lookers, ReadError};
 use deputy_proto::{PackId, RelayPart};
 
 use crate::read::Attempt;
@@ -17,6 +17,8 @@ pub(crate) enum Stored {
     Uploaded(PackId),
     /// The store refuses this upload.
     ToRelay(RelayPart),
+    /// It has been written, and is to be looked for.
+    Token(u64, Lookers),
     Fetched {
         id: CallId,
         attempt: Attempt,

@@ -19,7 +19,6 @@ mod metrics;
 mod new_servers;
 mod occupant;
 mod options;
-mod overlay;
 mod placement;
 mod serve;
 mod service;

@@ -103,6 +103,9 @@ impl Service {
             move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
+        if !setting.restrictions.read_only {
+            packs.show_a_token();
+        }
         let host = Linux::new(driver, slot, path, allows_stores)?;
         let mount = slot.get_or_init(|| Mount::new(host));
 
@@ -115,7 +118,6 @@ impl Service {
         let profile = Profile {
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
-            store: cluster.resolved_store(),
             options: options.made_absolute()?,
             is_for_job: setting.is_for_job,
         };

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! <cluster>/deputy-store                  the marker
+//! <cluster>/token-<random>                in a directory, a mount's token; in a bucket that is a try at a scratch pack
 //! <cluster>/<shard>/<session>-<batch>     a private pack
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
@@ -59,6 +60,10 @@ impl MaybeDamage {
         Some(error.get_ref()?.downcast_ref::<MaybeDamage>()?.bytes)
     }
 }
+
+/// Where a write went: the device and inode to which a directory's path led. A bucket's address is taken to have only one.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Location(pub(crate) u64, pub(crate) u64);
 
 /// Part of an object.
 pub(crate) struct Slice {

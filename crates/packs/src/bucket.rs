@@ -25,7 +25,7 @@ use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
 
 type Result<T> = std::io::Result<T>;
 
-/// For so long after the marker was missed, the address may still lead to another bucket now and then.
+/// For so long after the marker or a token was missed, the address may still lead to another bucket now and then.
 const DOUBTED_FOR: Duration = Duration::from_secs(600);
 /// What follows a key in the name of a copy of the marker.
 const PROOF: &str = ".proof";
@@ -38,7 +38,7 @@ pub(crate) struct Bucket {
     root: Path,
     /// After the latest upload.
     has_seen_marker: AtomicBool,
-    missed_marker_at: Mutex<Option<Instant>>,
+    doubted_at: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -51,7 +51,7 @@ impl Bucket {
             writer,
             root: cluster.into(),
             has_seen_marker: false.into(),
-            missed_marker_at: None.into(),
+            doubted_at: None.into(),
         })
     }
 
@@ -63,11 +63,19 @@ impl Bucket {
     pub(crate) async fn probe(&self) -> Result<()> {
         match self.service.head(&self.marker()).await {
             Err(Error::NotFound { .. }) => {
-                *self.missed_marker_at.lock() = Some(Instant::now());
+                self.doubt();
                 Err(std::io::Error::other(missing_marker(&self.root)))
             }
             found => Ok(found.map(drop)?),
         }
+    }
+
+    pub(crate) fn doubt(&self) {
+        *self.doubted_at.lock() = Some(Instant::now());
+    }
+
+    pub(crate) fn is_doubted(&self) -> bool {
+        self.doubted_at.lock().is_some_and(|at| at.elapsed() < DOUBTED_FOR)
     }
 
     /// Fails only if one is refused.
@@ -102,10 +110,9 @@ impl Bucket {
         let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
         probed?;
-        let is_doubted = self.missed_marker_at.lock().is_some_and(|at| at.elapsed() < DOUBTED_FOR);
         let error = match checked {
             // A full store must take tickets, and servers look for their last marks before each write.
-            Ok(()) if is_doubted && key.pack.shard != MARKS => return self.prove_place(key).await,
+            Ok(()) if self.is_doubted() && key.pack.shard != MARKS => return self.prove_place(key).await,
             Ok(()) => return Ok(()),
             Err(error) => error,
         };
@@ -143,6 +150,13 @@ impl Bucket {
         let check =
             |range: Range<u64>| async move { compare(parts, range.clone(), self.get(key, range).await?) };
         future::try_join_all(ranges.map(check)).await.map(drop)
+    }
+
+    pub(crate) async fn has(&self, key: Key) -> Result<bool> {
+        match self.service.head(&self.path(key)).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
     }
 
     pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>> {

@@ -16,7 +16,9 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named};
+use crate::backend::{
+    Location, MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named,
+};
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
 
@@ -24,6 +26,10 @@ const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// A pack has the bytes of files of any owner and mode, so only the user who runs the cluster may read it.
 const PRIVATE_DIR: u32 = 0o700;
 const PRIVATE_FILE: u32 = 0o600;
+const NEW_FILE: OFlags = OFlags::WRONLY.union(OFlags::CREATE).union(OFlags::EXCL).union(OFlags::CLOEXEC);
+const TOKEN_PREFIX: &str = "token-";
+/// An older token has been left by a mount that ended.
+const TOKEN_LIFE_SECONDS: i64 = 120;
 
 pub(crate) struct Directory {
     /// The cluster's own part of the store.
@@ -66,7 +72,7 @@ impl Directory {
     }
 
     /// On success the object is durable.
-    pub(crate) fn put(&self, key: Key, parts: &[Bytes]) -> io::Result<()> {
+    pub(crate) fn put(&self, key: Key, parts: &[Bytes]) -> io::Result<Location> {
         let (root, pack) = (self.open()?, key.pack);
         let is_new = make_dir(&root, &dir_name(pack.shard))?;
         // Whoever else made it may not have synced that yet.
@@ -86,9 +92,12 @@ impl Directory {
             dir.sync_all()?;
         }
         // A copy that has taken the store's place meanwhile may lack the pack.
-        let identity = |dir: File| dir.metadata().map(|dir| (dir.dev(), dir.ino()));
-        let is_in_place = identity(self.open()?)? == identity(root)?;
-        if is_in_place { Ok(()) } else { Err(io::Error::other("it was replaced during a write")) }
+        let location = location_of(&root)?;
+        if location == location_of(&self.open()?)? {
+            Ok(location)
+        } else {
+            Err(io::Error::other("it was replaced during a write"))
+        }
     }
 
     pub(crate) fn get(&self, key: Key, range: Range<u64>) -> io::Result<Option<Slice>> {
@@ -149,6 +158,35 @@ impl Directory {
         // A pack that comes back is deleted again, but a ticket would be spent twice.
         if shard == MARKS { dir.sync_all() } else { Ok(()) }
     }
+
+    /// It need not be durable. Old ones are deleted.
+    pub(crate) fn write_token(&self, token: u64) -> io::Result<Location> {
+        let root = self.open()?;
+        let file = File::from(openat(&root, token_name(token), NEW_FILE, Mode::from_raw_mode(PRIVATE_FILE))?);
+        let limit = file.metadata()?.mtime() - TOKEN_LIFE_SECONDS;
+        for name in names(&root)?.iter().filter(|name| name.starts_with(TOKEN_PREFIX)) {
+            if statat(&root, name, AtFlags::empty()).is_ok_and(|stat| stat.st_mtime < limit) {
+                _ = unlinkat(&root, name, AtFlags::empty());
+            }
+        }
+        location_of(&root)
+    }
+
+    pub(crate) fn has_token(&self, token: u64) -> io::Result<bool> {
+        Ok(unless_missing(statat(self.open()?, token_name(token), AtFlags::empty()))?.is_some())
+    }
+
+    pub(crate) fn delete_token(&self, token: u64) -> io::Result<()> {
+        Ok(unlinkat(self.open()?, token_name(token), AtFlags::empty())?)
+    }
+}
+
+fn token_name(token: u64) -> String {
+    format!("{TOKEN_PREFIX}{token:016x}")
+}
+
+fn location_of(root: &File) -> io::Result<Location> {
+    root.metadata().map(|root| Location(root.dev(), root.ino()))
 }
 
 fn list(dir: &File, shard: ShardId) -> io::Result<Listing> {
@@ -194,11 +232,10 @@ fn paths_in(parent: &File, name: &str) -> io::Result<Vec<String>> {
 
 /// Makes a whole, durable file called `name`.
 fn publish(dir: &File, name: &str, parts: &[Bytes]) -> io::Result<()> {
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut number = 1;
     let (mut file, temporary) = loop {
         let temporary = format!("{name}#{number}");
-        match openat(dir, &temporary, flags, Mode::from_raw_mode(PRIVATE_FILE)) {
+        match openat(dir, &temporary, NEW_FILE, Mode::from_raw_mode(PRIVATE_FILE)) {
             Err(Errno::EXIST) => number += 1,
             file => break (File::from(file?), temporary),
         }

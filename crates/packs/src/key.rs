@@ -18,7 +18,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use deputy_proto::{PackId, ShardId};
 
-use crate::backend::{dir_name, pack_name, pack_named};
+use crate::backend::{SCRATCH, dir_name, pack_name, pack_named};
 
 /// What follows a pack's name in that of the directory with its later tries.
 pub(crate) const TRIES: &str = ".tries";
@@ -110,6 +110,11 @@ impl NewKey {
     pub(crate) fn later(pack: PackId, known: &[Key]) -> NewKey {
         let highest = known.iter().map(|key| key.id).max().unwrap_or_default();
         NewKey(Key { pack, id: highest.successor(nonce()) })
+    }
+
+    /// That of a [token](crate::tokens), which is a nonce.
+    pub(crate) fn token(token: u64) -> NewKey {
+        NewKey(Key { pack: SCRATCH, id: TryId::FIRST.successor(token) })
     }
 
     pub(crate) fn key(&self) -> Key {

@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, Stamp};
+use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, Stamp, TokenVerdict};
 use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use lru::LruCache;
@@ -32,6 +32,7 @@ use crate::places::Places;
 use crate::relay::Relay;
 use crate::retry::Outage;
 use crate::store::Objects;
+use crate::tokens::{Lookers, Tokens};
 use crate::tries::Failure;
 use crate::upload::Encoded;
 
@@ -119,6 +120,7 @@ impl Packs {
             hedge: Hedge::new(),
             outage: Outage::default(),
             relay: Relay::new(),
+            tokens: OnceLock::new(),
             state,
         };
         Packs { inner: Arc::new(inner), store }
@@ -183,6 +185,20 @@ impl Packs {
     /// No answer will come for the parts that were sent to an earlier leader of `shard`, or on an earlier connection.
     pub fn on_welcomed(&self, shard: ShardId) {
         self.inner.relay.fail_unanswered(shard);
+    }
+
+    /// From now on uploads count only where a server has found a token, for which it is to `ask`. Elsewhere they are relayed.
+    pub fn show_tokens_through(&self, ask: impl Fn(u64, Lookers) + Send + Sync + 'static) {
+        self.inner.tokens.get_or_init(|| Arc::new(Tokens::new(self.inner.objects.clone(), Box::new(ask))));
+    }
+
+    /// Tries that in the background, so that the first upload need not wait for it.
+    pub fn show_a_token(&self) {
+        self.inner.tokens.get().inspect(|&tokens| drop(self.inner.runtime.spawn(tokens.clone().show())));
+    }
+
+    pub fn on_looked_for(&self, token: u64, verdict: TokenVerdict) {
+        self.inner.tokens.get().inspect(|tokens| tokens.on_answer(token, verdict));
     }
 
     /// Why some upload or fetch has been waiting for a while, if one has.
@@ -255,6 +271,7 @@ struct Inner {
     hedge: Hedge,
     outage: Outage,
     relay: Relay,
+    tokens: OnceLock<Arc<Tokens>>,
     state: Arc<Mutex<State>>,
 }
 
@@ -332,7 +349,8 @@ impl Inner {
             Some(found) => found,
             None => {
                 let new = if was_stored { NewKey::later(pack, &[]) } else { NewKey::first(pack) };
-                let (put, again) = (pin!(self.put(new, &parts)), pin!(self.put_again(pack, &parts, orders)));
+                let (put, again) =
+                    (pin!(self.put(new, &parts, orders)), pin!(self.put_again(pack, &parts, orders)));
                 let direct = select(put, again).map(|either| either.factor_first().0);
                 let relayed = pin!(self.put_through_a_server(pack, &parts, &orders.relay));
                 select(direct, relayed).await.factor_first().0
@@ -347,15 +365,18 @@ impl Inner {
         state.counters.uploaded_bytes += parts.len() as u64;
     }
 
-    async fn put(&self, mut new: NewKey, parts: &Parts) -> Encoded {
+    async fn put(&self, mut new: NewKey, parts: &Parts, orders: &Orders) -> Encoded {
         let (pack, mut wait) = (new.key().pack, self.outage.begin_wait());
         loop {
-            let mut result = match Encoded::put(&self.objects, new, parts).await {
+            let mut result = match Encoded::put(&self.objects, self.tokens.get(), new, parts).await {
                 Ok(stored) => return stored,
                 Err(error) => Err(error),
             };
             // Each try has to be encoded anew, so none is made while the store is away.
             while let Err(error) = result {
+                if self.tokens.get().is_some_and(|tokens| tokens.are_missed()) {
+                    orders.relay.notify_one();
+                }
                 self.state.lock().counters.retries += 1;
                 wait.pause_after(error).await;
                 result = self.objects.probe().await;
@@ -371,7 +392,8 @@ impl Inner {
             let (turn, began) = (self.repeat_turns.try_acquire().ok()?, Instant::now());
             self.state.lock().counters.repeats += 1;
             self.state.lock().note_try(pack);
-            let stored = Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await;
+            let stored =
+                Encoded::put(&self.objects, self.tokens.get(), NewKey::later(pack, &[]), parts).await;
             drop(turn);
             if stored.is_err() && self.objects.is_service() {
                 orders.relay.notify_one();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::access;
-use crate::backend::{DISCARD_PATIENCE, LISTING_INTERVAL, MARKS, MAX_LISTING_LAG, Slice};
+use crate::backend::{DISCARD_PATIENCE, LISTING_INTERVAL, Location, MARKS, MAX_LISTING_LAG, Slice};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
@@ -223,7 +223,8 @@ impl Objects {
     /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        let key = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
+        let key = new.key();
+        self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
         self.has_stored_contents.fetch_or(key.pack.shard != MARKS && key.pack.session.0 != 0, Relaxed);
         self.wait_until_listed(key, MAX_LISTING_LAG).await.map(|()| key)
     }
@@ -249,13 +250,14 @@ impl Objects {
     }
 
     /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
-    pub(crate) async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        let key = self.name_in_error(self.write(new, parts, ReadBack::Samples).await)?;
+    pub(crate) async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Location, StoreError> {
+        let key = new.key();
+        let location = self.name_in_error(self.write(new, parts, ReadBack::Samples).await)?;
         // Another try would be listed no sooner.
-        self.wait_until_listed(key, Duration::MAX).await.map(|()| key)
+        self.wait_until_listed(key, Duration::MAX).await.map(|()| location)
     }
 
-    async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Key> {
+    async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Location> {
         let key = new.key();
         let check_stamp =
             |max_age| async move { self.check_stamp(max_age).await.map_err(|it| io::Error::other(&*it.why)) };
@@ -263,16 +265,15 @@ impl Objects {
             // A copy may be mounted over it, or taken away again, at any moment.
             Backend::Directory(directory) => {
                 check_stamp(Duration::ZERO).await?;
-                in_thread(directory, move |it| it.put(key, &parts)).await?;
-                check_stamp(Duration::ZERO).await?;
+                let location = in_thread(directory, move |it| it.put(key, &parts)).await?;
+                check_stamp(Duration::ZERO).await.map(|()| location)
             }
             Backend::Bucket(bucket) => {
                 let put = bucket.put(key, parts, read_back);
                 let (written, checked) = futures_util::future::join(put, check_stamp(STAMP_INTERVAL)).await;
-                written.and(checked)?;
+                written.and(checked).map(|()| Location::default())
             }
         }
-        Ok(key)
     }
 
     /// Deletes, if it can, the caller's own try that has failed, on which nobody relies. A store may keep every write and confirm
@@ -363,6 +364,48 @@ impl Objects {
             Backend::Directory(directory) => in_thread(directory, move |it| it.delete(shard, &names)).await,
             Backend::Bucket(bucket) => bucket.delete(shard, names).await,
         })
+    }
+
+    pub(crate) async fn write_token(&self, token: u64) -> Result<Location, StoreError> {
+        self.name_in_error(match &self.backend {
+            Backend::Directory(directory) => {
+                self.check_stamp(Duration::ZERO).await?;
+                in_thread(directory, move |it| it.write_token(token)).await
+            }
+            Backend::Bucket(_) => {
+                self.write(NewKey::token(token), vec![Bytes::new()], ReadBack::Samples).await
+            }
+        })
+    }
+
+    /// The answer proves nothing unless a probe shows that the store is there.
+    pub(crate) async fn has_token(&self, token: u64) -> Result<bool, StoreError> {
+        self.name_in_error(match &self.backend {
+            Backend::Directory(directory) => in_thread(directory, move |it| it.has_token(token)).await,
+            Backend::Bucket(bucket) => bucket.has(NewKey::token(token).key()).await,
+        })
+    }
+
+    /// In the background, if it can.
+    pub(crate) fn delete_token(self: &Arc<Objects>, token: u64) {
+        match &self.backend {
+            Backend::Directory(directory) => {
+                let directory = directory.clone();
+                tokio::task::spawn_blocking(move || directory.delete_token(token));
+            }
+            Backend::Bucket(_) => self.discard(NewKey::token(token).key()),
+        }
+    }
+
+    /// Whether the store's address has lately led to another bucket.
+    pub(crate) fn is_address_doubted(&self) -> bool {
+        matches!(&self.backend, Backend::Bucket(bucket) if bucket.is_doubted())
+    }
+
+    pub(crate) fn doubt_address(&self) {
+        if let Backend::Bucket(bucket) = &self.backend {
+            bucket.doubt();
+        }
     }
 
     async fn has_packs(&self) -> Result<bool, StoreError> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 
 use crate::StoreError;
 use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
@@ -10,6 +11,7 @@ use crate::format::Layout;
 use crate::key::{Key, NewKey};
 use crate::parts::Parts;
 use crate::store::Objects;
+use crate::tokens::Tokens;
 
 /// A whole pack, as it is stored under one key.
 pub(crate) struct Encoded {
@@ -32,11 +34,17 @@ impl Encoded {
 
     pub(crate) async fn put(
         objects: &Arc<Objects>,
+        tokens: Option<&Arc<Tokens>>,
         new: NewKey,
         parts: &Parts,
     ) -> Result<Encoded, StoreError> {
+        let check = |location| async move {
+            if let Some(tokens) = tokens { tokens.check(location).await } else { Ok(()) }
+        };
+        check(None).await?;
         let encoded = Encoded::new(objects, new.key(), parts);
-        objects.upload(new, encoded.object.clone()).await.inspect_err(|_| objects.discard(encoded.key))?;
+        let upload = objects.upload(new, encoded.object.clone()).and_then(|location| check(Some(location)));
+        upload.await.inspect_err(|_| objects.discard(encoded.key))?;
         Ok(encoded)
     }
 

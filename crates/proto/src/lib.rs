@@ -69,7 +69,7 @@ pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, Inspection, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock,
     Whereabouts,
 };
-pub use stamp::Stamp;
+pub use stamp::{Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

@@ -128,6 +128,10 @@ pub enum Request {
     StoreTrouble(Option<String>),
     /// To the leader of the pack's shard.
     Relay(Box<RelayPart>),
+    /// To any server, and no shard: is this token, which the client has written, in the server's store?
+    LookFor {
+        token: u64,
+    },
 }
 
 impl Request {
@@ -365,6 +369,11 @@ pub enum Reply {
     LockTurn {
         ino: Ino,
         call: u64,
+    },
+    /// Answers a [`Request::LookFor`], unless the server can't tell.
+    LookedFor {
+        token: u64,
+        verdict: crate::TokenVerdict,
     },
 }
 

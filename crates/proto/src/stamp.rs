@@ -1,4 +1,4 @@
-//! What tells the object store from an older copy of it.
+//! What tells the object store from a copy of it.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,4 +11,13 @@ pub enum Stamp {
     Marks(PackId),
     /// So many tickets have been spent. A cold start does that before any shard serves.
     Spent(u64),
+}
+
+/// What a server says of a token: an empty object by which a mount proves that its writes reach the servers' store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenVerdict {
+    Found,
+    /// But the store's address has lately led that server to another bucket.
+    FoundInDoubt,
+    Missed,
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_net::{LinkError, Roster, RouteWatch, Scratch, Sighting, TickSchedule, ToClient, Traffic};
+use deputy_packs::TokenFinder;
 use deputy_proto::{Refusal, Reply, ShardId, Stamp};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
@@ -28,7 +29,7 @@ use crate::waits::Sweep;
 const EVENTS_PER_TURN: usize = 512;
 /// A turn that moves this much over a connection, about one packet, may be part of a backlog.
 const PACKET_BYTES: u64 = 1400;
-/// A refusal that concerns no one shard goes out as this one's.
+/// A reply that concerns no one shard goes out as this one's.
 const ANY_SHARD: ShardId = ShardId(0);
 
 pub(crate) struct Worker {
@@ -37,6 +38,7 @@ pub(crate) struct Worker {
     poll: Poll,
     connections: Slab<Connection>,
     feeds: Vec<Feed>,
+    finder: TokenFinder,
     /// Slots to attend to. A slot may have been vacated or taken again since, which does no harm.
     to_read: Vec<usize>,
     to_flush: Vec<usize>,
@@ -59,6 +61,7 @@ impl Worker {
                 .zip(&shared.damaged_packs)
                 .map(|(shard, damaged)| Feed::new(shard.clone(), damaged.clone()))
                 .collect(),
+            finder: TokenFinder::new(shared.store.clone()),
             to_read: Vec::new(),
             to_flush: Vec::new(),
             watched: BTreeMap::new(),
@@ -210,7 +213,15 @@ impl Worker {
     fn read(&mut self, slot: usize) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         connection.listed_to_read = false;
-        match connection.read(&mut self.feeds, &self.shared.budget, &mut self.scratch) {
+        let (conn, worker) = (connection.id, self.index);
+        let look_for = |token| {
+            let mailboxes = self.shared.mailboxes.clone();
+            self.finder.look_for(token, move |verdict| {
+                let reply = Reply::LookedFor { token, verdict };
+                mailboxes.of(worker).post([Mail::Reply { conn, shard: ANY_SHARD, reply }]);
+            })
+        };
+        match connection.read(&mut self.feeds, &self.shared.budget, &mut self.scratch, &look_for) {
             Ok(true) => self.list_to_read(slot),
             Ok(false) => {}
             Err(LinkError::Refused(refusal)) => self.refuse(slot, ANY_SHARD, refusal),

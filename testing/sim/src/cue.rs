@@ -42,6 +42,7 @@ impl Cue {
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)
             | Request::Relay(_)
+            | Request::LookFor { .. }
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }

@@ -98,6 +98,7 @@ impl Paths {
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
+            Request::LookFor { .. } => "look for a token".into(),
             Request::Relay(part) => format!("relay {}", part.contents.pack),
             Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
@@ -223,6 +224,7 @@ impl Paths {
             Reply::Prepared { batch, .. } => format!("prepared batch {batch}"),
             Reply::LockTurn { ino, .. } => format!("your turn to lock {}", self.path(*ino)),
             Reply::CheckLock(_) => "does your lock stand?".to_owned(),
+            Reply::LookedFor { verdict, .. } => format!("token: {verdict:?}"),
             Reply::Relayed { is_taken, .. } => format!("relayed: {is_taken}"),
             Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),

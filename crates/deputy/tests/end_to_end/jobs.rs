@@ -742,19 +742,6 @@ fn what_a_job_mounts_over_the_store_and_proc_does_not_reach_its_daemon() {
 }
 
 #[test]
-fn a_job_starts_below_an_overlay_on_the_store_only_if_its_machines_mount_is_below_that_too() {
-    let script = r#"
-        mkdir changes below; mount -t tmpfs none changes; mkdir changes/{upper,work}; touch below.log
-        mount -t overlay -o lowerdir=store,upperdir=changes/upper,workdir=changes/work none store
-        "$0" run mnt0 -- true 2>said || echo $?; grep -c 'an overlay covers' said
-        "$0" mount below --cluster cluster.toml 2>below.log &
-        trap 'kill $!; wait' EXIT
-        until grep -q 'mounted path' below.log; do kill -0 $!; sleep 0.05; done
-        "$0" run below -- true"#;
-    assert_eq!(on_another_machine(&cluster_with("true"), script), "125\n1\n");
-}
-
-#[test]
 fn an_unbindable_mount_below_the_machines_stays() {
     let script = r#"
         mount -t tmpfs --make-unbindable none mnt0/tmp; touch mnt0/tmp/local

@@ -64,28 +64,37 @@ fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a mount saves into an overlay")]
-fn a_mount_below_an_overlay_on_the_store_confirms_nothing_that_others_cannot_read() {
-    let script = r#"
+/// Runs `steps`, which save `data` as `f` once they have covered the store. Another mount must then read that.
+fn assert_saved_past_an_overlay(steps: &str) {
+    let functions = r#"
         mkdir changes below; mount -t tmpfs none changes; mkdir changes/{upper,work}; touch below.log
-        mount -t overlay -o lowerdir=store,upperdir=changes/upper,workdir=changes/work none store
-        "$0" mount below --cluster cluster.toml 2>below.log &
-        trap 'kill $!; wait' EXIT
-        until grep -q 'mounted path' below.log; do kill -0 $!; sleep 0.05; done
-        echo data >below/f; sync below/f; echo synced"#;
-    let cluster = crate::loss::cluster_with("true");
-    assert_eq!(crate::jobs::on_another_machine(&cluster, script), "synced\n");
-    let read = std::fs::read(cluster.mount(1).join("f")).map_err(|error| error.raw_os_error());
-    assert_ne!(read, Err(Some(nix::libc::EIO)), "known issue: a mount saves into an overlay");
-    assert_eq!(read.unwrap(), b"data\n");
+        head -c 1M /dev/urandom >data
+        cover() { mount -t overlay -o lowerdir=$1,upperdir=changes/upper,workdir=changes/work none $1; }
+        start() {
+            "$0" mount below --cluster cluster.toml 2>below.log &
+            trap 'kill $!; wait' EXIT
+            until grep -q 'mounted path' below.log; do kill -0 $!; sleep 0.05; done
+        }"#;
+    let cluster = crate::loss::cluster_with("echo old >old");
+    let kind =
+        crate::jobs::on_another_machine(&cluster, &format!("{functions}; {steps}; stat -fc %T store/*"));
+    assert_eq!(kind, "overlayfs\n");
+    bash(cluster.layout.root(), "cmp data mnt1/f");
 }
 
 #[test]
-fn no_job_starts_below_an_overlay_on_its_clusters_part_of_the_store() {
-    let script = r#"
-        mkdir changes; mount -t tmpfs none changes; mkdir changes/{upper,work}; part=$(echo store/*)
-        mount -t overlay -o lowerdir=$part,upperdir=changes/upper,workdir=changes/work none $part
-        "$0" run mnt0 -- true 2>said || echo $?; grep -c 'an overlay covers' said"#;
-    assert_eq!(crate::jobs::on_another_machine(&crate::loss::cluster_with("true"), script), "125\n1\n");
+fn a_mount_that_starts_below_an_overlay_on_the_store_saves_where_others_read() {
+    assert_saved_past_an_overlay("cover store; start; cp data below/f; sync below/f");
+}
+
+#[test]
+fn a_mount_whose_store_is_covered_by_an_overlay_between_two_uploads_saves_where_others_read() {
+    assert_saved_past_an_overlay(
+        "start; echo >below/e; sync below/e; cover store; cp data below/f; sync below/f",
+    );
+}
+
+#[test]
+fn a_job_below_an_overlay_on_its_clusters_part_of_the_store_saves_where_others_read() {
+    assert_saved_past_an_overlay(r#"cover store/*; "$0" run mnt0 -- cp "$PWD/data" f"#);
 }

@@ -36,8 +36,6 @@ pub(crate) enum Request {
     ShowOptions,
     /// Answered with whether it is a job's own.
     IsForJob,
-    /// Answered with the [overlay](crate::overlay) that it finds the store on, if any.
-    ShowOverlay,
 }
 
 /// Asks the mount that `path` is on.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
-use deputy_cluster::{ClusterId, Store};
+use deputy_cluster::ClusterId;
 use deputy_driver::Driver;
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
@@ -24,7 +24,6 @@ use crate::kernel::DeviceNumber;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
 use crate::options::Options;
-use crate::overlay;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);
@@ -39,7 +38,6 @@ const MAX_OF_ALL_GUESTS: usize = 256;
 pub(crate) struct Profile {
     pub(crate) terms: String,
     pub(crate) cluster: ClusterId,
-    pub(crate) store: Store,
     pub(crate) options: Options,
     pub(crate) is_for_job: bool,
 }
@@ -128,10 +126,6 @@ impl Server {
             Request::ShowOptions => {
                 ensure!(is_owner, "only root or the mount's owner may see its options");
                 Ok(to_value((self.profile.cluster, &self.profile.options))?)
-            }
-            Request::ShowOverlay => {
-                ensure!(is_owner, "only root or the mount's owner may ask where its store is");
-                Ok(to_value(overlay::above(&self.profile.store, self.profile.cluster)?)?)
             }
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");

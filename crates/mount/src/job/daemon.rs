@@ -23,7 +23,6 @@ use super::{graft, processes};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
 use crate::options::Options;
-use crate::overlay;
 use crate::service::{Service, Setting, default_label};
 use crate::view::View;
 
@@ -58,12 +57,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let is_nested = control::ask(&args.existing, &Request::IsForJob)?;
     let cluster = options.cluster.load()?;
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
-    if let own @ Some(_) = overlay::above(&cluster.resolved_store(), cluster.id)? {
-        ensure!(
-            own == control::ask(&args.existing, &Request::ShowOverlay)?,
-            "an overlay covers the object store here, so nobody else would find what the job saves"
-        );
-    }
 
     let (sender, events) = mpsc::channel();
     let [on_loss, on_end, on_order] = [(); 3].map(|()| sender.clone());

@@ -25,7 +25,6 @@ pub(crate) struct MountEntry {
     pub(crate) is_slave: bool,
     pub(crate) is_unbindable: bool,
     pub(crate) is_deputy: bool,
-    pub(crate) is_overlay: bool,
     pub(crate) superblock_options: String,
 }
 
@@ -64,7 +63,6 @@ impl MountEntry {
             is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
             is_unbindable: tags.iter().any(|tag| tag == b"unbindable"),
             is_deputy: kind.ends_with(b".deputy"),
-            is_overlay: matches!(*kind, b"overlay" | b"fuse.fuse-overlayfs"),
             superblock_options: String::from_utf8_lossy(superblock_options).into_owned(),
         })
     }

@@ -13,6 +13,7 @@ mod relay;
 mod sharing;
 mod site;
 mod stamps;
+mod tokens;
 mod tries;
 mod unreadable;
 

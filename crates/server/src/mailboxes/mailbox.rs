@@ -47,7 +47,7 @@ impl Mailbox {
         Ok(Mailbox { contents: Mutex::default(), waker: Waker::new(registry, MAIL)? })
     }
 
-    pub(super) fn post(&self, mail: impl IntoIterator<Item = Mail>) {
+    pub(crate) fn post(&self, mail: impl IntoIterator<Item = Mail>) {
         let mut contents = self.contents.lock().unwrap();
         contents.mail.extend(mail);
         let asleep = mem::take(&mut contents.asleep);

@@ -71,11 +71,12 @@ impl Connection {
         feeds: &mut [Feed],
         budget: &Budget,
         scratch: &mut Scratch,
+        look_for: &impl Fn(u64),
     ) -> Result<bool, LinkError> {
         for _ in 0..READS_PER_TURN {
             let progress = match self.lingering {
                 Some(_) => self.link.discard(scratch)?,
-                None => self.route_frames(feeds, budget)? && self.link.fill(scratch)?,
+                None => self.route_frames(feeds, budget, look_for)? && self.link.fill(scratch)?,
             };
             if !progress {
                 return Ok(false);
@@ -85,11 +86,20 @@ impl Connection {
     }
 
     /// False if too much is held to go on. Releasing any of it makes the worker read again.
-    fn route_frames(&mut self, feeds: &mut [Feed], budget: &Budget) -> Result<bool, Refusal> {
+    fn route_frames(
+        &mut self,
+        feeds: &mut [Feed],
+        budget: &Budget,
+        look_for: &impl Fn(u64),
+    ) -> Result<bool, Refusal> {
         while self.held_bytes == 0 || (self.held_bytes < MAX_HELD_BYTES && !budget.is_tight()) {
             let Some(frame) = self.link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
             let ToServer { shard, request } =
                 decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
+            if let Request::LookFor { token } = request {
+                look_for(token);
+                continue;
+            }
             let bytes = weight(&request, frame.len());
             let feed = feeds.get_mut(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard))?;
             let PerShard { held, is_known } = self.shards.entry(shard).or_default();
@@ -208,7 +218,7 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) | Request::Bookmark(_) | Request::Resized { .. } => 1,
-        Request::StoreTrouble(_) | Request::Relay(_) => 1,
+        Request::StoreTrouble(_) | Request::Relay(_) | Request::LookFor { .. } => 1,
         Request::Find { .. } | Request::Offer { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),

@@ -47,7 +47,9 @@ impl Leader {
                 Command::Hello { conn, who, sent, resume, label, seen }
             }
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
-            (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
+            (Request::Stranded | Request::Ping | Request::Reached { .. } | Request::LookFor { .. }, _) => {
+                return None;
+            }
             (Request::Find { pack, hashes }, _) => {
                 self.tell_index(Event::Find { conn, asker: pack, hashes: &hashes }, state, out);
                 return None;
