@@ -14,3 +14,5 @@
 
 **The rest.** That missed a store which still takes small objects, and one beside a cluster where nothing changes. So `status` now has one server write 8 MiB that can't be compressed, and delete them: `status_says_so_while_an_idle_clusters_store…`.
 Each `status` costs the store that write. A store that needs longer for it than `--timeout` counts as full, since a full S3 store may only keep asking for retries.
+
+**A server that died during that test** was taken to have passed it, as a reader of the code found. Only its word that the store has passed counts now: `status::tests::a_test_of_the_store_whose_server_dies…`.

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use deputy_admin::{Admin, Call, ClusterStatus, Room};
+use deputy_admin::{Admin, AdminError, Call, Room};
 use deputy_cluster::{Cluster, ClusterOption};
-use deputy_proto::ServerId;
 use tabwriter::TabWriter;
 
 use crate::health::{Health, ReplicaHealth};
@@ -48,7 +47,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
                               If only this machine cannot reach it, use --no-store";
                 health.report(error.to_string(), None, advice);
             }
-            Ok(()) if failures.is_empty() => failures.extend(test_store(admin, &statuses, args.timeout)),
+            // A store that is full may still take the servers' own small objects, and an idle cluster writes none.
+            Ok(()) if failures.is_empty() => failures.extend(statuses.answers().next().and_then(|server| {
+                let answer =
+                    admin.with_timeout(2 * args.timeout).call(server.id, &Call::TestStore(args.timeout));
+                Some((server.id, failure_of_test(answer, args.timeout)?))
+            })),
             Ok(()) => {}
         }
     }
@@ -77,11 +81,13 @@ fn probe_store(cluster: &Cluster, timeout: Duration) -> Result<()> {
     Ok(result.map_err(|_| anyhow::anyhow!("the object store has not answered in {timeout:?}"))??)
 }
 
-/// A store that is full may still take the servers' own small objects, and an idle cluster writes none.
-fn test_store(admin: Admin, statuses: &ClusterStatus, timeout: Duration) -> Option<(ServerId, String)> {
-    let server = statuses.answers().next()?.id;
-    let has_passed: bool = admin.with_timeout(2 * timeout).call(server, &Call::TestStore(timeout)).ok()?;
-    (!has_passed).then(|| (server, format!("it has not taken an object of a pack's size in {timeout:?}")))
+/// `None` only if the server has said that the store has passed.
+fn failure_of_test(answer: Result<bool, AdminError>, timeout: Duration) -> Option<String> {
+    match answer {
+        Ok(true) => None,
+        Ok(false) => Some(format!("it has not taken an object of a pack's size in {timeout:?}")),
+        Err(error) => Some(format!("its test did not end ({error})")),
+    }
 }
 
 pub(crate) fn verdict(health: &Health) -> &'static str {
@@ -154,5 +160,16 @@ fn describe(replica: &ReplicaHealth) -> String {
         Some(_) if replica.caught_up => replica.server.to_string(),
         Some(role) => format!("{}({role})", replica.server),
         None => format!("{}(down)", replica.server),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_test_of_the_store_whose_server_dies_has_not_passed() {
+        let answers = [Ok(true), Ok(false), Err(AdminError::Silent(deputy_proto::ServerId(0)))];
+        assert_eq!(answers.map(|it| failure_of_test(it, Duration::ZERO).is_some()), [false, true, true]);
     }
 }
