@@ -12,6 +12,9 @@ Found by a tester of disks, in the [verdict on unreadable objects](bug-unreadabl
 That takes a listing and those reads once a minute for each damaged pack in use. A tester of packs showed that four damaged packs then hung their readers for good. So a mount waits for five minutes in all. Servers and `fsck` give their verdict as before, since it deletes nothing.
 A node with fewer objects can't be told from damage by any request. Only time would tell, and a reader of a damaged pack must not wait out a reboot.
 
+**A node that went again within half an hour got no wait,** since only time ended an absence. A reader of that fix found it. A mount now reads one of the failed objects every 2 s, and the first success ends the absence:
+`a_node_that_has_returned_gets_a_whole_wait…`. Readers of four damaged packs still wait five minutes. To shorten that gives `EIO` for healthy files during a reboot, which is the worse.
+
 **A late listing** hid an upload that was sent again. That now counts only once it is listed, as a server's write does.
 
 **The tests.** `a_read_that_takes_seconds_to_fail_is_no_damage`, `a_reader_waits_for_a_node_whose_absence…` and `an_upload_that_was_sent_again…`. `a_reader_waits_for_an_absent_node_that_has_only…` is expected to fail.

@@ -9,6 +9,7 @@
 //! gets an error, a *sample* of the old objects is read too.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_proto::PackId;
@@ -22,7 +23,7 @@ use crate::read_back::ReadBack;
 use crate::store::Objects;
 use crate::tester::filler;
 use crate::tries::Failure;
-use crate::verdicts::{Sample, Witness};
+use crate::verdicts::{Absence, Sample, Witness};
 
 /// With the pauses, that is longer than a hiccup.
 const WITNESSES: usize = 8;
@@ -39,6 +40,8 @@ const SAMPLED: usize = 256;
 const CONCURRENT_SAMPLES: usize = 32;
 /// Fewer may well be damaged too.
 const FAILURES_OF_A_NODE: usize = 3;
+/// So often one of those is read again.
+const RETURN_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Objects {
     /// Like `get`, but it takes some seconds over an error that may be damage. It always asks the store, so a verdict ends as soon as
@@ -73,11 +76,11 @@ impl Objects {
     }
 
     /// Fails for some minutes if the store can't read other old objects either, so that the verdict on `pack` may be a node's absence.
-    pub(crate) async fn check_nodes(&self, pack: PackId) -> Result<(), StoreError> {
+    pub(crate) async fn check_nodes(self: &Arc<Objects>, pack: PackId) -> Result<(), StoreError> {
         let mut latest = self.verdicts.sample.lock().await;
         let judged_at =
             self.verdicts.reached.lock().iter().filter(|it| it.0.pack == pack).map(|it| *it.1).max();
-        let is_current = |sample: &Sample| match sample.failures {
+        let is_current = |sample: &Sample| match sample.failures.len() {
             FAILURES_OF_A_NODE.. => sample.during.end.elapsed() < SLOW_FAILURE,
             _ => Some(sample.during.start) >= judged_at,
         };
@@ -85,25 +88,41 @@ impl Objects {
             let (began, failures) = (Instant::now(), self.failures_beside(pack).await?);
             *latest = Some(Sample { during: began..Instant::now(), failures });
         }
-        if latest.as_ref().is_some_and(|it| it.failures < FAILURES_OF_A_NODE)
-            || !self.verdicts.absence.lock().extend(Instant::now())
-        {
+        let Some(sample) = latest.as_ref().filter(|it| it.failures.len() >= FAILURES_OF_A_NODE) else {
+            return Ok(());
+        };
+        let is_worth_waiting = self.verdicts.absence.lock().extend(Instant::now());
+        tokio::spawn(self.clone().await_return(sample.failures.clone()));
+        if !is_worth_waiting {
             return Ok(());
         }
         Err(self
             .error(format!("it cannot read {pack}, nor several other objects; is one of its nodes down? If not, run deputy fsck")))
     }
 
-    async fn failures_beside(&self, pack: PackId) -> Result<usize, StoreError> {
+    /// Ends the absence when one of the objects that have `failed` can be read, so that the next gets a whole wait.
+    async fn await_return(self: Arc<Objects>, failed: Vec<Key>) {
+        let Ok(_alone) = self.verdicts.watch.try_lock() else { return };
+        for &key in failed.iter().cycle() {
+            if !self.verdicts.absence.lock().is_remembered(Instant::now()) || !self.fails(key).await {
+                return *self.verdicts.absence.lock() = Absence::default();
+            }
+            tokio::time::sleep(RETURN_INTERVAL).await;
+        }
+    }
+
+    async fn fails(&self, key: Key) -> bool {
+        !tokio::time::timeout(SLOW_FAILURE, self.read(key, 0..1)).await.is_ok_and(|read| read.is_ok())
+    }
+
+    async fn failures_beside(&self, pack: PackId) -> Result<Vec<Key>, StoreError> {
         let listed = self.scattered_objects(pack.shard, LISTED).await?.objects;
         let stride = listed.len().div_ceil(SAMPLED).max(1);
         let others =
             Vec::from_iter(listed.into_iter().map(|it| it.0).filter(|key| key.pack != pack).step_by(stride));
-        let fails = |key| async move {
-            !tokio::time::timeout(SLOW_FAILURE, self.read(key, 0..1)).await.is_ok_and(|read| read.is_ok())
-        };
+        let fails = |key| async move { self.fails(key).await.then_some(key) };
         let failures = stream::iter(others).map(fails).buffer_unordered(CONCURRENT_SAMPLES).boxed();
-        Ok(failures.filter(|&it| future::ready(it)).take(FAILURES_OF_A_NODE).count().await)
+        Ok(failures.filter_map(future::ready).take(FAILURES_OF_A_NODE).collect().await)
     }
 
     async fn witness(&self, after: Instant, bytes: u64) -> Result<(), String> {
@@ -119,5 +138,35 @@ impl Objects {
             .insert(Witness { began, bytes, result: result.map_err(|error| error.to_string()) })
             .result
             .clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn a_node_that_has_returned_gets_a_whole_wait_when_it_goes_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = deputy_cluster::Cluster::new(dir.path().to_owned(), Vec::new());
+        let (store, key) = (Store::open(&cluster).unwrap(), Key::first(SCRATCH));
+        store.create().unwrap();
+        let (objects, path) = (&store.objects, store.objects.path(key.pack));
+        fs::create_dir_all(format!("{path}/unreadable")).unwrap();
+        store.runtime().block_on(async {
+            assert!(objects.fails(key).await);
+            let later = Instant::now() + Duration::from_secs(1200);
+            let sample = Sample { during: later..later, failures: vec![key; FAILURES_OF_A_NODE] };
+            *objects.verdicts.sample.lock().await = Some(sample);
+            assert!(objects.check_nodes(key.pack).await.is_err());
+            fs::remove_dir_all(&path).and_then(|()| fs::write(&path, "back")).unwrap();
+            for _ in (0..240).take_while(|_| objects.verdicts.absence.lock().is_remembered(later)) {
+                tokio::time::sleep(PAUSE).await;
+            }
+            assert!(objects.verdicts.absence.lock().extend(later));
+        });
     }
 }

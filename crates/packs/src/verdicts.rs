@@ -24,6 +24,8 @@ pub(crate) struct Verdicts {
     /// Likewise.
     pub(crate) sample: tokio::sync::Mutex<Option<Sample>>,
     pub(crate) absence: Mutex<Absence>,
+    /// Held by whoever waits for the end of that.
+    pub(crate) watch: tokio::sync::Mutex<()>,
 }
 
 /// From when to when one of the service's nodes has seemed to be down.
@@ -33,15 +35,19 @@ pub(crate) struct Absence(Option<Range<Instant>>);
 impl Absence {
     /// It still seems so. Returns whether that is worth waiting for.
     pub(crate) fn extend(&mut self, now: Instant) -> bool {
-        let start = self.0.take().filter(|it| now - it.end < FORGOTTEN_AFTER).map_or(now, |it| it.start);
+        let start = self.0.as_ref().filter(|_| self.is_remembered(now)).map_or(now, |it| it.start);
         self.0 = Some(start..now);
         now - start < LONGEST_ABSENCE
+    }
+
+    pub(crate) fn is_remembered(&self, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|it| now - it.end < FORGOTTEN_AFTER)
     }
 }
 
 pub(crate) struct Sample {
     pub(crate) during: Range<Instant>,
-    pub(crate) failures: usize,
+    pub(crate) failures: Vec<Key>,
 }
 
 pub(crate) struct Witness {
@@ -57,6 +63,7 @@ impl Default for Verdicts {
             witness: None.into(),
             sample: None.into(),
             absence: Mutex::default(),
+            watch: ().into(),
         }
     }
 }
