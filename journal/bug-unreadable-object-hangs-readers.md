@@ -17,7 +17,10 @@ Marks have [stricter rules](bug-bad-byte-in-the-marks.md).
 
 **The cost.** The first read takes 4 s or more to give `EIO`, and writes eight objects, which readers share.
 
-**What is left.** A store that also takes no writes gives no verdict, so readers wait and `fsck` stops. An absent node [can pass for damage](bug-absent-node-passes-for-damage.md).
+**A service that is full, or keys that may only read,** allowed no witness, so readers still hung. If a write gets 403 or 507, which no outage gives, another pack of that shard is the witness.
+As much is read of it as a new witness would have had, or as the failing object has, so it is not kept with the metadata unless that is too. That costs a listing for each witness. Marks keep their stricter rule.
+
+**What is left.** A store that takes no writes gives no verdict if it is a directory, fails them in another way or has no such pack, so readers wait and `fsck` stops. An absent node [can pass for damage](bug-absent-node-passes-for-damage.md).
 The verdict on a directory's `EIO` has no test.
 
 **The tests.** `packs/tests/store/unreadable.rs`.

@@ -61,6 +61,11 @@ impl MaybeDamage {
     }
 }
 
+/// A working service has turned a write down, for want of room or of the right.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Declined(pub(crate) io::Error);
+
 /// Where a write went: the device and inode to which a directory's path led. A bucket's address is taken to have only one.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Location(pub(crate) u64, pub(crate) u64);

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use reqwest::StatusCode;
 
 use crate::backend::{
-    DISCARD_PATIENCE, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS, MAX_LISTING_LAG, MaybeDamage, SCRATCH,
-    Slice, dir_name, missing_marker,
+    DISCARD_PATIENCE, Declined, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS, MAX_LISTING_LAG, MaybeDamage,
+    SCRATCH, Slice, dir_name, missing_marker,
 };
 use crate::http::BrokenOff;
 use crate::key::{Key, NewKey, tries_dir};
@@ -105,7 +105,7 @@ impl Bucket {
         if !self.has_seen_marker.load(Ordering::Relaxed) {
             self.probe().await?;
         }
-        self.writer.put(&self.path(key), parts.iter().cloned().collect()).await?;
+        self.writer.put(&self.path(key), parts.iter().cloned().collect()).await.map_err(failed_write)?;
         // The service may have started again without its disk, and made the bucket anew.
         let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
@@ -256,6 +256,13 @@ impl Bucket {
 fn may_be_damage(error: &Error) -> bool {
     cause::<BrokenOff>(error).is_some()
         || cause(error).and_then(RetryError::status) == Some(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+/// A service that says that it is full, or that this node may not write, is not having an outage.
+fn failed_write(error: Error) -> std::io::Error {
+    let is_declined = matches!(error, Error::PermissionDenied { .. })
+        || cause(&error).and_then(RetryError::status) == Some(StatusCode::INSUFFICIENT_STORAGE);
+    if is_declined { std::io::Error::other(Declined(error.into())) } else { error.into() }
 }
 
 /// Garage and Ceph give the same status when a bucket has reached its quota.

@@ -295,17 +295,17 @@ impl Objects {
         bytes: Bytes,
         read_back: ReadBack,
         garbage: &mut Vec<Key>,
-    ) -> Result<(), StoreError> {
+    ) -> io::Result<()> {
         let mut attempts = 0;
         loop {
             let new = NewKey::later(pack, &[]);
             garbage.push(new.key());
             attempts += 1;
             match self.write(new, vec![bytes.clone()], read_back).await {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.error(error)),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 Err(_) if matches!(self.backend, Backend::Directory(_)) => return Ok(()),
                 Err(_) if attempts < GARBAGE_ATTEMPTS => {}
-                result => return self.name_in_error(result.map(drop)),
+                result => return result.map(drop),
             }
         }
     }

@@ -3,7 +3,7 @@
 //! A service or a disk has checksums of its own, so it answers for a bad byte with an error, as it does in an outage. An object
 //! counts as damaged only if it goes on failing, in a way that [may be its own](MaybeDamage), between *witnesses*: new objects at least as
 //! large as the read, which the store takes and gives back whole. The marker would not do, since it is served without the disks that
-//! hold packs.
+//! hold packs. If a service declines writes, an old object will do.
 //!
 //! A service that lacks one of its nodes puts witnesses on the others. But that node has had more than one object. So before a program
 //! gets an error, a *sample* of the old objects is read too.
@@ -16,7 +16,7 @@ use deputy_proto::PackId;
 use futures_util::{StreamExt, future, stream};
 
 use crate::StoreError;
-use crate::backend::{MARKS, MaybeDamage, SCRATCH, Slice};
+use crate::backend::{Declined, MARKS, MaybeDamage, SCRATCH, Slice};
 use crate::format::Damage;
 use crate::key::Key;
 use crate::read_back::ReadBack;
@@ -68,7 +68,7 @@ impl Objects {
             }
             let failed_at = Instant::now();
             tokio::time::sleep(PAUSE).await;
-            self.witness(failed_at, bytes.max(MIN_WITNESS_BYTES)).await.map_err(|why| {
+            self.witness(key, failed_at, bytes.max(MIN_WITNESS_BYTES)).await.map_err(|why| {
                 Failure::Store(self.error(format!("cannot read {key}: {error}; and it fails a test: {why}")))
             })?;
             witnesses += 1;
@@ -125,7 +125,7 @@ impl Objects {
         Ok(failures.filter_map(future::ready).take(FAILURES_OF_A_NODE).collect().await)
     }
 
-    async fn witness(&self, after: Instant, bytes: u64) -> Result<(), String> {
+    async fn witness(&self, failing: Key, after: Instant, bytes: u64) -> Result<(), String> {
         let mut latest = self.verdicts.witness.lock().await;
         if let Some(witness) = latest.as_ref().filter(|it| it.began >= after && it.bytes >= bytes) {
             return witness.result.clone();
@@ -134,10 +134,30 @@ impl Objects {
         let (contents, mut keys) = (filler(bytes.try_into().unwrap_or(u32::MAX)), Vec::new());
         let result = self.upload_garbage(SCRATCH, contents, ReadBack::Whole, &mut keys).await;
         _ = self.delete_keys(&keys).await;
+        if let Err(error) = &result
+            && error.get_ref().is_some_and(|it| it.is::<Declined>())
+            && failing.pack.shard != MARKS
+            && self.has_old_witness(failing, bytes).await == Ok(true)
+        {
+            return Ok(());
+        }
         latest
             .insert(Witness { began, bytes, result: result.map_err(|error| error.to_string()) })
             .result
             .clone()
+    }
+
+    /// Whether the store gives so many `bytes` of another pack, or else as many as the `failing` object has in all.
+    async fn has_old_witness(&self, failing: Key, bytes: u64) -> Result<bool, StoreError> {
+        let listed = self.scattered_objects(failing.pack.shard, LISTED).await?.objects;
+        let bytes = listed.iter().find(|it| it.0 == failing).map_or(bytes, |it| it.1.min(bytes));
+        let others = listed.into_iter().filter(|&(key, size)| key.pack != failing.pack && size >= bytes);
+        for (key, _) in Vec::from_iter(others.take(FAILURES_OF_A_NODE)) {
+            if let Ok(Some(_)) = self.read(key, 0..bytes).await {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -123,21 +123,37 @@ fn a_reader_waits_for_an_absent_node_that_has_only_its_pack() {
     assert_ne!(outcome, Err(ReadError::Damaged), "known issue: an absent node passes for damage");
 }
 
-/// That is also how a service looks that has lost its quorum.
-#[test]
-#[should_panic(expected = "known issue: no witness can be written")]
-fn a_pack_that_cannot_be_read_is_damaged_though_the_store_takes_no_writes() {
+/// Whether the first of so many `packs` is found sound, which can't be read while writes get `status`.
+fn verdict_without_writes(packs: u64, status: &'static str) -> Result<bool, String> {
     let site = Site::garage();
-    (1..=2).for_each(|batch| site.write(pack(batch), LEN));
+    (1..=packs).for_each(|batch| site.write(pack(batch), LEN));
     let name = site.name(pack(1)) + " ";
     let store = behind(&site, move |request, service| match request {
-        _ if request.starts_with("PUT") => reply("507 Insufficient Storage", ""),
+        _ if request.starts_with("PUT") => reply(status, ""),
         _ if request.contains(&name) => reply("500 Internal Error", ""),
         _ => service(),
     });
-    let outcome = store.scrub([pack(1)], Depth::Contents).map(|it| it[&pack(1)].is_sound());
-    let lacks_witness = outcome.as_ref().is_err_and(|error| error.to_string().contains("it fails a test"));
-    assert!(!lacks_witness, "known issue: no witness can be written");
+    store.scrub([pack(1)], Depth::Contents).map(|it| it[&pack(1)].is_sound()).map_err(|it| it.to_string())
+}
+
+#[test]
+fn a_pack_that_cannot_be_read_is_damaged_though_the_store_takes_no_writes() {
+    for status in ["507 Insufficient Storage", "403 Forbidden"] {
+        assert_eq!(verdict_without_writes(2, status), Ok(false));
+    }
+}
+
+#[test]
+fn no_pack_is_damaged_while_writes_fail_as_they_do_without_a_quorum() {
+    assert!(verdict_without_writes(2, "503 Unavailable").unwrap_err().contains("it fails a test"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: there is no witness")]
+fn a_full_stores_only_pack_is_damaged_if_it_cannot_be_read() {
+    let outcome = verdict_without_writes(1, "507 Insufficient Storage");
+    let lacks_witness = outcome.as_ref().is_err_and(|error| error.contains("it fails a test"));
+    assert!(!lacks_witness, "known issue: there is no witness");
     assert_eq!(outcome, Ok(false));
 }
 
