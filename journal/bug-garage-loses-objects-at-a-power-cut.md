@@ -15,4 +15,4 @@ So it fails for SQLite, at seven writes for one. LMDB had lost objects in only o
 
 **What holds.** Deputy starts no Garage. The store that `deputy up` makes is a directory, in which a pack and its name are synced before they count. The guide gives Garage's settings.
 
-**Test.** None. Whether Garage loses an object depends on when the kernel last wrote back, so no such test would fail every time.
+**Test.** `s3::a_synced_pack_outlasts_a_power_cut_of_a_garage…` is expected to fail. Its database has a disk of its own, so that no other sync carries the commit along.

@@ -21,3 +21,4 @@ mod test_run;
 
 pub use command::{Args, run};
 pub use judge::OpenMisses;
+pub use rig::Disk;

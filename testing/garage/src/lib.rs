@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Mutex;
@@ -42,10 +43,19 @@ impl Garage {
 
     /// Returns once they serve. With three `copies` of each object, a listing may show one that has just been deleted.
     pub fn of_nodes(count: usize, copies: usize) -> Garage {
+        Garage::with((count, copies), Metadata::Synced)
+    }
+
+    /// One node that has both of Garage's settings for syncs, but no `chattr +S`. Its SQLite database is in `dir`.
+    pub fn with_plain_metadata_in(dir: &Path) -> Garage {
+        Garage::with((1, 1), Metadata::Plain(dir))
+    }
+
+    fn with((count, copies): (usize, usize), metadata: Metadata<'_>) -> Garage {
         let dir = tempfile::Builder::new().prefix("deputy-garage-").tempdir().unwrap();
         let ports = deputy_local::reserve_ports(dir.path(), 2 * count).unwrap();
         let start = |(number, ports): (usize, &[SocketAddr])| {
-            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies))
+            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies), metadata)
         };
         let garage = Garage {
             nodes: ports.chunks(2).enumerate().map(start).collect(),
@@ -151,6 +161,12 @@ impl Drop for Garage {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Metadata<'a> {
+    Synced,
+    Plain(&'a Path),
+}
+
 struct Node {
     dir: PathBuf,
     address: SocketAddr,
@@ -158,14 +174,31 @@ struct Node {
 }
 
 impl Node {
-    fn start(dir: PathBuf, address: SocketAddr, rpc: SocketAddr, (nodes, copies): (usize, usize)) -> Node {
+    fn start(
+        dir: PathBuf,
+        address: SocketAddr,
+        rpc: SocketAddr,
+        (nodes, copies): (usize, usize),
+        metadata: Metadata<'_>,
+    ) -> Node {
+        fs::create_dir(&dir).unwrap();
+        let engine = match metadata {
+            Metadata::Synced => {
+                sync_every_write(&dir.join("meta"));
+                "lmdb"
+            }
+            Metadata::Plain(place) => {
+                symlink(place, dir.join("meta")).unwrap();
+                "sqlite"
+            }
+        };
         let config = format!(
             r#"
             metadata_dir = "meta"
             data_dir = "data"
             metadata_fsync = true
             data_fsync = true
-            db_engine = "lmdb"
+            db_engine = "{engine}"
             replication_factor = {copies}
             rpc_bind_addr = "{rpc}"
             rpc_public_addr = "{rpc}"
@@ -175,9 +208,7 @@ impl Node {
             api_bind_addr = "{address}"
             "#
         );
-        fs::create_dir(&dir).unwrap();
         fs::write(dir.join("garage.toml"), config).unwrap();
-        sync_every_write(&dir.join("meta"));
         Node { process: launch(&dir, address, nodes == 1), dir, address }
     }
 

@@ -5,8 +5,10 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::thread;
 
+use deputy_check::Disk;
 use deputy_garage::{ACCESS_KEY_ID, BUCKET, Garage, REGION, SECRET_ACCESS_KEY};
 use deputy_local::Node;
+use deputy_packs::Store;
 
 use crate::harness::{DEPUTY, TestCluster, eventually, fail, succeed, syncfs};
 use crate::jobs::{Job, job_arguments};
@@ -140,6 +142,31 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     assert_eq!(fs::read_to_string(cluster.mount(1).join("late")).unwrap(), "late");
     assert!(!cluster.layout.root().join("store").exists());
     succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
+fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
+    // The kernel may write any one round's commit back just before the cut.
+    for _ in 0..5 {
+        let dir = tempfile::tempdir().unwrap();
+        let metadata = dir.path().join("disk");
+        let disk = Disk::new(&metadata, 8192).unwrap();
+        let mut garage = Garage::with_plain_metadata_in(&metadata);
+        let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+        let has_packs = || Store::open(&cluster.description()).unwrap().has_packs().unwrap();
+        assert!(!has_packs());
+        syncfs(&metadata).unwrap();
+        fs::write(cluster.mount(0).join("file"), "bytes").unwrap();
+        syncfs(&cluster.mount(0)).unwrap();
+        assert!(has_packs());
+
+        disk.cut_power().unwrap();
+        garage.kill();
+        disk.restore_power().unwrap();
+        garage.restart();
+        assert!(has_packs(), "known issue: Garage has lost a confirmed pack");
+    }
 }
 
 #[test]

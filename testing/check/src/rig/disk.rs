@@ -16,14 +16,14 @@ use super::run;
 /// The image is sparse.
 const CAPACITY: u64 = 32 << 30;
 
-pub(crate) struct Disk {
+pub struct Disk {
     image: PathBuf,
     mountpoint: PathBuf,
     old_copy: PathBuf,
 }
 
 impl Disk {
-    pub(super) fn new(mountpoint: &Path, inodes: u32) -> anyhow::Result<Disk> {
+    pub fn new(mountpoint: &Path, inodes: u32) -> anyhow::Result<Disk> {
         let mountpoint = mountpoint.to_owned();
         let (image, old_copy) = (mountpoint.with_extension("img"), mountpoint.with_extension("old"));
         fs::create_dir_all(&mountpoint)?;
@@ -49,7 +49,7 @@ impl Disk {
 
     /// From here on nothing reaches the image, neither cached data nor the journal.
     #[expect(unsafe_code, reason = "no library wraps this ioctl")]
-    pub(crate) fn cut_power(&self) -> anyhow::Result<()> {
+    pub fn cut_power(&self) -> anyhow::Result<()> {
         const WITHOUT_FLUSHING: u32 = 2;
         nix::ioctl_write_ptr_bad!(shut_down, nix::request_code_read!(b'X', 125, size_of::<u32>()), u32);
         let root = File::open(&self.mountpoint)?;
@@ -59,7 +59,7 @@ impl Disk {
     }
 
     /// The server must be gone.
-    pub(crate) fn restore_power(&self) -> anyhow::Result<()> {
+    pub fn restore_power(&self) -> anyhow::Result<()> {
         unmount(&self.mountpoint, UnmountFlags::DETACH)?;
         self.mount()?;
         if File::create(self.mountpoint.join("probe")).is_ok() {

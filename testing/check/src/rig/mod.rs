@@ -30,7 +30,7 @@ use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::clock::Clocks;
-pub(crate) use self::disk::Disk;
+pub use self::disk::Disk;
 use self::janitor::Janitor;
 pub(crate) use self::network::{Impairment, Network};
 pub(crate) use self::operator::{Operator, Status};
