@@ -21,5 +21,8 @@ The first token is written in the background, so a store that is away or full st
 
 **Cost.** Two new messages. With S3, each writable mount's start takes about eight more small requests, its own and a server's. Its first upload waits for those, and so for a server that can read the store. None of that was timed.
 
-**What is left,** by reading. Servers write no tokens, so one that is below an overlay shelves into that, and finds the tokens of mounts beside it. A bucket is proved only once.
+**A server below an overlay** shelved into that, and found the tokens of mounts beside it. Now one whose store is on overlayfs or FUSE does neither until another server has found a token of its own. After a miss its marks fail too, so `status` names it.
+It costs a cluster that lives in one container a second server at each one's first pack. Other stores are spared that, since a shard with one replica must serve alone. The test is `a_server_below_an_overlay…`.
+
+**What is left,** by reading. Servers below one overlay find each other's tokens, just as those of a cluster in one container do, and an only server has nobody to ask. A bucket is proved only once.
 An overlay may remember that a pack was missing, and its mount then gets `EIO` for that.

@@ -66,9 +66,13 @@ impl MaybeDamage {
 #[error("{0}")]
 pub(crate) struct Declined(pub(crate) io::Error);
 
-/// Where a write went: the device and inode to which a directory's path led. A bucket's address is taken to have only one.
+/// Where a write went: what a directory's path led to. A bucket's address is taken to have only one.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Location(pub(crate) u64, pub(crate) u64);
+pub(crate) struct Location {
+    pub(crate) device: u64,
+    pub(crate) inode: u64,
+    pub(crate) may_be_overlay: bool,
+}
 
 /// Part of an object.
 pub(crate) struct Slice {

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use deputy_proto::{PackId, ShardId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::fs::{
+    AtFlags, CWD, Dir, FileType, FsWord, Mode, OFlags, fstatfs, mkdirat, openat, renameat, statat, unlinkat,
+};
 use rustix::io::Errno;
 
 use crate::backend::{
@@ -27,6 +29,8 @@ const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 const PRIVATE_DIR: u32 = 0o700;
 const PRIVATE_FILE: u32 = 0o600;
 const NEW_FILE: OFlags = OFlags::WRONLY.union(OFlags::CREATE).union(OFlags::EXCL).union(OFlags::CLOEXEC);
+const OVERLAYFS: FsWord = 0x794c_7630;
+const FUSE: FsWord = 0x6573_5546;
 const TOKEN_PREFIX: &str = "token-";
 /// An older token has been left by a mount that ended.
 const TOKEN_LIFE_SECONDS: i64 = 120;
@@ -172,8 +176,11 @@ impl Directory {
         location_of(&root)
     }
 
-    pub(crate) fn has_token(&self, token: u64) -> io::Result<bool> {
-        Ok(unless_missing(statat(self.open()?, token_name(token), AtFlags::empty()))?.is_some())
+    pub(crate) fn find_token(&self, token: u64) -> io::Result<Option<Location>> {
+        let root = self.open()?;
+        unless_missing(statat(&root, token_name(token), AtFlags::empty()))?
+            .map(|_| location_of(&root))
+            .transpose()
     }
 
     pub(crate) fn delete_token(&self, token: u64) -> io::Result<()> {
@@ -186,7 +193,8 @@ fn token_name(token: u64) -> String {
 }
 
 fn location_of(root: &File) -> io::Result<Location> {
-    root.metadata().map(|root| Location(root.dev(), root.ino()))
+    let may_be_overlay = [OVERLAYFS, FUSE].contains(&fstatfs(root)?.f_type);
+    root.metadata().map(|root| Location { device: root.dev(), inode: root.ino(), may_be_overlay })
 }
 
 fn list(dir: &File, shard: ShardId) -> io::Result<Listing> {

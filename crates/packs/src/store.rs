@@ -3,14 +3,15 @@
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_net::Credentials;
 use deputy_proto::{PackId, ShardId, Stamp};
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -106,6 +107,7 @@ impl Store {
                 credentials,
                 has_stored_contents: false.into(),
                 expected: ExpectedStamp::default(),
+                overlay_check: OnceLock::new(),
             }),
             threads: Arc::new(threads),
         })
@@ -189,7 +191,12 @@ pub(crate) struct Objects {
     credentials: Option<Credentials>,
     has_stored_contents: AtomicBool,
     pub(crate) expected: ExpectedStamp,
+    /// Only a server has one.
+    pub(crate) overlay_check: OnceLock<OverlayCheck>,
 }
+
+/// See [`Objects::check_overlay`].
+type OverlayCheck = Box<dyn Fn(Location, bool) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct ExpectedStamp {
@@ -224,9 +231,23 @@ impl Objects {
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = new.key();
-        self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
-        self.has_stored_contents.fetch_or(key.pack.shard != MARKS && key.pack.session.0 != 0, Relaxed);
+        let location = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
+        let has_contents = key.pack.shard != MARKS && key.pack.session.0 != 0;
+        self.check_overlay(location, has_contents).await?;
+        self.has_stored_contents.fetch_or(has_contents, Relaxed);
         self.wait_until_listed(key, MAX_LISTING_LAG).await.map(|()| key)
+    }
+
+    /// Fails if other servers don't see what this one writes in `location`. If it `needs_proof`, one must have said that it does.
+    pub(crate) async fn check_overlay(
+        &self,
+        location: Location,
+        needs_proof: bool,
+    ) -> Result<(), StoreError> {
+        match self.overlay_check.get() {
+            Some(check) if location.may_be_overlay => check(location, needs_proof).await,
+            _ => Ok(()),
+        }
     }
 
     /// Unlike a directory, that has late listings, and rights and limits for each user.
@@ -379,10 +400,12 @@ impl Objects {
     }
 
     /// The answer proves nothing unless a probe shows that the store is there.
-    pub(crate) async fn has_token(&self, token: u64) -> Result<bool, StoreError> {
+    pub(crate) async fn find_token(&self, token: u64) -> Result<Option<Location>, StoreError> {
         self.name_in_error(match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.has_token(token)).await,
-            Backend::Bucket(bucket) => bucket.has(NewKey::token(token).key()).await,
+            Backend::Directory(directory) => in_thread(directory, move |it| it.find_token(token)).await,
+            Backend::Bucket(bucket) => {
+                bucket.has(NewKey::token(token).key()).await.map(|has| has.then(Location::default))
+            }
         })
     }
 

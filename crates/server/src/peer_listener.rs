@@ -81,6 +81,13 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::Vouch => shared.marks.stamps().on_vouched_for(),
+        PeerFrame::LookFor { token } => {
+            let peers = shared.peers.clone();
+            shared.tokens.look_for(token, move |verdict| {
+                peers.send(&mut vec![(peer, PeerFrame::LookedFor { token, verdict })])
+            });
+        }
+        PeerFrame::LookedFor { token, verdict } => shared.tokens.on_looked_for(token, verdict),
         PeerFrame::Roster(roster) => {
             // No roster without a signature follows one that has it.
             if shared.membership.roster().signature.is_empty() || roster.is_an_operators(&shared.credentials)

@@ -1,11 +1,16 @@
 //! A store in a directory goes to another disk while a mount writes.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use deputy_local::Node::{Mount, Server};
+
 use crate::backups::{accept_the_store, await_new_stamps, await_the_news_that_the_store_has_gone_back};
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, succeed, syncfs, under_load};
+use crate::harness::{
+    Cover, DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, succeed, syncfs, under_load,
+};
 
 fn with_another_disk() -> (TestCluster, Cover) {
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
@@ -97,4 +102,59 @@ fn a_mount_whose_store_is_covered_by_an_overlay_between_two_uploads_saves_where_
 #[test]
 fn a_job_below_an_overlay_on_its_clusters_part_of_the_store_saves_where_others_read() {
     assert_saved_past_an_overlay(r#"cover store/*; "$0" run mnt0 -- cp "$PWD/data" f"#);
+}
+
+/// Server 0 has the only replica, and mount 1 shares its overlay.
+#[test]
+fn a_server_below_an_overlay_has_nothing_saved_into_that_and_status_names_it() {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 1 --shards 1 --replicas 1 {NO_TIMEOUTS}"));
+    let root = cluster.layout.root();
+    assert_eq!(cluster.status()["shards"][0]["leader"], 0);
+    let _changes = Cover::new(root.join("changes"), "rw");
+    bash(root, "mkdir mnt0/{a,b}; sync -f mnt0");
+    cluster.kill(&[Server(0)]);
+    bash(root, r#"mkdir changes/{upper,work} mnt1; sed 's/"store"/"covered"/' cluster.toml >covered.toml"#);
+    let layers =
+        format!("lowerdir={0}/store,upperdir={0}/changes/upper,workdir={0}/changes/work", root.display());
+    let _overlay = Cover::of_type("overlay", root.join("covered"), &layers);
+    cluster.start(Server(0), crate::backups::server(&cluster, 0, "covered.toml", "server-"));
+    let mut mount = Command::new(DEPUTY);
+    mount.arg("mount").arg(cluster.mount(1)).arg("--cluster").arg(root.join("covered.toml"));
+    cluster.start(Mount(1), mount);
+    eventually("it has mounted", || cluster.log(Mount(1)).contains(" mounted "));
+
+    fs::write(cluster.mount(1).join("a/f"), "precious").unwrap();
+    eventually("status names the server", || {
+        assert_eq!(
+            bash(root, "touch mnt0/b/marked; sync -f mnt0; grep -rls precious changes/upper || true"),
+            ""
+        );
+        let problems = cluster.status()["problems"].to_string();
+        problems.contains("server 0 cannot write") && problems.contains("is it an overlay")
+    });
+    cluster.kill(&[Mount(1)]);
+}
+
+#[test]
+fn a_cluster_that_lives_in_one_overlay_saves_there() {
+    for servers in ["1", "3"] {
+        let cluster = TestCluster::empty();
+        let root = cluster.layout.root();
+        let _changes = Cover::new(root.join("changes"), "rw");
+        bash(root, "mkdir changes/{lower,upper,work}");
+        let layers =
+            format!("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work", root.join("changes").display());
+        let _overlay = Cover::of_type("overlay", root.join("store"), &layers);
+        succeed(cluster.up_command().args([
+            "--mounts",
+            "2",
+            "--shards",
+            "1",
+            "--servers",
+            servers,
+            "--replicas",
+            servers,
+        ]));
+        bash(root, "head -c 1M /dev/urandom >data; cp data mnt0/f; sync mnt0/f; cmp data mnt1/f");
+    }
 }
