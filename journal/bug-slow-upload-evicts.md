@@ -18,3 +18,5 @@ A tester of packs found that shards which waited for one of the mount's four tur
 
 **Tests.** In `sim: slow_store`: `a_mount_whose_own_link_needs_three_seconds…`, `a_store_whose_writes_take_anything_from_one_second_to_eight…`, `a_mount_whose_requests_to_the_store_hang…` and `a_mount_is_not_evicted_while_its_backlog…`.
 Also `s3::a_mount_whose_requests_to_the_store_hang…` and `packs: relay::`.
+
+**Relayed packs were outside `--memory-bytes`.** A leader now takes no more at once than its shard's part of the reserve, but always one pack: `a_small_server_relays_no_more…`. A large backlog may then take longer through a small server.

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, PackId, RELAY_PART_BYTES, RelayPart, Reply, Resident, SessionId};
 
+use super::Headroom;
 use crate::output::{ConnId, Output};
 use crate::state::State;
 
-/// For all together. Each counts as at least one whole part.
+/// For all together, unless the servers are small. Each counts as at least one whole part.
 const MAX_BYTES: usize = 32 << 20;
 /// A pack whose next part takes longer is dropped.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -49,12 +50,12 @@ impl Relays {
         now: Instant,
         (conn, session): (ConnId, SessionId),
         RelayPart { number, pack_bytes, contents }: RelayPart,
-        state: &State,
+        (state, headroom): (&State, Headroom),
         out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
         let (pack, bytes) = (contents.pack, pack_bytes as usize);
-        let earlier =
-            is_unsaved_upload(pack, session, state).then(|| self.take_parts_before(&contents, bytes));
+        let earlier = is_unsaved_upload(pack, session, state)
+            .then(|| self.take_parts_before(&contents, bytes, headroom));
         let Some(mut parts) = earlier.flatten() else {
             return Some(Reply::Relayed { number, is_taken: false });
         };
@@ -71,7 +72,12 @@ impl Relays {
     }
 
     /// `None` unless `part` is the next of a pack of so many `bytes`, or the first of one that there is room for.
-    fn take_parts_before(&mut self, part: &Resident, bytes: usize) -> Option<Vec<Resident>> {
+    fn take_parts_before(
+        &mut self,
+        part: &Resident,
+        bytes: usize,
+        headroom: Headroom,
+    ) -> Option<Vec<Resident>> {
         if let Some(Relay { stage: Stage::Writing { .. }, .. }) = self.0.get(&part.pack) {
             return None;
         }
@@ -83,7 +89,10 @@ impl Relays {
             (parts.len() * RELAY_PART_BYTES, self.0.values().map(|it| it.bytes.max(RELAY_PART_BYTES)));
         let fits = part.offset as usize == offset
             && part.bytes.len() == bytes.checked_sub(offset)?.min(RELAY_PART_BYTES);
-        (fits && held.sum::<usize>() + bytes <= MAX_BYTES).then_some(parts)
+        // One pack at a time is the least that spares a holder.
+        let room =
+            if self.0.is_empty() { MAX_BYTES } else { headroom.reserve_bytes.min(MAX_BYTES as u64) as usize };
+        (fits && held.sum::<usize>() + bytes <= room).then_some(parts)
     }
 
     /// Returns whether `pack` was being written for a client.

@@ -80,7 +80,13 @@ impl Leader {
                 return None;
             }
             (Request::Relay(part), Some(session)) => {
-                let answer = self.relays.on_part(self.liveness.now(), (conn, session), *part, state, out);
+                let answer = self.relays.on_part(
+                    self.liveness.now(),
+                    (conn, session),
+                    *part,
+                    (state, self.clients.headroom()),
+                    out,
+                );
                 self.credit_relays(state, out);
                 return answer;
             }

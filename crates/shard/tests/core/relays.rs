@@ -1,6 +1,7 @@
 //! What a leader writes to the store for a client.
 
 use deputy_proto::{PackId, RELAY_PART_BYTES, RelayPart, Reply, Request, Resident, Seq, SessionId, ShardId};
+use deputy_shard::Headroom;
 
 use crate::rig::{Rig, SECOND};
 
@@ -64,4 +65,13 @@ fn relayed_packs_have_bounded_room_and_an_abandoned_one_gives_its_share_back() {
     assert_eq!(send(&mut rig, pack.remainder(), (0, PART), 8 << 20), Some(false));
     rig.wait(3 * SECOND, &[]);
     assert_eq!(send(&mut rig, pack.remainder(), (0, PART), 8 << 20), Some(true));
+}
+
+#[test]
+fn a_small_server_relays_no_more_at_once_than_its_reserve_but_always_one_pack() {
+    let (mut rig, pack) = rig();
+    rig.shard.set_headroom(Headroom { reserve_bytes: 4 << 20, ..Headroom::UNLIMITED });
+    assert_eq!(send(&mut rig, pack, (0, PART), 8 << 20), Some(true));
+    assert_eq!(send(&mut rig, pack.remainder(), (0, PART), 8 << 20), Some(false));
+    assert_eq!(send(&mut rig, pack, (PART, PART), 8 << 20), Some(true));
 }
