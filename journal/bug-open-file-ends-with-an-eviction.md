@@ -13,4 +13,4 @@ On real mounts, 3,000 open files outlived two evictions and their removal, and w
 **Cost.** An evicted mount with open files comes back unasked, and whoever writes those files gets one recall for each.
 
 **Still open** for a file that has no name while the mount is away: it goes within ten seconds. `so_does_one_that_is_removed_long_before…` is expected to fail.
-A shard can't tell that mount from a dead one. Keeping its files for longer would make this rarer, but only keeping a dead mount's files for ever would end it. The error is loud, and only a mount that has failed gets it.
+A shard can't tell that mount from a dead one. Keeping its files for longer would make this rarer, but only keeping a dead mount's files for ever would end it. And a removed file that nobody has open is promised to give its room back in ten seconds. The error is loud, and only a mount that has failed gets it.

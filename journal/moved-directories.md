@@ -75,6 +75,7 @@ A true cycle costs those lookups, and leaves the dentry alone. The simulator's o
 
 The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
 To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
+The first pass would have to end at the target's lookup, since any failed revalidation of the source detaches its mounts. The rename would then lack its second pass for [a wrong victim](#the-wrong-victim).
 
 ## A cycle that the notes miss
 

@@ -65,6 +65,7 @@ A directory that changes twice in that tick must show two times, so one of them 
 
 | Option | |
 |---|---|
+| Every change waits for the tick | Built, and run on 7.3 with the push turned off. A local file looked older after 199 of 200 writes and 197 of 200 `mkdir`s, and with the wait after none. But one thread's writes fell from 9,400 a second to 246, and its `mkdir`s from 11,800 to 239. Delegation would gain nothing there, so it was taken out |
 | Files get the tick, and directories run ahead of it | A file looks older than the directory that it was just made in, on one mount. That is no limit of the kernel's. Not built |
 | All stamps run a tick behind | Nothing waits, but a target on the mount looks older than a local source that was written just before. Not built |
 | Everything gets the tick, and only a directory whose times a real `stat` has seen in that tick runs ahead, and waits | The kernel's own rule from 6.13, and the one to try. A walk sends the same getattr, so each would need a look at its caller. Not built |
