@@ -93,6 +93,7 @@ fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
     let node = &wb.cache[ino];
     wb.stream(node.home()).is_ready(node.last_batch())
         && !wb.handles.is_open(ino)
+        && !wb.cache.keeps_removed(ino)
         && !wb.rt.waiters().has_waiter_on(ino)
 }
 
@@ -120,14 +121,9 @@ fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
     wb.flush_if_full(shard);
 }
 
-/// A directory that this client has removed stays until the kernel forgets it. No request shows that a program stands in it.
 fn release_idle_orphans(wb: &mut Writeback<'_>) {
-    let is_idle = |&ino: &Ino| {
-        let node = &wb.cache[ino];
-        wb.rt.now().since(node.used_at()) >= ORPHAN_IDLE
-            && node.dir().is_none_or(|dir| !dir.is_removed_here)
-            && may_release(wb, ino)
-    };
+    let is_idle =
+        |&ino: &Ino| wb.rt.now().since(wb.cache[ino].used_at()) >= ORPHAN_IDLE && may_release(wb, ino);
     for ino in wb.cache.orphans().filter(is_idle).collect::<Vec<_>>() {
         wb.release_orphan(ino);
     }

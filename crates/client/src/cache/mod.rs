@@ -38,6 +38,8 @@ pub(crate) struct Cache {
     max_weight: usize,
     /// Those of `nodes` that have no name left.
     orphans: FxHashSet<Ino>,
+    /// The directories that this client has removed, until its kernel forgets them. No request shows that a program stands in one.
+    removed_dirs: FxHashSet<Ino>,
     /// Those of `nodes` that may have rights on names, and when to look for idle ones next.
     split_dirs: FxHashMap<Ino, Instant>,
     last_version: u64,
@@ -223,6 +225,16 @@ impl Cache {
 
     pub(crate) fn is_orphan(&self, ino: Ino) -> bool {
         self.orphans.contains(&ino)
+    }
+
+    /// Such a one lasts only while some client holds a right on it.
+    pub(crate) fn keeps_removed(&self, dir: Ino) -> bool {
+        self.removed_dirs.contains(&dir)
+    }
+
+    /// Returns whether it has been kept.
+    pub(crate) fn stop_keeping_removed(&mut self, dir: Ino) -> bool {
+        self.removed_dirs.remove(&dir)
     }
 
     pub(crate) fn orphans(&self) -> impl Iterator<Item = Ino> {

@@ -142,6 +142,7 @@ impl Client {
     /// The kernel holds no reference to `ino` any more.
     pub fn forget(&mut self, now: Now, ino: Ino) {
         self.base.rt.set_now(now);
+        self.base.writeback().stop_keeping_removed(ino);
         self.base.writeback().release_orphan(ino);
         self.resume_if_woken();
     }

@@ -29,6 +29,7 @@ pub(crate) struct Handles {
     /// Has an entry for exactly those files that have a descriptor. Directories have none.
     files: FxHashMap<Ino, OpenFile>,
     /// Those of `files` whose rights must be regained: a forfeit has suspended their modes, or their session has ended.
+    /// So must those of removed directories that may be in use.
     suspended: BTreeMap<Ino, Suspended>,
     next_suspended: Option<Ino>,
     /// Those that have kept their pages meanwhile, and have come back with other bytes.
@@ -327,6 +328,10 @@ impl Handles {
 
     pub(crate) fn watches(&mut self) -> &mut Watches {
         &mut self.watches
+    }
+
+    pub(crate) fn start_regaining(&mut self, dir: Ino) {
+        self.suspended.entry(dir).or_default();
     }
 
     /// For an inode that its shard has freed, or whose right is back and that has no modes.

@@ -247,15 +247,15 @@ impl Sessions {
     }
 
     /// Asks for a right on a file that no call is waiting for, unless that would be a repeat or crowd out calls.
-    pub(crate) fn query_in_background(&mut self, rt: &mut Runtime, file: Ino, intent: Intent) {
-        if self[file.origin()].link.is_attached()
+    pub(crate) fn query_in_background(&mut self, rt: &mut Runtime, home: ShardId, ino: Ino, intent: Intent) {
+        if self[home].link.is_attached()
             && !self.is_closing
             && self.queries.is_half_empty()
-            && self.queries.find_right(file, &intent).is_none()
+            && self.queries.find_right(ino, &intent).is_none()
         {
             let (also, prefetch, call_age) = Default::default();
-            let query = Query::Right { ino: file, intent, also, prefetch, call_age };
-            self.send_query(rt, file.origin(), None, query);
+            let query = Query::Right { ino, intent, also, prefetch, call_age };
+            self.send_query(rt, home, None, query);
         }
     }
 

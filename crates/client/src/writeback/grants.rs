@@ -71,12 +71,16 @@ impl Writeback<'_> {
         {
             self.rt.emit(Event::DescriptorFailed { ino });
         }
-        if grant.attr.kind == Kind::Fifo {
+        if grant.attr.kind != Kind::File {
             self.handles.stop_regaining(ino);
         }
         if self.cache.install(self.rt, shard, saved, grant) {
             // The shard would go on counting them against this session's limit.
             self.release_names(ino, |_, _| true);
+        }
+        if self.cache.keeps_removed(ino) && self.cache.get(ino).is_some_and(|node| node.attr().nlink > 0) {
+            // Its removal was lost.
+            self.stop_keeping_removed(ino);
         }
         if may_have_missed_size {
             self.resize(ino, None);

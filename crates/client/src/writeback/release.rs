@@ -87,6 +87,9 @@ impl Writeback<'_> {
 
     /// Drops a node whose rights are gone.
     pub(crate) fn discard(&mut self, ino: Ino) {
+        if self.cache.keeps_removed(ino) {
+            self.handles.start_regaining(ino);
+        }
         if let Some(node) = self.cache.remove(self.rt, ino).filter(|_| self.handles.is_open(ino)) {
             let size = node.attr().size;
             node.into_extents().into_iter().for_each(|extents| self.handles.on_released(ino, extents, size));
@@ -120,6 +123,13 @@ impl Writeback<'_> {
             self.cache.add_orphan(ino);
         } else {
             self.release_unlinked(ino);
+        }
+    }
+
+    /// For an inode that the kernel has forgotten, or that has a name after all.
+    pub(crate) fn stop_keeping_removed(&mut self, ino: Ino) {
+        if self.cache.stop_keeping_removed(ino) {
+            self.handles.stop_regaining(ino);
         }
     }
 

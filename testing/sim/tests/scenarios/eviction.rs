@@ -159,26 +159,48 @@ fn an_open_file_outlives_its_name_after_an_eviction_that_lost_nothing() {
     world.audit();
 }
 
-/// Directories never count as open, so nothing asks for it again.
 #[test]
-#[should_panic(expected = "known issue: a removed directory ends with an eviction")]
 fn an_open_directory_that_its_mount_has_removed_outlasts_an_eviction() {
-    let (mut world, a, _) = cluster_with(Settings::default(), |config| config.has_kernel = true);
-    let ino = must(&mut world, a, async |fs| {
-        fs.mkdir("d/removed").await.and(fs.syncfs().await)?;
-        let dir = fs.stat("d/removed").await?.ino;
-        fs.call(Call::OpenDir { dir }).await?;
-        fs.rmdir("d/removed").await.and(fs.syncfs().await).and(Ok(dir))
+    use_removed_directory_after(|world, [remover, _], _| world.evict(remover, ShardId(0)));
+}
+
+#[test]
+fn an_open_directory_that_its_mount_has_removed_outlasts_another_mounts_change_of_it() {
+    use_removed_directory_after(|world, [_, other], ino| {
+        let set = deputy_client::SetAttr { perm: Some(0o777), ..Default::default() };
+        must(world, other, async move |fs| fs.call(Call::SetAttr { ino, handle: None, set }).await);
     });
+}
+
+#[test]
+fn an_open_directory_that_its_mount_has_removed_outlasts_a_full_cache() {
+    use_removed_directory_after(|world, [remover, _], _| {
+        for number in 0..200 {
+            must(world, remover, async move |fs| fs.touch(&format!("d/{number}")).await);
+        }
+        world.run_for(secs(5));
+        assert!(probe::take_reached().contains_key("shrank the cache"));
+    });
+}
+
+fn use_removed_directory_after(trouble: fn(&mut World, [ClientId; 2], deputy_proto::Ino)) {
+    let (mut world, a, b) =
+        cluster_with(Settings::default(), |config| (config.has_kernel, config.cache_items) = (true, 100));
+    must(&mut world, a, async |fs| fs.mkdir("d/removed").await.and(fs.syncfs().await));
+    let [_, ino] = [b, a].map(|client| {
+        must(&mut world, client, async |fs| {
+            let dir = fs.stat("d/removed").await?.ino;
+            fs.call(Call::OpenDir { dir }).await.and(Ok(dir))
+        })
+    });
+    must(&mut world, a, async |fs| fs.rmdir("d/removed").await.and(fs.syncfs().await));
     let stat_later = |world: &mut World| {
-        world.run_for(secs(30));
+        world.run_for(secs(35));
         world.run(a, async move |fs| fs.call(Call::GetAttr { ino }).await.map(drop))
     };
     assert_eq!(stat_later(&mut world), Ok(()));
-    world.evict(a, ShardId(0));
-    let outcome = stat_later(&mut world);
-    assert_ne!(outcome, Err(FsError::Stale), "known issue: a removed directory ends with an eviction");
-    outcome.unwrap();
+    trouble(&mut world, [a, b], ino);
+    assert_eq!(stat_later(&mut world), Ok(()));
 }
 
 /// The shard can't tell that mount from a dead one, whose files must not be kept for ever.
