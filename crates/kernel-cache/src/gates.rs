@@ -5,7 +5,7 @@
 //! does not show: below an overlay, a thread has those of whoever mounted it.
 
 use deputy_client::{Call, Gate, Stat};
-use deputy_proto::{AclDigest, Ino, Instant};
+use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::request::{Request, SILENCE, Tid};
@@ -20,8 +20,6 @@ pub(crate) struct Gates(FxHashMap<Tid, Checks>);
 struct Checks {
     /// The latest first.
     gates: Vec<(Ino, Gate)>,
-    /// Whether the latest has one.
-    has_acl: bool,
     asked: Instant,
 }
 
@@ -29,11 +27,11 @@ impl Gates {
     /// Callers without an id can't be told apart, so one could vouch for another.
     pub(crate) fn told(&mut self, request: Request, stat: &Stat) {
         if request.thread.is_visible() {
-            let Checks { gates, has_acl, asked } = self.0.entry(request.thread).or_default();
+            let Checks { gates, asked } = self.0.entry(request.thread).or_default();
             gates.retain(|&(ino, _)| ino != stat.ino);
             gates.truncate(MAX_GATES - 1);
             gates.insert(0, (stat.ino, Gate::new(&stat.attr, stat.acl)));
-            (*has_acl, *asked) = (stat.acl != AclDigest::default(), request.began);
+            *asked = request.began;
         }
     }
 
@@ -44,10 +42,6 @@ impl Gates {
     /// The inode at which the thread has been checked last.
     pub(crate) fn latest(&self, thread: Tid) -> Option<Ino> {
         self.of(thread).first().map(|&(ino, _)| ino)
-    }
-
-    pub(crate) fn had_acl(&self, thread: Tid, ino: Ino) -> bool {
-        self.latest(thread) == Some(ino) && self.0[&thread].has_acl
     }
 
     /// A call does not name the directory that it moves, but that is the last to be checked.

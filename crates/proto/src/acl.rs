@@ -24,6 +24,16 @@ struct Entry {
     id: u32,
 }
 
+fn encode(entries: &[Entry]) -> Bytes {
+    let mut bytes = VERSION.to_vec();
+    for entry in entries {
+        bytes.put_u16_le(entry.tag);
+        bytes.put_u16_le(entry.perm);
+        bytes.put_u32_le(entry.id);
+    }
+    bytes.into()
+}
+
 impl Acl {
     pub fn parse(value: &[u8]) -> Option<Acl> {
         let (entries, []) = value.strip_prefix(&VERSION)?.as_chunks() else { return None };
@@ -44,13 +54,20 @@ impl Acl {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        let mut bytes = VERSION.to_vec();
-        for entry in &self.entries {
-            bytes.put_u16_le(entry.tag);
-            bytes.put_u16_le(entry.perm);
-            bytes.put_u32_le(entry.id);
-        }
-        bytes.into()
+        encode(&self.entries)
+    }
+
+    /// What it means on an inode with these owners, in entries that mean the same on any. It is fit only to check access by.
+    pub fn to_bytes_naming_owners(&self, uid: u32, gid: u32) -> Bytes {
+        let mask = self.entries[self.classes[1]].perm;
+        let named = self.entries.iter().filter_map(|&entry| match entry.tag {
+            OWNER => Some(Entry { tag: USER, id: uid, ..entry }),
+            OWNING_GROUP => Some(Entry { tag: GROUP, id: gid, perm: entry.perm & mask }),
+            MASK => None,
+            OTHERS => Some(entry),
+            _ => Some(Entry { perm: entry.perm & mask, ..entry }),
+        });
+        encode(&Vec::from_iter(named))
     }
 
     /// Whether it says more than a mode can.

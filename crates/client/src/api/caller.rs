@@ -53,10 +53,10 @@ pub struct Credentials {
 /// All that decides who has access to an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gate {
-    perm: u16,
-    uid: u32,
-    gid: u32,
-    acl: AclDigest,
+    pub perm: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub acl: AclDigest,
 }
 
 impl Gate {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -263,4 +264,60 @@ fn the_owning_group_gets_no_access_while_an_acl_that_gave_it_none_is_taken_away(
         },
     );
     assert_eq!(successes.into_inner(), 0);
+}
+
+/// Root takes a directory through the `steps` again and again, while users in the group 1234 try it on another mount.
+/// Returns how many of their tries were allowed, and how many refused. Each of their threads may bring the kernel new owners.
+fn try_during(steps: [&str; 4]) -> [usize; 2] {
+    const CYCLE: &str = "
+import os, struct, sys, time
+NAME = 'system.posix_acl_access'
+def acl(group, user=77):
+    entries = [(1, 7, -1), (2, 7, user), (4, group, -1), (16, 7, -1), (32, 0, -1)]
+    os.setxattr('x', NAME, struct.pack('I', 2) + b''.join(struct.pack('HHi', *it) for it in entries))
+def plain(): os.removexattr('x', NAME)
+def group(gid): os.chown('x', 0, gid)
+for number, step in enumerate(sys.argv[2:] * int(sys.argv[1])):
+    exec(step)
+    time.sleep(number % 3 / 2000)";
+    let cluster = TestCluster::up(&format!("--mounts 2 --servers 1 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir -m 755 d; mkdir -m 700 d/x");
+    let cycle = |rounds| {
+        succeed(
+            Command::new("python3")
+                .args(["-c", CYCLE, rounds])
+                .args(steps)
+                .current_dir(cluster.mount(0).join("d")),
+        );
+    };
+    cycle("1");
+    let (parent, counts) =
+        (fs::File::open(cluster.mount(1).join("d")).unwrap(), <[AtomicUsize; 2]>::default());
+    let try_once = |_| {
+        let outcome = accessat(&parent, "x", Access::READ_OK, AtFlags::empty());
+        assert!(matches!(outcome, Ok(()) | Err(Errno::ACCESS)), "{outcome:?}");
+        counts[usize::from(outcome.is_err())].fetch_add(1, SeqCst);
+    };
+    let has_tried_enough = || {
+        cycle("100");
+        counts.iter().map(|it| it.load(SeqCst)).sum::<usize>() > 1000
+    };
+    under_load(
+        3,
+        |_| as_user(|| (0..100).for_each(try_once)),
+        || eventually("they have tried", has_tried_enough),
+    );
+    counts.map(AtomicUsize::into_inner)
+}
+
+#[test]
+fn a_group_gets_no_access_by_an_acl_that_was_set_after_it_lost_the_inode() {
+    for last in ["acl(7)", "plain()"] {
+        assert_eq!(try_during(["acl(0)", "group(1234)", "group(3000)", last])[0], 0, "{last}");
+    }
+}
+
+#[test]
+fn a_user_keeps_its_access_while_that_passes_from_its_group_to_its_name() {
+    assert_eq!(try_during(["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"])[1], 0);
 }

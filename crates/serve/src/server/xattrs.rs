@@ -1,7 +1,7 @@
 //! Extended attributes. The kernel would cache none but ACLs.
 
 use bytes::Bytes;
-use deputy_client::{XattrChange, op};
+use deputy_client::{Gate, XattrChange, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Acl, AclDigest, Xattrs};
 
@@ -28,11 +28,8 @@ impl<H: Host> Server<H> {
             self.host.invalidate_attributes(node).await;
         }
         let mut value = xattrs.get(&name).cloned();
-        if name == Xattrs::ACCESS_ACL
-            && value.is_none()
-            && self.inspect_cache(|cache| cache.had_acl(origin.request.thread, cache.ino(node)))
-        {
-            value = Box::pin(self.stand_in_for_acl(origin, node)).await?;
+        if name == Xattrs::ACCESS_ACL {
+            value = Box::pin(self.acl_for_check(origin, node, xattrs)).await?.or(value);
         }
         // Whoever does not own a directory asks for this between its getattr and its lookup.
         if name == Xattrs::ACCESS_ACL
@@ -46,20 +43,37 @@ impl<H: Host> Server<H> {
         Ok(Cacheable { reply: value, receipt: Receipt::default() })
     }
 
-    /// For one that has gone since the caller's getattr. Told of none, the kernel would grant the owning group its mask.
-    async fn stand_in_for_acl(&self, origin: Origin, node: NodeId) -> Result<Option<Bytes>> {
-        if !self.host.may_be_checking_access(origin.request.thread).await {
+    /// The kernel joins an ACL with the mode from the caller's getattr, and with whatever owners it has
+    /// when the caller next runs. So for a check of access it gets one that decides alone, and is of one moment.
+    async fn acl_for_check(&self, origin: Origin, node: NodeId, mut xattrs: Xattrs) -> Result<Option<Bytes>> {
+        let is_check = match self.host.may_be_checking_access(origin.request.thread).await {
+            true => self.host.sees_calls().then_some(true),
+            false => Some(false),
+        };
+        let gate = self.inspect_cache(|it| it.gate_passed(origin.request.thread, it.ino(node)));
+        if !is_check.unwrap_or(gate.is_some()) {
             return Ok(None);
         }
-        loop {
+        let mut whole = gate.filter(|it| it.acl == xattrs.acl_digest());
+        let Gate { perm, uid, gid, acl: digest } = loop {
+            if let Some(whole) = whole {
+                break whole;
+            }
             let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
-            if stat.acl == AclDigest::default() {
-                return Ok(Some(Acl::of_perm(stat.attr.perm).to_bytes()));
+            if stat.acl != xattrs.acl_digest() {
+                xattrs = self.xattrs(origin, node).await?;
             }
-            if let Some(acl) = self.xattrs(origin, node).await?.get(Xattrs::ACCESS_ACL) {
-                return Ok(Some(acl.clone()));
-            }
+            whole = (stat.acl == xattrs.acl_digest()).then(|| Gate::new(&stat.attr, stat.acl));
+        };
+        // Linux ignores one whose mask is empty.
+        let stored = xattrs.get(Xattrs::ACCESS_ACL).filter(|_| perm & 0o070 != 0);
+        let acl = stored.and_then(|it| Acl::parse(it)).unwrap_or_else(|| Acl::of_perm(perm));
+        if is_check == Some(true) || gate.is_some_and(|it| (it.uid, it.gid) != (uid, gid)) {
+            return Ok(Some(acl.to_bytes_naming_owners(uid, gid)));
         }
+        // A program may be asking. But told of none, the kernel would grant the owning group the mask of one that has gone.
+        let has_gone = digest == AclDigest::default() && gate.is_some_and(|it| it.acl != digest);
+        Ok(has_gone.then(|| acl.to_bytes()))
     }
 
     /// The names, each with a zero byte after it.
