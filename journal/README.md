@@ -332,6 +332,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
 - [A limit on the mounts' rate evicted a healthy mount](bug-refused-mount-is-evicted.md)
 - [The owning group got in while an ACL was taken away](bug-removed-acl-lets-the-group-in.md)
+- [A check of access joined an old group with a new ACL](bug-old-group-meets-a-new-acl.md)
 - [A valid rename of a directory gave `ENOENT`](bug-removed-ancestor-fails-a-rename.md)
 - [After `fsck --repair`, a directory gave `ENOENT` or got its mount evicted](bug-removed-copy-outlives-the-repair.md)
 - [A directory that its own mount had removed gave `ESTALE`](bug-removed-directory-gives-estale.md)

@@ -9,7 +9,7 @@ Found by a tester of the clients.
 **Fix.** If the ACL has gone since that thread's getattr, the kernel is given one that says just what the present mode does, and goes by that alone (`serve/src/server/xattrs.rs`). The thread's stack tells such a check from a program's own `getxattr`.
 A second check of `opendir` would have left `access` and FIFOs, which send no request.
 
-A check that spans both the setting and the removal of an ACL can still go by the mode in between, as on a local disk.
+[A later fix](bug-old-group-meets-a-new-acl.md) gives every check such an ACL.
 
 **Test.** `xattrs::the_owning_group_gets_no_access_while_an_acl_that_gave_it_none_is_taken_away`.
 

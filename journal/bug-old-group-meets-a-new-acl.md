@@ -1,0 +1,22 @@
+# A check of access joined an old group with a new ACL
+
+Found by a tester of the clients.
+
+**How it showed.** Root took a file through four states, each of which refused a user: `group::---`, `chgrp` to the user's group, `chgrp` away, `group::rwx`. On another mount, about 2% of that user's calls succeeded, `open` for writing among them.
+As many were refused when every state allowed them.
+
+**Cause.** The kernel asks for the attributes, and then for the ACL. It reads the inode's group only after that reply. The client core's own check trusts the kernel's if the state has come back, and `access`, `chdir` and `opendir` have none.
+
+**Fix.** A check gets an ACL that decides alone (`acl_for_check` in `serve/src/server/xattrs.rs`). It is made from one moment's owners, mode and ACL, and has the owner and the owning group as named entries.
+An inode without an ACL gets one too, since the kernel would join the old mode with a newer group. The thread's stack tells a check from a program's `getxattr`.
+
+| Not built | Why |
+|---|---|
+| Answer with the ACL that went with that thread's getattr | Another thread's getattr can bring the kernel a newer group meanwhile |
+| Do this only if something has changed | The change can come after the reply, while the caller waits for a processor |
+
+**Tests.** `xattrs::a_group_gets_no_access_by_an_acl…` and `a_user_keeps_its_access_while…`.
+
+**Cost.** Two reads in `/proc` for each inode on a path that the caller does not own.
+
+**What is left.** A mount that can't read stacks must not give such an ACL to `getfacl`. It uses one only if the owners and the ACL have both changed since the caller's getattr, so a second thread can still cause the mix.
