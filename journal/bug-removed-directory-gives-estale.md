@@ -15,7 +15,10 @@ The removal is now noted as such. `moves::one_that_another_mount_has_removed_is_
 
 **Why no judge saw it.** The oracle allows `ESTALE` for any removed directory, as the semantics do for one that another mount has removed.
 
-**What is left.** Its right can still go, to another mount that uses it, with an eviction, or from a full cache. It then gives `ESTALE` as before.
+**Its right could still go,** to another mount that used it, with an eviction, or from a full cache. Now a full cache spares it, and the client asks for it again unprompted, as for an open file.
+The tests are `sim: eviction::an_open_directory_that_its_mount_has_removed_outlasts…`.
+
+**What is left.** The shard frees it if nobody holds it at one of its looks, which come every ten seconds. So it does not wait for a mount that is evicted and away.
 If the removal is lost, those inside get `ENOENT`, and no daemon can mend that. In Linux 6.1 `vfs_rmdir` sets `S_DEAD`, which neither `fs/namei.c` nor FUSE clears. Lookups and listings test it before they send a request.
 
 **Cost.** If the kernel did not have the directory that was removed, as after a killed call, one empty inode stays until then.

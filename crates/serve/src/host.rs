@@ -179,8 +179,8 @@ pub trait Callers {
     /// Whether the lookup that it waits for is seen to be about a dentry that the kernel has.
     async fn is_revalidating(&self, thread: Tid) -> bool;
 
-    /// Unless the ACL that it waits for is seen to be for its program, and not for the kernel.
-    async fn may_be_checking_access(&self, thread: Tid) -> bool;
+    /// Whether the ACL that it waits for is for the kernel, and not for its program. `None` if that can't be told.
+    async fn is_checking_access(&self, thread: Tid) -> Option<bool>;
 
     /// The paths whose last names that system call would make or remove, as far as they can be read.
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>>;

@@ -120,9 +120,9 @@ impl Callers for Linux {
         Task::from(thread).is_revalidating()
     }
 
-    async fn may_be_checking_access(&self, thread: Tid) -> bool {
+    async fn is_checking_access(&self, thread: Tid) -> Option<bool> {
         self.system_call(thread).await;
-        Task::from(thread).may_be_checking_access()
+        Task::from(thread).is_checking_access()
     }
 
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {

@@ -46,10 +46,7 @@ impl<H: Host> Server<H> {
     /// The kernel joins an ACL with the mode from the caller's getattr, and with whatever owners it has
     /// when the caller next runs. So for a check of access it gets one that decides alone, and is of one moment.
     async fn acl_for_check(&self, origin: Origin, node: NodeId, mut xattrs: Xattrs) -> Result<Option<Bytes>> {
-        let is_check = match self.host.may_be_checking_access(origin.request.thread).await {
-            true => self.host.sees_calls().then_some(true),
-            false => Some(false),
-        };
+        let is_check = self.host.is_checking_access(origin.request.thread).await;
         let gate = self.inspect_cache(|it| it.gate_passed(origin.request.thread, it.ino(node)));
         if !is_check.unwrap_or(gate.is_some()) {
             return Ok(None);

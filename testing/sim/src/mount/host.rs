@@ -231,8 +231,8 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_revalidating)
     }
 
-    async fn may_be_checking_access(&self, _: Tid) -> bool {
-        false
+    async fn is_checking_access(&self, _: Tid) -> Option<bool> {
+        Some(false)
     }
 
     /// The model's programs have no paths in memory.
