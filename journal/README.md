@@ -371,6 +371,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)
 - [With a slow store, a loaded library could be overwritten](bug-slow-store-unprotects-a-library.md)
 - [A slow way to the store, or an uneven store, evicted a healthy mount](bug-slow-upload-evicts.md)
+- [A leader without the store kept readers waiting for five minutes](bug-leader-without-the-store-relays-nothing.md)
 - [A small sync waited out an outage of the store (P6)](bug-small-sync-waits-for-the-store.md)
 - [An outage of Garage's data disk gave EIO for a healthy file](bug-small-witnesses-pass-without-disks.md)
 - [Small synced appends filled a disk of the planned size (P4)](bug-small-writes-fill-the-disk.md)

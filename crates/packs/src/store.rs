@@ -107,6 +107,7 @@ impl Store {
                 credentials,
                 has_stored_contents: false.into(),
                 expected: ExpectedStamp::default(),
+                tested_at: None.into(),
                 overlay_check: OnceLock::new(),
             }),
             threads: Arc::new(threads),
@@ -191,6 +192,8 @@ pub(crate) struct Objects {
     credentials: Option<Credentials>,
     has_stored_contents: AtomicBool,
     pub(crate) expected: ExpectedStamp,
+    /// When a [tester](crate::StoreTester) last began a write.
+    pub(crate) tested_at: Mutex<Option<Instant>>,
     /// Only a server has one.
     pub(crate) overlay_check: OnceLock<OverlayCheck>,
 }

@@ -35,7 +35,16 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
 pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let mut trimmer = Trimmer::new(settings.release_free_memory);
     let (stamps, mut has_spread_roster) = (shared.marks.stamps(), false);
+    let mut gives_way = false;
     while !shared.is_stopping() {
+        // Only a leader relays packs, so one that alone lacks the store makes way once a recall waits for an upload.
+        let must_give_way = stamps.is_left_behind() && (gives_way || shared.store.is_being_tested());
+        if std::mem::replace(&mut gives_way, must_give_way) != must_give_way {
+            shared
+                .shards
+                .iter()
+                .for_each(|it| it.with(move |replica| replica.set_alone_without_store(must_give_way)));
+        }
         if stamps.is_disk_vetted() && !std::mem::replace(&mut has_spread_roster, true) {
             shared.spread_roster();
         }

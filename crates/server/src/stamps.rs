@@ -27,6 +27,8 @@ const MAX_PEERS_CHECKED: usize = 4;
 const MIN_WITNESSES: usize = 2;
 /// Longer than between two writes of marks, each of which checks too.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1500);
+/// Marks are written once a second at most, so a check is long overdue after so many of one peer.
+const MARKS_AHEAD: u32 = 4;
 
 pub(crate) struct Stamps {
     store: Store,
@@ -45,6 +47,8 @@ struct State {
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
     of_peers: BTreeMap<ServerId, (Instant, Stamp)>,
+    /// How many new ones each has had since the last check that passed.
+    ahead: BTreeMap<ServerId, u32>,
     /// Those of peers that can't reach the store: to be looked for, and found.
     claimed: BTreeMap<ServerId, Stamp>,
     confirmed: BTreeMap<ServerId, Stamp>,
@@ -121,7 +125,7 @@ impl Stamps {
         if state.has_written {
             self.announce(proof.or(state.own), &mut state);
         }
-        proof.map_or(Ok(()), |_| Err(self.store.gone_back()))
+        proof.map_or(Ok(()), |_| Err(self.store.gone_back())).inspect(|()| state.ahead.clear())
     }
 
     pub(crate) fn on_written(&self, stamp: Stamp) {
@@ -149,7 +153,13 @@ impl Stamps {
         let mut state = self.state.lock().unwrap();
         if state.of_peers.insert(peer, (Instant::now(), stamp)).is_none_or(|(_, old)| old != stamp) {
             state.unchecked_since.get_or_insert_with(Instant::now);
+            *state.ahead.entry(peer).or_default() += 1;
         }
+    }
+
+    /// Whether a peer keeps writing to the store, while this server can't read it.
+    pub(crate) fn is_left_behind(&self) -> bool {
+        self.state.lock().unwrap().ahead.values().any(|&count| count >= MARKS_AHEAD)
     }
 
     /// Whether the store has been seen to have that stamp. Otherwise it will be looked for.

@@ -9,12 +9,12 @@ use std::sync::mpsc::channel;
 use std::thread;
 use std::time::Duration;
 
-use deputy_local::Node::Mount;
+use deputy_local::Node::{Mount, Server};
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually};
 use crate::kernel::is_waiting;
 use crate::loss::without_store;
 use crate::open_files::Mapping;
@@ -198,4 +198,36 @@ fn the_read_ahead_of_a_program_that_has_gone_holds_up_no_stat() {
 fn a_page_that_a_program_waits_for_holds_up_no_stat() {
     let was_in_time = stat_passes_a_read(false, (1, "chmod 600 f"), Duration::from_secs(15));
     assert!(was_in_time, "known issue: a stat waits behind a read");
+}
+
+#[test]
+fn a_leader_that_has_lost_the_store_along_with_a_writer_makes_way_for_one_that_can_relay() {
+    let cluster = TestCluster::up_uploading_all(
+        "--mounts 2 --shards 1 --recall-timeout 60s --store-lease 1h --no-start",
+    );
+    let root = cluster.layout.root();
+    bash(
+        root,
+        "mkdir -p nodes/store; ln -s ../credentials nodes; mount --bind --make-private store nodes/store",
+    );
+    let route = Cover(root.join("nodes/store"));
+    for node in [Server(0), Mount(1)] {
+        cluster.description().save(&cluster.layout.own_cluster_file(node)).unwrap();
+    }
+    cluster.revive();
+    let is_led_by_0 = || cluster.status()["shards"][0]["leader"] == 0;
+    bash(root, "mkdir mnt0/{a,b}; sync -f mnt0");
+    eventually("server 0 leads", is_led_by_0);
+    let cut = Cover::new(route.0.clone(), "ro");
+    bash(root, "echo data >mnt1/a/f");
+    let file = cluster.mount(0).join("a/f");
+    let reader = thread::spawn(|| fs::read_to_string(file));
+    eventually("the reader has its answer", || {
+        bash(root, "touch mnt0/b/other-work; sync -f mnt0");
+        reader.is_finished()
+    });
+    assert_eq!(reader.join().unwrap().unwrap(), "data\n");
+    assert!(cluster.metric(Mount(1), "deputy_mount_store_retries_total") > 0.0);
+    drop(cut);
+    eventually("server 0 leads again", is_led_by_0);
 }
