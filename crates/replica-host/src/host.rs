@@ -34,7 +34,7 @@ impl<M: Machine> Host<M> {
         mut sink: impl FnMut(ShardId) -> Box<dyn Sink<M>>,
     ) -> Result<Host<M>, DiskError> {
         let log = disk::open(dir, identity)?;
-        let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity, log: log.clone() }));
+        let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity }));
         let (trimmed, trims) = mpsc::sync_channel(1);
         let inboxes: Vec<_> =
             (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();

@@ -101,7 +101,7 @@ impl<M: Machine> Runner<M> {
         replica.on_message(from, message);
         if replica.tail_passed_over_by() != before {
             let status @ Status { shard, .. } = replica.status();
-            match self.copier.lock().copy(&status) {
+            match self.copier.lock().copy(&status, replica.image()) {
                 Ok(copy) => {
                     tracing::warn!(%shard, copy = %copy.display(), "an override has passed over the end of the log")
                 }

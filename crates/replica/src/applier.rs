@@ -119,7 +119,7 @@ impl<M: Machine> Applier<M> {
         self.unchecked.take_if(|(_, snapshot)| self.machine.has_checked(snapshot))
     }
 
-    fn checkpoint(&self) -> (Header, M::Snapshot) {
+    pub(crate) fn checkpoint(&self) -> (Header, M::Snapshot) {
         let header =
             Header { position: self.applied, members: self.members.clone(), cuts: self.cuts.clone() };
         (header, self.machine.snapshot())

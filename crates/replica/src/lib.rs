@@ -80,5 +80,5 @@ pub use placement::{initial_placement, rebalance};
 pub use replica::{Action, PlaceError, Replica};
 pub use shard::ShardInput;
 pub use status::{Counters, FollowerStatus, Role, Status, Waiting};
-pub use storage::{Finished, HardState, Job, LogWrite, Stored, WriteId};
+pub use storage::{Finished, HardState, Image, Job, LogWrite, Stored, WriteId};
 pub use store_lease::outlasting;

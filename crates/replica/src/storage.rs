@@ -70,6 +70,15 @@ impl LogWrite {
     }
 }
 
+/// All that a disk of its own needs to hold a replica.
+pub struct Image<M: Machine> {
+    /// `None` if nothing has been applied.
+    pub checkpoint: Option<(Header, M::Snapshot)>,
+    pub state: HardState,
+    /// Those that follow the checkpoint.
+    pub entries: Vec<Entry>,
+}
+
 /// What could be read from a disk. Whatever was damaged is simply missing.
 pub struct Stored<M: Machine> {
     pub state: HardState,

@@ -197,6 +197,22 @@ impl LogWriter {
             || files::has_room(disk, RESERVE_BYTES.saturating_sub(files::usage(path)).max(least_free) + bytes)
     }
 
+    /// For a whole log, which one write could not take.
+    pub(super) fn write_in_parts(&mut self, state: &HardState, entries: Vec<Entry>) -> Result<(), DiskError> {
+        let mut write =
+            |entries| self.write(vec![LogWrite { state: state.clone(), entries, ..LogWrite::default() }]);
+        let (mut part, mut bytes) = (Vec::new(), 0);
+        for entry in entries {
+            bytes += entry.bytes();
+            part.push(entry);
+            if bytes >= COPIED_BYTES {
+                write(std::mem::take(&mut part))?;
+                bytes = 0;
+            }
+        }
+        write(part)
+    }
+
     /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
     pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
         let Shared { path, engine, writers, appending, .. } = &*self.log.0;
@@ -261,27 +277,6 @@ impl LogReader {
     pub(super) fn read(&self, first: u64, last: u64) -> Result<Vec<Entry>, DiskError> {
         let group = self.log.group(self.shard).unwrap_or(self.shard.0.into());
         (first..=last).map(|index| self.entry(group, index)).collect()
-    }
-
-    /// Writes the hard state, and all entries from `first` on, to another log.
-    pub(super) fn copy(&self, first: u64, to: &Log) -> Result<(), DiskError> {
-        let Some(group) = self.log.group(self.shard) else { return Ok(()) };
-        let (engine, mut writer) = (&self.log.0.engine, to.writer(self.shard));
-        let state = hard_state(engine, group).unwrap_or_default();
-        let mut write =
-            |entries| writer.write(vec![LogWrite { state: state.clone(), entries, ..LogWrite::default() }]);
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in first.max(engine.first_index(group).unwrap_or(1))..=engine.last_index(group).unwrap_or(0)
-        {
-            let entry = self.entry(group, index)?;
-            bytes += entry.bytes();
-            entries.push(entry);
-            if bytes >= COPIED_BYTES {
-                write(std::mem::take(&mut entries))?;
-                bytes = 0;
-            }
-        }
-        write(entries)
     }
 
     fn entry(&self, group: u64, index: u64) -> Result<Entry, DiskError> {

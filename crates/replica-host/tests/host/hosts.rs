@@ -136,8 +136,17 @@ impl Hosts {
         number: usize,
         work: impl FnOnce(&mut Replica<Ledger>) -> T + Send + 'static,
     ) -> Option<T> {
+        self.ask_shard(number, 0, work)
+    }
+
+    pub(crate) fn ask_shard<T: Send + 'static>(
+        &self,
+        number: usize,
+        shard: usize,
+        work: impl FnOnce(&mut Replica<Ledger>) -> T + Send + 'static,
+    ) -> Option<T> {
         let (sender, answer) = mpsc::channel();
-        self.hosts[number].as_ref()?.handles()[0].with(move |replica| drop(sender.send(work(replica))));
+        self.hosts[number].as_ref()?.handles()[shard].with(move |replica| drop(sender.send(work(replica))));
         Some(answer.recv().unwrap())
     }
 
