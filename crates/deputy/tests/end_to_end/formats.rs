@@ -7,7 +7,8 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-use deputy_replica::checkpoint;
+use deputy_proto::ServerId;
+use deputy_replica::{Role, checkpoint};
 use deputy_shard::Shard;
 
 use crate::harness::{TestCluster, bash, eventually, succeed};
@@ -192,27 +193,44 @@ fn with_a_checkpoint_from(archive: &str, has_a_log_aside: bool) -> TestCluster {
     cluster
 }
 
-fn quick_check(cluster: &TestCluster) -> String {
-    let report = String::from_utf8(cluster.command("fsck --quick").output().unwrap().stdout).unwrap();
-    assert!(report.contains("Checked"), "{report}");
-    report
+fn await_an_empty_tree_on_all(cluster: &TestCluster) {
+    eventually("that disk's server has rejoined", || {
+        let report = String::from_utf8(cluster.command("fsck --quick").output().unwrap().stdout).unwrap();
+        assert!(report.starts_with("Checked 1 inodes, 0 entries, 0 packs"), "{report}");
+        report.contains("and 6 replicas")
+    });
 }
 
 #[test]
 fn another_clusters_checkpoint_of_an_old_format_replaces_no_shard() {
     for archive in ["6.tar.xz", "7.tar.xz"] {
-        let cluster = with_a_checkpoint_from(archive, false);
-        eventually("that disk's server has rejoined", || {
-            let report = quick_check(&cluster);
-            assert!(report.starts_with("Checked 1 inodes, 0 entries, 0 packs"), "{report}");
-            report.contains("and 6 replicas")
-        });
+        await_an_empty_tree_on_all(&with_a_checkpoint_from(archive, false));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: no log can judge the checkpoint")]
 fn another_clusters_old_checkpoint_replaces_no_shard_beside_a_damaged_log() {
-    let report = quick_check(&with_a_checkpoint_from("7.tar.xz", true));
-    assert!(report.starts_with("Checked 1 inodes"), "known issue: no log can judge the checkpoint");
+    await_an_empty_tree_on_all(&with_a_checkpoint_from("7.tar.xz", true));
+}
+
+#[test]
+fn an_old_checkpoint_whose_log_is_lost_is_kept_and_counts_once_an_operator_vouches_for_it() {
+    let cluster = recorded("7.tar.xz");
+    let disk = cluster.layout.disk(0);
+    bash(&disk, "mv log log.damaged");
+    let reached_after_a_start = || {
+        cluster.start(Node::Server(0), crate::backups::server(&cluster, 0, "cluster.toml", "server-"));
+        let (mut admin, mut reached) = (deputy_admin::Admin::new(&cluster.description()).unwrap(), None);
+        eventually("it has read its disk", || {
+            let status = admin.call::<deputy_admin::ServerStatus>(ServerId(0), &deputy_admin::Call::Status);
+            let replica = status.ok().map(|it| it.shards[0].replica.clone());
+            reached = replica.filter(|it| it.role != Role::Loading).map(|it| it.last_index);
+            reached.is_some()
+        });
+        cluster.kill(&[Node::Server(0)]);
+        reached
+    };
+    assert_eq!(reached_after_a_start(), Some(0));
+    bash(&disk, "cmp checkpoints/0 checkpoints/0.unproven; ln checkpoints/0 checkpoints/0.own");
+    assert!(reached_after_a_start() > Some(0));
 }

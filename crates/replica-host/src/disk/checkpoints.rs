@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -85,6 +85,21 @@ impl Checkpoints {
 
     pub(super) fn exists(&self) -> bool {
         self.path.exists()
+    }
+
+    /// Gives the checkpoint a second name, which outlasts its replacement. It may be the shard's last copy.
+    pub(super) fn keep_unproven(&self) -> Result<(), DiskError> {
+        let kept = self.path.with_extension("unproven");
+        match fs::hard_link(&self.path, &kept) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            outcome => outcome.at(&kept),
+        }
+    }
+
+    /// Whether an operator has said that this very file is this cluster's.
+    pub(super) fn is_vouched_for(&self) -> bool {
+        let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        inode(&self.path).is_some_and(|it| Some(it) == inode(&self.path.with_extension("own")))
     }
 
     /// Keeps room for a checkpoint of so many `bytes`, as far as the disk has it to spare. Returns how much is kept.

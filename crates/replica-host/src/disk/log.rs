@@ -269,11 +269,6 @@ impl LogReader {
         (state, entries)
     }
 
-    /// Whether an earlier log, which may have had more, has been set aside.
-    pub(super) fn is_salvaged(&self) -> bool {
-        self.log.0.path.parent().is_some_and(|disk| salvage::logs_aside(disk).is_ok_and(|it| !it.is_empty()))
-    }
-
     pub(super) fn read(&self, first: u64, last: u64) -> Result<Vec<Entry>, DiskError> {
         let group = self.log.group(self.shard).unwrap_or(self.shard.0.into());
         (first..=last).map(|index| self.entry(group, index)).collect()

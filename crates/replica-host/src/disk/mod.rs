@@ -5,6 +5,7 @@
 //! log/                  every shard's log and hard state, in one raft-engine
 //! log.damaged[.N]/      logs that were found damaged, as they were; only an operator removes them
 //! checkpoints/N         shard N's checkpoint; beside it N.new while it is replaced, N.incoming while fetched
+//! checkpoints/N.unproven  one of format 6 or 7 that the log did not bear out; only an operator removes it, or links it as N.own
 //! passed-over/N-T-I/    shard N up to entry I of term T, which an override went on without; only an operator removes it
 //! ```
 //!
@@ -35,7 +36,7 @@ mod tmpfs;
 use std::path::Path;
 
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::checkpoint::Owner;
+use deputy_replica::checkpoint::{Checkpoint, Owner};
 use deputy_replica::{Finished, Job, LogWrite, Machine, Position, Stored, initial_placement};
 
 pub(crate) use self::checkpoints::Checkpoints;
@@ -97,11 +98,21 @@ pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
 }
 
 pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints, owner: Owner) -> Stored<M> {
-    let checkpoint = checkpoints.load(owner).unwrap_or_else(|error| {
+    let mut checkpoint = checkpoints.load(owner).unwrap_or_else(|error| {
         tracing::error!(%error, "the checkpoint is damaged; the shard must be fetched from another server");
         None
     });
-    let checkpoint = checkpoint.filter(|it| it.owner.is_some() || is_borne_out(it.header.position, log));
+    let is_own = |it: &Checkpoint<M>| {
+        it.owner.is_some() || is_borne_out(it.header.position, log) || checkpoints.is_vouched_for()
+    };
+    if let Some(unproven) = checkpoint.take_if(|it| !is_own(it)) {
+        tracing::error!(
+            shard = %owner.shard,
+            index = unproven.header.position.index,
+            "a checkpoint is ahead of the log, and may be another cluster's; the shard must be fetched from another server"
+        );
+        noted(checkpoints.keep_unproven());
+    }
     let (state, entries) = log.load(checkpoint.as_ref().map_or(0, |found| found.header.position.index));
     Stored { state, checkpoint, entries }
 }
@@ -111,15 +122,7 @@ pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints, owner
 fn is_borne_out(checkpoint: Position, log: &LogReader) -> bool {
     let entry = log.read(checkpoint.index, checkpoint.index).unwrap_or_default();
     let mut reached = entry.iter().map(|entry| entry.position).chain([log.load(u64::MAX).0.commit]);
-    let is_borne_out =
-        reached.any(|it| it.term >= checkpoint.term && it.index >= checkpoint.index) || log.is_salvaged();
-    if !is_borne_out {
-        tracing::error!(
-            index = checkpoint.index,
-            "a checkpoint is ahead of the log, and may be another cluster's; the shard must be fetched from another server"
-        );
-    }
-    is_borne_out
+    reached.any(|it| it.term >= checkpoint.term && it.index >= checkpoint.index)
 }
 
 pub(crate) fn run<M: Machine>(
