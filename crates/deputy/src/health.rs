@@ -265,8 +265,8 @@ impl Health {
 
     fn assess_core(&mut self, shard: ShardId, core: &deputy_shard::Status) {
         if core.dropped_since_audit > 0 {
-            let what = "a change across shards was saved only in part, so names or files may be lost";
-            let advice = "Keep the servers' logs, and run deputy fsck. That also ends this warning";
+            let what = "a change across shards did not fit this one, so its names and files were set aside";
+            let advice = "Keep the servers' logs, and run deputy fsck --repair. That also ends this warning";
             self.report(what.to_owned(), Some(shard), advice);
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Ino, Kind, MAX_NAME_BYTES, Name, Place, ShardId, Target};
+use deputy_proto::{Ino, Kind, Name, Place, ShardId, Target};
 use deputy_shard::Repair;
 
 use crate::inspection::{Instance, Link};
@@ -140,7 +140,7 @@ fn merge(copies: &[(ShardId, &Instance)], noted_home: ShardId) -> Vec<(ShardId, 
     let subdirs =
         BTreeSet::from_iter(staying.entries.iter().filter(|it| it.kind == Kind::Dir).map(|it| it.ino));
     let addition = |entry: &Entry| {
-        let choices = [entry.name.clone(), name_with_number(entry)];
+        let choices = [entry.name.clone(), entry.name.with_number(entry.ino.0)];
         if subdirs.contains(&entry.ino) || choices.iter().any(|name| present.get(name) == Some(&entry.ino)) {
             return None;
         }
@@ -155,12 +155,6 @@ fn merge(copies: &[(ShardId, &Instance)], noted_home: ShardId) -> Vec<(ShardId, 
     }
     let entries = going.entries.iter().map(|it| (it.name.clone(), target(it))).collect();
     vec![(shard, Repair::Yield { dir, home, entries })]
-}
-
-fn name_with_number(Entry { name, ino, .. }: &Entry) -> Name {
-    let suffix = format!(".{}", ino.0);
-    let stem = &name[..name.len().min(MAX_NAME_BYTES - suffix.len())];
-    Name::new(&[stem, suffix.as_bytes()].concat()).expect("it was cut to fit")
 }
 
 fn target(&Entry { ino, kind, .. }: &Entry) -> Target {

@@ -24,6 +24,13 @@ impl Name {
         (bytes.len() <= MAX_NAME_BYTES).then(|| Name(SmallVec::from_slice(bytes)))
     }
 
+    /// With `number` as a suffix, and cut short to leave room for that.
+    pub fn with_number(&self, number: u64) -> Name {
+        let suffix = format!(".{number}");
+        let stem = &self[..self.len().min(MAX_NAME_BYTES - suffix.len())];
+        Name([stem, suffix.as_bytes()].concat().into())
+    }
+
     /// Whether POSIX lets a directory hold this name.
     pub fn is_entry(&self) -> bool {
         !matches!(&**self, b"" | b"." | b"..")

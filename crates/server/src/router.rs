@@ -116,7 +116,7 @@ impl Sink<Shard> for Router {
                 warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
             }
             Output::DroppedCommit { batch, why } => {
-                error!(%batch, why, "dropped a committed batch, so names or files may be lost: run deputy fsck");
+                error!(%batch, why, "a committed batch did not fit, and was set aside: run deputy fsck --repair");
             }
         }
     }

@@ -20,6 +20,7 @@ mod prepared;
 mod readers;
 mod recalls;
 mod repairs;
+mod rescue;
 mod residents;
 mod rights;
 mod sessions;

@@ -25,6 +25,7 @@ pub(crate) struct Farm {
     next_ino: [Ino; 2],
     /// On its way to shard 1.
     decision: Option<Note>,
+    pub(crate) may_be_evicted: bool,
     pub(crate) a: Target,
     pub(crate) b: Target,
     pub(crate) a_file: Target,
@@ -64,6 +65,7 @@ impl Farm {
             sent: Default::default(),
             next_ino: Default::default(),
             decision: None,
+            may_be_evicted: false,
             a: root,
             b: root,
             a_file: root,
@@ -71,16 +73,7 @@ impl Farm {
         };
         for shard in 0..2 {
             farm.shards[shard].lead(Instant(0), 0);
-            farm.request(
-                shard,
-                Request::Hello {
-                    sent: Instant(0),
-                    resume: None,
-                    label: String::new(),
-                    seen: Default::default(),
-                    in_touch_for: Default::default(),
-                },
-            );
+            farm.greet(shard, None);
             farm.ask(shard, Query::Numbers { ranges: 1 });
         }
         farm.ask(
@@ -100,6 +93,11 @@ impl Farm {
         farm.b_file = farm.create(1, place(farm.b.ino, "file"), Kind::File);
         farm.transact(Change::Link { place: place(farm.b.ino, "link"), target: farm.a_file, time: TIME });
         farm
+    }
+
+    pub(crate) fn greet(&mut self, shard: usize, resume: Option<SessionId>) {
+        let (sent, label, seen, in_touch_for) = Default::default();
+        self.request(shard, Request::Hello { sent, resume, label, seen, in_touch_for });
     }
 
     pub(crate) fn relocation(dir: Ino, parent: Ino, files: &[(&str, Target)]) -> Change {
@@ -192,7 +190,9 @@ impl Farm {
                 Output::Reply { reply: Reply::Answer { answer: Answer::Numbers(range), .. }, .. } => {
                     self.next_ino[shard] = range.start
                 }
-                Output::Reply { reply: Reply::Refused(refusal), .. } => panic!("{refusal}"),
+                Output::Reply { reply: Reply::Refused(refusal), .. } if !self.may_be_evicted => {
+                    panic!("{refusal}")
+                }
                 _ => {}
             }
         }

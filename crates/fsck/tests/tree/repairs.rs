@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use deputy_fsck::{Inspection, Summary, Violation, check, plan};
-use deputy_proto::{Change, Ino, Instant, Kind, Record, Removal, Span, Target};
+use deputy_proto::{Change, Ino, Instant, Kind, Record, Removal, SessionId, Span, Target};
 use deputy_shard::{Shard, Snapshot};
 
 use crate::farm::{Farm, Step, TIME, config, place, rename};
@@ -77,6 +77,27 @@ fn a_file_with_its_old_name_and_its_new_one_counts_both() {
     let mut farm = after_forgetting(1, |_| (), move_b_file_to_a);
     assert_eq!(farm.repair(), []);
     assert_eq!(["b/file", "a/moved"].map(|path| farm.find(path)), [Some(farm.b_file); 2]);
+}
+
+/// Shard 0 forgets that `a` has left, gets a file in it, and sends it off again.
+#[test]
+fn the_names_of_a_committed_batch_that_did_not_fit_are_gathered() {
+    let mut farm = Farm::new();
+    let (earlier, a, old) = (farm.snapshots(), farm.a.ino, ("file", farm.a_file));
+    farm.transact(Farm::relocation(a, Ino::ROOT, &[old]));
+    farm.take_back(0, &earlier);
+    farm.greet(0, Some(SessionId(1)));
+    let new = farm.create(0, place(a, "new"), Kind::File);
+    farm.may_be_evicted = true;
+    farm.transact(Farm::relocation(a, Ino::ROOT, &[old, ("new", new)]));
+    assert_eq!(farm.shards[1].status().dropped_commits, 1);
+    farm.release_all();
+
+    assert_eq!(farm.repair(), []);
+    let mut dirs = farm.shards[1].namespace().iter().filter(|(_, it)| it.dir().is_some());
+    let (Ino(aside), _) = dirs.find(|(ino, _)| ino.origin().0 == 1).unwrap();
+    assert_eq!(farm.find(&format!("lost+found.{aside}/{aside}/new.{}", new.ino.0)), Some(new));
+    assert_eq!(farm.find("a/file"), Some(farm.a_file));
 }
 
 #[test]

@@ -67,8 +67,7 @@ impl State {
             .get(Ino::ROOT)
             .and_then(Inode::dir)
             .is_some_and(|root| root.entries.get(&name).is_none());
-        let Some(dir) = is_free.then(|| self.numbers.take_one()).flatten() else { return };
-        self.tree.insert(dir, blank(Kind::Dir, 0o700, 1, Ino::ROOT));
+        let Some(dir) = is_free.then(|| self.make_private_dir()).flatten() else { return };
         let numbered = |it: Target| {
             (Place { dir, name: Name::new(it.ino.0.to_string().as_bytes()).expect("a number is a name") }, it)
         };
@@ -76,6 +75,11 @@ impl State {
         for (place, target) in [own].into_iter().chain(nameless.into_iter().map(numbered)) {
             self.repair(Repair::Entry { place, from: None, to: Some(target) });
         }
+    }
+
+    /// It has no name yet, and only root can enter it.
+    pub(super) fn make_private_dir(&mut self) -> Option<Ino> {
+        self.numbers.take_one().inspect(|&dir| self.tree.insert(dir, blank(Kind::Dir, 0o700, 1, Ino::ROOT)))
     }
 
     /// For an inode that has a name on another shard. Nothing changes unless `edit` succeeds.

@@ -130,6 +130,17 @@ impl Residents {
         self.packs.range(pack(0)..=pack(u64::MAX)).next().is_some()
     }
 
+    /// The bytes of `batch` that were meant for some files have gone to others.
+    pub(super) fn add_stand_ins(&mut self, batch: PackId, stand_ins: &BTreeMap<Ino, Ino>) {
+        for (_, pack) in self.packs.iter_mut().filter(|(id, _)| id.session == batch.session) {
+            for part in Arc::make_mut(pack).parts.iter_mut().filter(|part| part.batch == batch.batch) {
+                for (ino, _) in Arc::make_mut(&mut part.users) {
+                    *ino = *stand_ins.get(ino).unwrap_or(ino);
+                }
+            }
+        }
+    }
+
     /// Each with the time at which it closes and the memory that it takes, the earliest first.
     pub(crate) fn by_closing(&self) -> impl Iterator<Item = (PackId, Instant, usize)> {
         self.by_closing.iter().map(|&(at, id)| (id, at, self.packs[&id].memory_bytes()))

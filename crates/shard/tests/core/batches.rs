@@ -1,12 +1,14 @@
 //! A batch applies whole or not at all.
 
 use deputy_proto::{
-    Batch, Change, Edit, Handback, Ino, Kind, Name, Note, PackId, Place, Portion, Record, Refusal, Removal,
-    Reply, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
+    Answer, Batch, Change, Edit, Handback, Ino, Kind, Name, Note, PackId, Place, Portion, Query, QueryId,
+    Record, Refusal, Removal, Reply, Request, Residence, Seq, SessionId, Settings, ShardId, Span, Target,
+    Timestamp, TxnId, encode,
 };
 use deputy_shard::{AuditId, Mark};
 
 use crate::rig::{Rig, SECOND, create, place};
+use crate::small_writes::{self, pack};
 
 const TIME: Timestamp = Timestamp(7);
 
@@ -186,7 +188,8 @@ fn a_committed_batch_is_applied_though_its_session_is_evicted_for_the_rest_of_it
 }
 
 /// Two committed moves bring one directory, the second with a name in it. Only a bug or an override at the origin can bring that about.
-fn commit_two_arrivals(is_in_doubt: bool) -> (Rig, Ino) {
+/// The second batch begins with `more`.
+fn commit_two_arrivals(is_in_doubt: bool, more: impl Fn(&mut Rig, usize) -> Vec<Record>) -> (Rig, Ino) {
     let mut rig = Rig::new();
     let dir = Ino::first_of(ShardId(1));
     let mut attr = rig.shard.namespace().get(Ino::ROOT).unwrap().attr;
@@ -197,7 +200,9 @@ fn commit_two_arrivals(is_in_doubt: bool) -> (Rig, Ino) {
         let (xattrs, entries) = (Default::default(), entry.into_iter().collect());
         let arrival = Change::Relocate { dir, home: ShardId(0), parent: Ino::ROOT, attr, xattrs, entries };
         let client = rig.join();
-        rig.stream(client, vec![Record::Part(arrival, Portion::ALL), Record::Prepare { txn }]);
+        let mut records = if txn == txns[1] { more(&mut rig, client) } else { Vec::new() };
+        records.extend([Record::Part(arrival, Portion::ALL), Record::Prepare { txn }]);
+        assert!(matches!(rig.stream(client, records), Some(Reply::Prepared { .. })));
         if is_in_doubt {
             rig.leave(client);
         }
@@ -210,17 +215,43 @@ fn commit_two_arrivals(is_in_doubt: bool) -> (Rig, Ino) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a committed batch is dropped")]
-fn a_committed_batch_that_does_not_fit_keeps_its_names() {
-    let (rig, dir) = commit_two_arrivals(false);
-    let dir = rig.shard.namespace().get(dir).unwrap().dir().unwrap();
-    assert!(dir.entries.get(b"file").is_some(), "known issue: a committed batch is dropped");
+fn a_committed_batch_that_does_not_fit_keeps_its_names_and_bytes_aside_and_removes_nothing() {
+    for is_in_doubt in [true, false] {
+        let (mut rig, dir) = commit_two_arrivals(is_in_doubt, |rig, client| {
+            rig.take_root(client);
+            let [log, old] = ["log", "old"].map(|name| rig.create(client, name));
+            let [old, new] = [old, rig.numbers(client).start].map(|ino| Target { ino, kind: Kind::File });
+            let mut records = small_writes::write(log, pack(2, 3), 0, 10);
+            records.push(create(place(Ino::ROOT, "new"), new));
+            records.push(Record::Change(unlink(place(Ino::ROOT, "old"), old, false)));
+            records
+        });
+        // Dead resident bytes are swept meanwhile.
+        let clock = rig.join();
+        rig.wait(2 * SECOND, &[clock]);
+
+        let tree = rig.shard.namespace();
+        let entries = |dir| tree.get(dir).unwrap().dir().unwrap().entries.iter();
+        let stems =
+            |dir| Vec::from_iter(entries(dir).map(|(name, _)| name.split(|it| *it == b'.').next().unwrap()));
+        let (aside, _) =
+            tree.iter().find(|(ino, it)| it.dir().is_some() && ![Ino::ROOT, dir].contains(ino)).unwrap();
+        assert_eq!(stems(Ino::ROOT), [b"log", b"old"]);
+        assert_eq!(stems(aside), ["file", "new", "written"].map(str::as_bytes));
+        assert_eq!(entries(aside).next().unwrap().1.ino, dir.next());
+        let written = tree.get(entries(aside).last().unwrap().1.ino).unwrap().extents().next().unwrap();
+        assert_eq!((written.pack, written.len), (pack(2, 3), 10));
+        let query = Query::Resident(vec![written.source()]);
+        let read = rig.send(clock, Request::Query { id: QueryId(0), query });
+        let Some(Reply::Answer { answer: Answer::Resident(found), .. }) = read else { panic!("{read:?}") };
+        assert!(matches!(&found[..], [(_, Residence::Here(bytes))] if bytes[..] == [1; 10]));
+    }
 }
 
 #[test]
 fn a_committed_batch_that_does_not_fit_is_counted() {
     for is_in_doubt in [true, false] {
-        let (mut rig, _) = commit_two_arrivals(is_in_doubt);
+        let (mut rig, _) = commit_two_arrivals(is_in_doubt, |_, _| Vec::new());
         let dropped =
             |rig: &Rig| (rig.shard.status().dropped_commits, rig.shard.status().dropped_since_audit);
         assert_eq!((dropped(&rig), rig.shard.leftovers().prepared), ((1, 1), 0), "{is_in_doubt}");

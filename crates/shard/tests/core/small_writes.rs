@@ -8,12 +8,12 @@ use deputy_shard::Headroom;
 
 use crate::rig::{Rig, SECOND, config};
 
-fn pack(session: u32, batch: u64) -> PackId {
+pub(crate) fn pack(session: u32, batch: u64) -> PackId {
     PackId { shard: ShardId(0), session: SessionId(session), batch: Seq(batch) }.resident()
 }
 
 /// Puts `len` bytes at `offset` in `pack`, and the same place in the file.
-fn write(ino: Ino, pack: PackId, offset: u32, len: u32) -> Vec<Record> {
+pub(crate) fn write(ino: Ino, pack: PackId, offset: u32, len: u32) -> Vec<Record> {
     let (time, size) = (Timestamp::default(), (offset + len).into());
     let settings = Settings { perm: 0, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
     let edits = [Edit::Point(Extent { offset: offset.into(), len, pack, pack_offset: offset })].into();
