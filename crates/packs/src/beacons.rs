@@ -8,6 +8,16 @@ use crate::key::{NewKey, nonce};
 use crate::marks::NUMBERS;
 use crate::{Store, StoreError};
 
+/// Where a server runs, as three hashes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Site {
+    /// With the listening address.
+    pub machine: u16,
+    /// With the network namespace.
+    pub boot: u16,
+    pub disk: u16,
+}
+
 /// Its name is that of a remainder, which no mark or ticket has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Beacon(PackId);
@@ -17,8 +27,9 @@ impl Beacon {
         (pack == pack.remainder()).then_some(Beacon(pack))
     }
 
-    pub fn site(self) -> u32 {
-        self.0.session.0
+    pub fn site(self) -> Site {
+        let PackId { session: SessionId(place), batch, .. } = self.0;
+        Site { machine: (place >> 16) as u16, boot: place as u16, disk: (batch.0 >> 32) as u16 }
     }
 }
 
@@ -30,9 +41,10 @@ impl Store {
         Ok(beacons.filter(|it| it.0.batch.0 as u32 == server.0).collect())
     }
 
-    pub fn add_beacon(&self, server: ServerId, site: u32) -> Result<(), StoreError> {
-        let batch = Seq((nonce() % NUMBERS) << 32 | u64::from(server.0));
-        let pack = PackId { shard: MARKS, session: SessionId(site), batch }.remainder();
+    pub fn add_beacon(&self, server: ServerId, site: Site) -> Result<(), StoreError> {
+        let batch = Seq(((nonce() << 16 | u64::from(site.disk)) % NUMBERS) << 32 | u64::from(server.0));
+        let session = SessionId(u32::from(site.machine) << 16 | u32::from(site.boot));
+        let pack = PackId { shard: MARKS, session, batch }.remainder();
         let put = self.objects.put(NewKey::first(pack), vec![Bytes::new()]);
         self.runtime().block_on(self.objects.in_time(put))?.map(drop)
     }

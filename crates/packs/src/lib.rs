@@ -50,7 +50,7 @@ mod upload;
 mod verdicts;
 mod whole;
 
-pub use beacons::Beacon;
+pub use beacons::{Beacon, Site};
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;

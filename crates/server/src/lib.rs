@@ -34,6 +34,7 @@ mod router;
 mod server;
 mod settings;
 mod shared;
+mod site;
 mod stamps;
 mod status;
 mod thread_limit;

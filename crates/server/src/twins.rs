@@ -3,19 +3,17 @@
 //! Each server keeps two beacons in the store, named for its *site*. One that finds those of another site deletes one, which even a
 //! full store allows, and waits to see whether it is replaced. Until then it starts no shard from the disks alone.
 //!
-//! A twin that is cut off from the store gives no answer, and may serve until its store lease ends. So that is outwaited too, unless the other site is only an earlier boot.
+//! A twin that is cut off from the store gives no answer, and may serve until its store lease ends. So that is outwaited too, unless the other site is only an earlier boot with the same disk.
 
 use std::collections::VecDeque;
-use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use deputy_admin::Twin;
-use deputy_packs::{Beacon, Store, StoreError};
-use deputy_proto::{ServerId, encode, stable_hash};
+use deputy_packs::{Beacon, Site, Store, StoreError};
+use deputy_proto::ServerId;
 use deputy_replica::{Role, outlasting};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
@@ -27,15 +25,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A twin that has answered may be only restarting.
 const PATIENCE_AFTER_AN_ANSWER: Duration = Duration::from_secs(3600);
-/// The low bits of a site tell boots and network namespaces apart, and the rest machines and addresses.
-const BOOT_BITS: u32 = 16;
 /// A listing may go on showing a beacon that has been deleted.
 const REMEMBERED_BEACONS: usize = 256;
 
 pub(crate) struct Twins {
     store: Store,
     server: ServerId,
-    site: u32,
+    site: Site,
     /// This process has the right to its id.
     is_established: AtomicBool,
     twin: Mutex<Option<Twin>>,
@@ -50,22 +46,12 @@ struct Watch {
     /// Up to when that has been counted, unless the last look has failed.
     asked_at: Option<Instant>,
     has_answered: bool,
-    /// One was from another machine or address.
+    /// One was from another machine, address or disk.
     has_moved: bool,
 }
 
-/// Two processes can't have the same one at once, since only one can listen at an `address` of a network namespace.
-pub(crate) fn site(address: &str) -> io::Result<u32> {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
-    // Without it, a reboot can't be told from a move.
-    let machine = fs::read("/etc/machine-id").ok().filter(|id| id.trim_ascii().len() == 32);
-    let place = stable_hash(&encode(&(machine.as_ref().unwrap_or(&boot), address))) as u32;
-    let start = stable_hash(&encode(&(boot, fs::metadata("/proc/self/ns/net")?.ino()))) as u32;
-    Ok((place << BOOT_BITS) | (start % (1 << BOOT_BITS)))
-}
-
 impl Twins {
-    pub(crate) fn new(store: Store, server: ServerId, site: u32) -> Twins {
+    pub(crate) fn new(store: Store, server: ServerId, site: Site) -> Twins {
         Twins { store, server, site, is_established: false.into(), twin: Some(Twin::Unknown).into() }
     }
 
@@ -96,8 +82,12 @@ impl Twins {
     /// No twin's store `lease` is longer.
     fn look(&self, watch: &mut Watch, lease: Duration, now: impl Fn() -> Instant) -> Result<(), StoreError> {
         let (began, asked_at) = (now(), watch.asked_at.take());
-        let (own, others): (Vec<_>, Vec<_>) =
-            self.store.beacons(self.server)?.into_iter().partition(|it| it.site() == self.site);
+        // Whatever its disk was, a process that had this one's port is dead.
+        let is_from_here = |it: &Beacon| Site { disk: self.site.disk, ..it.site() } == self.site;
+        let (from_here, others): (Vec<_>, Vec<_>) =
+            self.store.beacons(self.server)?.into_iter().partition(is_from_here);
+        let (own, of_old_disks): (Vec<_>, Vec<_>) =
+            from_here.into_iter().partition(|it| it.site() == self.site);
         let new = Vec::from_iter(others.iter().copied().filter(|it| !watch.seen.contains(it)));
         let asked_at = asked_at.filter(|_| new.is_empty());
         let silence = watch.silence + asked_at.map_or(Duration::ZERO, |at| began - at);
@@ -105,7 +95,7 @@ impl Twins {
         if !new.is_empty() && !watch.seen.is_empty() && !std::mem::replace(&mut watch.has_answered, true) {
             error!("another process runs as this server, with the same store; stop the one that is a copy");
         }
-        watch.has_moved |= new.iter().any(|it| it.site() >> BOOT_BITS != self.site >> BOOT_BITS);
+        watch.has_moved |= new.iter().any(|it| Site { boot: self.site.boot, ..it.site() } != self.site);
         watch.seen.extend(new);
         watch.seen.drain(..watch.seen.len().saturating_sub(REMEMBERED_BEACONS));
 
@@ -127,6 +117,7 @@ impl Twins {
         if self.is_established() {
             self.store.delete_beacons(own.get(BEACONS..).unwrap_or_default())?;
             (own.len()..BEACONS).try_for_each(|_| self.store.add_beacon(self.server, self.site))?;
+            self.store.delete_beacons(&of_old_disks)?;
         }
         Ok(())
     }
@@ -134,11 +125,24 @@ impl Twins {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use deputy_cluster::Cluster;
 
     use super::*;
 
     const LEASE: Duration = Duration::from_secs(330);
+
+    fn store() -> (tempfile::TempDir, Store) {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+        store.create().unwrap();
+        (dir, store)
+    }
+
+    fn boot(boot: u16) -> Site {
+        Site { boot, ..Site::default() }
+    }
 
     struct Process(Twins, Watch, Instant);
 
@@ -152,11 +156,10 @@ mod tests {
 
     #[test]
     fn a_server_at_another_site_goes_on_only_once_the_first_has_stopped_answering() {
-        let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
-        store.create().unwrap();
-        let start =
-            |site| Process(Twins::new(store.clone(), ServerId(0), site), Watch::default(), Instant::now());
+        let (_dir, store) = store();
+        let start = |nth| {
+            Process(Twins::new(store.clone(), ServerId(0), boot(nth)), Watch::default(), Instant::now())
+        };
         assert_eq!(start(1).0.twin(), Some(Twin::Unknown));
         assert_eq!(start(1).look_after(Duration::ZERO), (true, None));
         let (mut live, mut copy) = (start(1), start(2));
@@ -170,16 +173,19 @@ mod tests {
         let mut successor = start(2);
         assert_eq!(successor.look_after(Duration::ZERO), (false, Some(Twin::MayRun)));
         assert_eq!(successor.look_after(PATIENCE), (true, None));
-        assert_eq!(Vec::from_iter(store.beacons(ServerId(0)).unwrap().iter().map(|it| it.site())), [2, 2]);
+        assert_eq!(
+            Vec::from_iter(store.beacons(ServerId(0)).unwrap().iter().map(|it| it.site())),
+            [boot(2); 2]
+        );
     }
 
     #[test]
-    fn only_a_server_on_another_machine_or_address_outwaits_the_store_lease() {
-        for (site, is_reboot) in [(2, true), (1 << BOOT_BITS | 1, false)] {
-            let dir = tempfile::tempdir().unwrap();
-            let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
-            store.create().unwrap();
-            store.add_beacon(ServerId(0), 1).unwrap();
+    fn only_a_server_on_another_machine_address_or_disk_outwaits_the_store_lease() {
+        for (site, is_reboot) in
+            [(boot(2), true), (Site { machine: 1, ..boot(1) }, false), (Site { disk: 1, ..boot(2) }, false)]
+        {
+            let (_dir, store) = store();
+            store.add_beacon(ServerId(0), boot(1)).unwrap();
             let mut process = Process(Twins::new(store, ServerId(0), site), Watch::default(), Instant::now());
             process.look_after(Duration::ZERO);
             assert_eq!(process.look_after(LEASE - PATIENCE).0, is_reboot);
@@ -188,12 +194,21 @@ mod tests {
     }
 
     #[test]
+    fn a_server_whose_disk_is_replaced_in_place_waits_for_nothing_and_renames_its_beacons() {
+        let (_dir, store) = store();
+        store.add_beacon(ServerId(0), boot(1)).unwrap();
+        let site = Site { disk: u16::MAX, ..boot(1) };
+        let mut process =
+            Process(Twins::new(store.clone(), ServerId(0), site), Watch::default(), Instant::now());
+        assert_eq!(process.look_after(Duration::ZERO), (true, None));
+        assert_eq!(Vec::from_iter(store.beacons(ServerId(0)).unwrap().iter().map(|it| it.site())), [site; 2]);
+    }
+
+    #[test]
     fn a_failed_look_stops_the_wait_for_a_twin_but_does_not_start_it_again() {
-        let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
-        store.create().unwrap();
-        store.add_beacon(ServerId(0), 1).unwrap();
-        let mut rebooted = Process(Twins::new(store, ServerId(0), 2), Watch::default(), Instant::now());
+        let (dir, store) = store();
+        store.add_beacon(ServerId(0), boot(1)).unwrap();
+        let mut rebooted = Process(Twins::new(store, ServerId(0), boot(2)), Watch::default(), Instant::now());
         rebooted.look_after(Duration::ZERO);
         rebooted.look_after(PATIENCE / 2);
         let [place, away] = ["store", "away"].map(|name| dir.path().join(name));
