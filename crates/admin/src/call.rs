@@ -31,8 +31,8 @@ pub enum Call {
     /// `bool`: whether the object store took an object as large as a pack within this time. The server then deletes it.
     TestStore(Duration),
     /// `()`. If the object store has gone back, the server goes on with it as it is.
-    /// If `others_serve` a shard that its disk holds, they must vouch for that disk.
-    AcceptStore { others_serve: bool },
+    /// If its disk `needs_vouching`, another server must know that disk's history.
+    AcceptStore { needs_vouching: bool },
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what

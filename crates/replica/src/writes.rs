@@ -133,6 +133,11 @@ impl Writes {
         self.state.members = members;
     }
 
+    /// Forgets that anything later was committed.
+    pub(crate) fn go_back_to(&mut self, commit: Position, members: Membership) {
+        (self.state.commit, self.state.members) = (commit, members);
+    }
+
     /// Records that the disk has been made good. Returns whether that is synced.
     pub(crate) fn make_intact(&mut self, raft: &Raft) -> bool {
         if !self.state.is_intact {

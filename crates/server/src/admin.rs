@@ -17,7 +17,7 @@ use serde::Serialize;
 use tracing::{debug, info, warn};
 
 use crate::shared::Shared;
-use crate::{audit, status};
+use crate::{audit, status, vouching};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const VOUCHING_TIME: Duration = Duration::from_secs(5);
@@ -66,12 +66,13 @@ impl Operator<'_> {
                 let outcome = self.while_alive(record)?;
                 self.answer(outcome)
             }
-            Call::AcceptStore { others_serve: true } if !self.is_disk_ours()? => {
-                let why = "the servers that serve do not know its disk's history. Keep that one, and give it an empty disk";
+            Call::AcceptStore { needs_vouching: true } if !self.is_disk_ours()? => {
+                let why = "the other servers do not know its disk's history. Keep that one, and give it an empty disk";
                 self.answer::<()>(Err(Declined::Failed(why.to_owned())))
             }
             Call::AcceptStore { .. } => {
                 let marks = &self.shared.marks;
+                vouching::forget_unproven_eras(self.shared);
                 self.while_alive(|| marks.accept_store())?;
                 self.answer(Ok(()))
             }

@@ -10,6 +10,7 @@ use tracing::{debug, warn};
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
 use crate::thread_limit::ThreadPermit;
+use crate::vouching;
 
 const MAX_FRAME_BYTES: usize = 128 << 20;
 const MAX_ROSTER_BYTES: usize = 1 << 20;
@@ -80,7 +81,6 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
-        PeerFrame::Vouch => shared.marks.stamps().on_vouched_for(),
         PeerFrame::LookFor { token } => {
             let peers = shared.peers.clone();
             shared.tokens.look_for(token, move |verdict| {
@@ -88,6 +88,10 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
             });
         }
         PeerFrame::LookedFor { token, verdict } => shared.tokens.on_looked_for(token, verdict),
+        PeerFrame::Vouch => {
+            vouching::forget_unproven_eras(shared);
+            shared.marks.stamps().on_vouched_for();
+        }
         PeerFrame::Roster(roster) => {
             // No roster without a signature follows one that has it.
             if shared.membership.roster().signature.is_empty() || roster.is_an_operators(&shared.credentials)

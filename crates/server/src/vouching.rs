@@ -34,6 +34,13 @@ pub(crate) fn run(shared: &Shared) {
     }
 }
 
+/// Call before a server begins to hear peers without the store's word for its disk. A damaged replica has claimed less than it remembers.
+pub(crate) fn forget_unproven_eras(shared: &Shared) {
+    if !shared.marks.stamps().may_hear_peers() {
+        shared.shards.iter().for_each(|shard| shard.with(Replica::forget_eras_beyond_its_log));
+    }
+}
+
 /// `None` until every replica has replayed its log.
 fn own_claims(shared: &Shared) -> Option<Claims> {
     let claim = |replica: &mut Replica<Shard>| {

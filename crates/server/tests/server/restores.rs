@@ -1,14 +1,16 @@
 //! A disk whose server can't reach the store takes part only if it is from the history that the others have.
 
+use std::collections::BTreeMap;
 use std::process::Command;
 
+use deputy_admin::LeaderCall;
 use deputy_admin::commands::store::{self, AcceptArgs};
 use deputy_cluster::{Cluster, Store};
 use deputy_proto::ServerId;
-use deputy_replica::{Status, Waiting};
+use deputy_replica::{Status, Waiting, era_start};
 use deputy_server::Server;
 
-use crate::harness::{PATIENCE, TestCluster, eventually};
+use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
 
 const ALL: [ServerId; 3] = [ServerId(0), ServerId(1), LAST];
 const LAST: ServerId = ServerId(2);
@@ -90,9 +92,8 @@ fn a_disk_from_a_time_that_a_restore_gave_up_takes_no_part_though_its_server_lac
     }
 }
 
-/// The servers ran on after the backup, so the lost time has no era of its own.
-#[test]
-fn a_disk_that_a_restore_from_snapshots_missed_takes_no_part_though_its_server_lacks_the_store() {
+/// The servers ran on after the backup, so the lost time has no era of its own. The restored ones wait for the last, which is down.
+fn after_a_restore_from_snapshots_that_missed_a_disk() -> TestCluster {
     let mut cluster = TestCluster::start(3, 1);
     work(&cluster);
     eventually("all is copied while the log stands still", || {
@@ -107,7 +108,12 @@ fn a_disk_that_a_restore_from_snapshots_missed_takes_no_part_though_its_server_l
     shell(&cluster, "rm -r server-[01]; mv backup/* .");
     cluster.description.store = Store::Directory { path: "restored".into() };
     ALL[..2].iter().for_each(|id| cluster.restart(*id));
+    cluster
+}
 
+#[test]
+fn a_disk_that_a_restore_from_snapshots_missed_takes_no_part_though_its_server_lacks_the_store() {
+    let mut cluster = after_a_restore_from_snapshots_that_missed_a_disk();
     start_without_the_store(&mut cluster, LAST);
     eventually("it has missed the store for a while", || cluster.status(LAST).store_failure);
     assert_the_others_go_on(&mut cluster);
@@ -120,7 +126,24 @@ fn accepting_the_store_lets_in_no_disk_from_a_time_that_a_restore_gave_up() {
     assert_the_others_go_on(&mut cluster);
     cluster.stop(LAST);
     shell(&cluster, "rm -r server-2; mv aside server-2");
+    assert_accepting_keeps_it_out(cluster);
+}
+
+#[test]
+fn accepting_the_store_lets_in_no_disk_from_a_lost_time_while_the_others_wait_for_it() {
+    assert_accepting_keeps_it_out(after_a_restore_that_missed_a_disk());
+}
+
+#[test]
+fn accepting_the_store_lets_in_no_disk_that_a_restore_from_snapshots_missed() {
+    assert_accepting_keeps_it_out(after_a_restore_from_snapshots_that_missed_a_disk());
+}
+
+fn assert_accepting_keeps_it_out(mut cluster: TestCluster) {
     cluster.restart(LAST);
+    eventually("all have loaded", || {
+        ALL.iter().all(|id| replica(&cluster, *id).last_index > 0).then_some(())
+    });
     eventually("it objects to the store", || cluster.status(LAST).has_store_gone_back.then_some(()));
     let outcome = store::accept(AcceptArgs { cluster: cluster.option.clone(), accept_data_loss: true });
     let complaint = outcome.unwrap_err().to_string();
@@ -137,4 +160,46 @@ fn a_server_that_lacks_the_store_holds_up_no_cold_start_if_its_disk_is_right() {
     ALL[..2].iter().for_each(|id| cluster.restart(*id));
     start_without_the_store(&mut cluster, LAST);
     await_all(&cluster);
+}
+
+/// It has no era's name to show, and its members outrank the true ones.
+#[test]
+fn a_disk_from_a_lost_time_whose_checkpoint_is_damaged_tells_the_others_nothing_of_that_time() {
+    let mut cluster = TestCluster::start_with(3, 1, |settings| settings.limits.checkpoint_after_bytes = 1);
+    work_and_stop(&mut cluster);
+    shell(&cluster, "mkdir backup; mv server-? backup; until cp -aT store old-store; do :; done");
+    // A cold start takes one era or two.
+    let mut lost_disks = BTreeMap::new();
+    let lost = (0..).find_map(|time| {
+        shell(&cluster, &format!("cp -a backup/* .; cp -a old-store store-{time}"));
+        cluster.description.store = Store::Directory { path: format!("store-{time}").into() };
+        ALL.into_iter().for_each(|id| cluster.restart(id));
+        work(&cluster);
+        lost_disks.insert(era_start(replica(&cluster, LAST).term), time).or_else(|| {
+            let placement = vec![ALL[0], LAST, ALL[1]];
+            eventually("it has a new placement, and has trimmed its log", || {
+                _ = cluster.admin().call_leader::<()>(ROOT_SHARD, LeaderCall::Place(placement.clone()));
+                work(&cluster);
+                let status = replica(&cluster, LAST);
+                (status.membership.placement == placement && status.checkpoint_index > 0).then_some(())
+            });
+            work_and_stop(&mut cluster);
+            shell(&cluster, &format!("mkdir lost-{time}; mv server-? lost-{time}"));
+            None
+        })
+    });
+    cluster.stop(LAST);
+    shell(
+        &cluster,
+        &format!("rm -r server-2; mv lost-{}/server-2 .; echo rot >server-2/checkpoints/0", lost.unwrap()),
+    );
+
+    start_without_the_store(&mut cluster, LAST);
+    eventually("it has caught up", || {
+        assert_eq!(replica(&cluster, ALL[0]).membership.placement, ALL);
+        let status = replica(&cluster, LAST);
+        (status.waiting.is_none() && status.leader.is_some() && status.membership.placement == ALL)
+            .then_some(())
+    });
+    assert!(replica(&cluster, LAST).counters.checkpoints_fetched > 0);
 }
