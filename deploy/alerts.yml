@@ -60,7 +60,7 @@ groups:
         expr: max by (shard) (increase(deputy_shard_dropped_commits_total[1h])) > 0
         labels: { severity: page }
         annotations:
-          summary: Shard {{ $labels.shard }} could not apply its part of a saved change. Run `deputy fsck`.
+          summary: Shard {{ $labels.shard }} could not apply its part of a saved change. Run `deputy fsck --repair`.
 
       - alert: DeputyMountHasLostWork
         expr: deputy_mount_lost_records > 0

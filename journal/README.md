@@ -271,7 +271,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H3: a mount with 140,000 open files hung after two pauses](bug-many-open-files-hang.md)
 - [A reader beside a far mount waits for many round trips (open)](bug-many-round-trips-to-a-far-mount.md)
 - [L2: a mapped page undoes a write](bug-mapped-page-undoes-a-write.md)
-- [A shard drops its half of a committed change that no longer fits (open)](bug-misfit-commit-is-dropped.md)
+- [A shard dropped its half of a committed change that no longer fitted](bug-misfit-commit-is-dropped.md)
 - [One misplaced checkpoint replaced a shard on all its servers](bug-misplaced-checkpoint.md)
 - [On Garage 2.2, one refused write ended compaction](bug-missing-key-ends-compaction.md)
 - [A mount could exit before it had recorded its last loss](bug-mount-exits-before-its-last-loss.md)

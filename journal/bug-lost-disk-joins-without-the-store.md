@@ -15,4 +15,16 @@ To wait for the store alone would keep a restarted server out for all of an outa
 
 **Cost.** Without the store, a server joins only after its replay, and only if a peer holds one of its shards.
 
-**What is left.** A lost disk whose checkpoints are damaged too has no era to show. Nor is one refused by `accept-store` while none of its shards serves.
+## Three more ways in
+
+Each was found by reading, and then staged.
+
+| | How it showed | Fix |
+|---|---|---|
+| Its checkpoint is damaged | It had no era to show, and was vouched for. Its hard state then gave the others the members of the lost time | A replica that is let in without the store forgets what it knew of eras beyond its log |
+| `accept-store` while no shard serves | The command took it | It needs vouching also if most copies are on servers that are content with the store |
+| The same, after a restore from snapshots | Its eras were the others' | The command refuses a disk that has committed what all of those lack |
+
+To refuse a damaged disk until the store is back would keep a healthy cluster's server out for all of an outage.
+
+**Tests.** `restores::a_disk_from_a_lost_time_whose_checkpoint_…` and `restores::accepting_…`.

@@ -26,3 +26,13 @@ and no mark shows the loss, then disks and store are just as after a leader's de
 **Tests.** `replica-host: overrides::*`. One goes back to the copy by a second override.
 
 **Cost.** Each leader that dies under load and returns after an override keeps a copy of that shard until an operator removes it. Its replica answers nothing while it copies.
+
+## The copy was not verified
+
+Found by reading, and staged: a checkpoint that was damaged after the server had loaded it was copied as it was, and the copy then held nothing.
+
+**Fix.** The copy is written from the replica's memory, and read back before it gets its name. Only to verify a copy of the files would have left the server aside, with the one good state in a memory that its restart clears.
+
+**Tests.** `overrides::the_copy_of_a_passed_over_tail_is_whole_…`. It and the one before it follow the guide's steps for going back, which keep the other shards.
+
+**What is left.** A server whose checkpoint is damaged before it starts has no state, and so no tail to copy.

@@ -16,4 +16,14 @@ An override could still come before the server's first look at the beacons, as i
 
 **Cost.** A cold start after most servers have moved takes 5 min 30 s in place of 15 s. So does the trial of a backup, an override beside a server that has just moved, and a reboot of machines without `/etc/machine-id`.
 
-**What is left.** A clone with the same `/etc/machine-id` and listening address passes for a reboot.
+## A clone
+
+Found by reading. One with the same `/etc/machine-id` and listening address passed for a reboot, as containers of one image would.
+
+**Fix.** A site also has the machine's UUID, its first network card's address, and the inode number and birth time of the data directory. Within one boot and network namespace the disk does not count, since the port shows that the last process is dead.
+
+**Tests.** `twins::tests::only_a_server_on_another_machine_address_or_disk_…` and the one after it. No real virtual machine was cloned.
+
+**Cost.** A cold start or override takes 5 min 30 s for a server that has both rebooted and got another data directory.
+
+**What is left.** A clone that is alike in all of those shows a server just what a reboot does. To outwait the lease after every reboot would close that, and break the promise that a cluster heals within a minute of a power cut. Two sites also pass for one by chance, once in 65,536.
