@@ -92,6 +92,7 @@ impl Node {
             holes: self.holes(),
             acl: self.xattrs.acl_digest(),
             version: self.version,
+            is_deserted: false,
         }
     }
 

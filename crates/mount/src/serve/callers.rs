@@ -120,6 +120,11 @@ impl Callers for Linux {
         Task::from(thread).is_revalidating()
     }
 
+    async fn wants_times(&self, thread: Tid) -> bool {
+        self.system_call(thread).await;
+        Task::from(thread).wants_times()
+    }
+
     async fn is_checking_access(&self, thread: Tid) -> Option<bool> {
         self.system_call(thread).await;
         Task::from(thread).is_checking_access()
