@@ -1,6 +1,7 @@
 //! A store in a directory goes to another disk while a mount writes.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -104,6 +105,10 @@ fn a_job_below_an_overlay_on_its_clusters_part_of_the_store_saves_where_others_r
     assert_saved_past_an_overlay(r#"cover store/*; "$0" run mnt0 -- cp "$PWD/data" f"#);
 }
 
+fn layers(root: &Path, lower: &str) -> String {
+    format!("lowerdir={0}/{lower},upperdir={0}/changes/upper,workdir={0}/changes/work", root.display())
+}
+
 /// Server 0 has the only replica, and mount 1 shares its overlay.
 #[test]
 fn a_server_below_an_overlay_has_nothing_saved_into_that_and_status_names_it() {
@@ -114,9 +119,7 @@ fn a_server_below_an_overlay_has_nothing_saved_into_that_and_status_names_it() {
     bash(root, "mkdir mnt0/{a,b}; sync -f mnt0");
     cluster.kill(&[Server(0)]);
     bash(root, r#"mkdir changes/{upper,work} mnt1; sed 's/"store"/"covered"/' cluster.toml >covered.toml"#);
-    let layers =
-        format!("lowerdir={0}/store,upperdir={0}/changes/upper,workdir={0}/changes/work", root.display());
-    let _overlay = Cover::of_type("overlay", root.join("covered"), &layers);
+    let _overlay = Cover::of_type("overlay", root.join("covered"), &layers(root, "store"));
     cluster.start(Server(0), crate::backups::server(&cluster, 0, "covered.toml", "server-"));
     let mut mount = Command::new(DEPUTY);
     mount.arg("mount").arg(cluster.mount(1)).arg("--cluster").arg(root.join("covered.toml"));
@@ -142,9 +145,7 @@ fn a_cluster_that_lives_in_one_overlay_saves_there() {
         let root = cluster.layout.root();
         let _changes = Cover::new(root.join("changes"), "rw");
         bash(root, "mkdir changes/{lower,upper,work}");
-        let layers =
-            format!("lowerdir={0}/lower,upperdir={0}/upper,workdir={0}/work", root.join("changes").display());
-        let _overlay = Cover::of_type("overlay", root.join("store"), &layers);
+        let _overlay = Cover::of_type("overlay", root.join("store"), &layers(root, "changes/lower"));
         succeed(cluster.up_command().args([
             "--mounts",
             "2",
@@ -157,4 +158,21 @@ fn a_cluster_that_lives_in_one_overlay_saves_there() {
         ]));
         bash(root, "head -c 1M /dev/urandom >data; cp data mnt0/f; sync mnt0/f; cmp data mnt1/f");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an only server saves into an overlay")]
+fn an_only_server_below_an_overlay_confirms_nothing_that_a_mount_outside_cannot_read() {
+    let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1 --servers 1 --replicas 1 --no-start");
+    let root = cluster.layout.root();
+    let _changes = Cover::new(root.join("changes"), "rw");
+    bash(root, "mkdir -p changes/{upper,work} nodes; ln -s ../credentials nodes");
+    let _overlay = Cover::of_type("overlay", root.join("nodes/store"), &layers(root, "store"));
+    for node in [Server(0), Mount(1)] {
+        cluster.description().save(&cluster.layout.own_cluster_file(node)).unwrap();
+    }
+    cluster.revive();
+    let places =
+        bash(root, "echo precious >mnt1/f; sync mnt1/f; grep -rls precious changes/upper store || true");
+    assert!(!places.starts_with("changes/upper"), "known issue: an only server saves into an overlay");
 }
