@@ -20,4 +20,7 @@ The credentials can't be replaced by another authority's. After an upgrade, each
 **What is left.** Shared packs of formats 6 and 7 are unsigned, and stay with their files. A server that signed them now would vouch for bytes that it can't check.
 Whoever has the store's keys can still delete or spoil objects, add tickets and beacons, which are only names, and replace a private pack. Its certificate lets it overwrite those files anyway.
 
+**Signing them once was designed, and not built.** Shard 0's collector would give each a signed try, and the marks would then record that no unsigned one counts. Nothing outside the store has ever held their hashes, so what was forged by then would be signed too.
+A pack that one listing had missed would be unreadable for good, and so would one that is put back from an older backup.
+
 **Tests.** `packs: forgery::`, and `server: marks::marks_that_a_client_has_written_stop_no_shard`. `a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7` is expected to fail.

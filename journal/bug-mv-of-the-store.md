@@ -20,3 +20,14 @@
 A relative has no cure in a node either. A copy of a store that is in use misses packs that move behind it, and no delay of deletions outlasts every copy, so the guide has backups made while all is stopped.
 Room is freed only when a name goes or is written again. The second would keep such a copy whole, but [can erase both writes](one-key-for-each-try.md) in a bucket. In a directory, a paused collector could put holes over a try that another has just completed.
 `packs: outsiders::a_copy_of_a_store_that_is_in_use…` shows that, and is expected to fail.
+
+**Tried for the copy,** on a model of a directory. All of 400 packs were compacted while a slowed copy ran, once for each row and tool. The numbers are the packs that the copy missed.
+
+| Compaction | `rsync` | `tar` |
+|---|---|---|
+| Deletes the old name, as today | 297 | 308 |
+| Leaves a symbolic link to the new try | 299 | 318 |
+| Renames a hard link to the new try over the old name | 0 | 0 |
+| Makes holes in place | 0 | 0 |
+
+The last two work, and were not built. Both change what a key holds, and the guide promises that no compaction does. Neither exists for a bucket. A copy would still lack the packs that are written behind it.

@@ -8,6 +8,7 @@
 It deletes the copy, or the collector does with the pack. A node does that for ten minutes after it has last missed the marker, and so for as long as the address alternates. It worked on MinIO, SeaweedFS and Garage.
 
 **Why not always.** Each pack would take a second write, a listing and a deletion. Every sync would wait for a service that lists late, and mounts would have to delete more than their failed retries. A copy of the bucket has the marker too, and would still pass.
+That was then tried. It does mend the test that is expected to fail. But a store that deletes nothing kept the copies of the marker, every upload took a listing, and of 51 other tests of packs three failed and one did not end in 170 s. It was not kept, and remains the cure for whoever takes those costs.
 
 **Each job is a new node,** and had to make its own first miss. Now a server that has lately missed the marker says so when it finds a mount's [token](bug-job-uploads-into-an-overlay.md), which comes before any upload. A missed token counts as a miss too.
 `packs: tokens::a_new_mount_proves_the_bucket…` shows that.
