@@ -85,6 +85,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
 - [Mapped pages on a hidden node](hidden-node.md): built apart, and not merged
+- [Pages are held after their write-back](held-pages.md)
 - [What the kernel never asks](what-the-kernel-never-asks.md), so that no daemon can mend it
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
 - [Directories that another mount has moved](moved-directories.md)

@@ -33,3 +33,5 @@ These were thought through, and not built:
 - Putting new bytes into the pages with `FUSE_NOTIFY_STORE`. A mapping would show old ones until then, and the kernel drops the pages anyway when it takes the other mount's size or mtime.
 
 [Passthrough to a hidden node](hidden-node.md) mends it from Linux 6.9 on, but has regressions of its own, and is not merged.
+
+**Mended for most cases, from Linux 6.16 on.** The mount [holds the pages that it has written back](held-pages.md), and saves what lands in them. That entry has the cost and what is left. Tests: `late_reads::`.

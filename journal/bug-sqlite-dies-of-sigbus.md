@@ -10,7 +10,7 @@ It was not kept. It is no cure, the page is locked for all that time, and a conn
 | Not built | Why |
 |---|---|
 | Refuse the second mount's `fcntl` lock | Only a file's name tells it from a rollback journal's, which must go on working |
-| Fill the page for a descriptor that holds an `fcntl` lock, and refuse its next lock | SQLite locks before it stores, but nothing makes other programs do so. They would share a file through memory that is not shared, where they now die |
-| Let a fault take the reservation away, with the pages | It would be the cure, but each such drop can lose a direct read into the mapping |
+| Fill the page for a descriptor that holds an `fcntl` lock, and refuse its next lock | SQLite locks before it stores, but nothing makes other programs do so. They would share a file through memory that is not shared, where they now die. LMDB keeps its writers' mutex in such a file, so two could change one database at once |
+| Let a fault take the reservation away, with the pages | It would be the cure, but a reservation is promised to last until its file is closed. Each such drop [can also lose](held-pages.md#what-is-left) a direct read into the mapping |
 
 **Test.** `open_files::sqlite_gets_an_error_for_a_database_that_another_mount_has_mapped_since_it_was_opened` is expected to fail. It uses `mmap_size`, which needs no race.

@@ -35,7 +35,7 @@ We took the first, with a little of the second:
 A direct read pins its buffer's pages, and fills them later. Rule 1 makes every `read` direct, and every `mmap` a drop, which the kernel makes unasked and with no regard for pins.
 Holding write-backs and retrieving the page (`FUSE_NOTIFY_RETRIEVE`) would miss a read that has pinned but not yet asked, and a page that is clean when it is dropped. To refuse such reads would break linkers.
 So while a mount has any mapping that can store, it looks up each read's buffer in `/proc`, and writes the bytes to the mapped file itself. That costs a read into a mapping a write and a drop, and every other read some 50 to 80 µs: 4 KiB took 104, 62 and 141 µs beside a mapping, against 20, 15 and 85 without, in turn on 32 cores at a load of 90.
-A read that the mount can't see is still lost at a drop: no request tells of a pin.
+A read that the mount can't see is [fetched from the dropped page](held-pages.md).
 
 ## Wrong guesses
 

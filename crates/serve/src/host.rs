@@ -92,6 +92,9 @@ pub trait Kernel {
     /// Fails if `thread` is being killed.
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()>;
 
+    /// Takes hold of the pages of a write-back that has yet to be answered, if it can.
+    async fn hold_pages(&self, node: NodeId, offset: u64, len: usize) -> Option<Box<dyn PageHold>>;
+
     /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
     async fn raise_size(&self, node: NodeId, size: NonZeroU64);
 
@@ -111,6 +114,12 @@ pub trait Kernel {
 
     /// The same, but while it waits the lock's holder can't take that again. It fails at once if that can't be had.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()>;
+}
+
+/// Some of the kernel's pages. They stay in memory, even after their file has dropped them.
+pub trait PageHold: Send {
+    /// Gives `look` the bytes that they have now. It never blocks.
+    fn show(&self, look: &mut dyn FnMut(&[u8])) -> Result<()>;
 }
 
 /// The kernel's own copy of an inode's attributes.

@@ -8,6 +8,7 @@
 
 mod busy_mutex;
 mod errno;
+mod held_pages;
 mod host;
 mod purges;
 mod reply;
@@ -15,8 +16,8 @@ mod server;
 
 pub use errno::{Errno, Result};
 pub use host::{
-    AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Pieces, Runtime,
-    Splitting,
+    AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, PageHold, Pieces,
+    Runtime, Splitting,
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use server::{

@@ -22,6 +22,7 @@ mod holes;
 mod job_syncfs;
 mod jobs;
 mod kernel;
+mod late_reads;
 mod lifecycle;
 mod locks;
 mod loss;

@@ -659,7 +659,17 @@ fn read_after_munmap() {
 }
 
 /// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.
-fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
+pub(crate) fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
+    let [saved, source] = after_a_read(mount, &format!("assert {read} == 2500000; pages.flush()"), meanwhile);
+    saved[100..2_500_100] == source[..2_500_000]
+}
+
+/// The same for a `script` that begins with the read. Returns what `f` and the source have after it and a sync.
+pub(crate) fn after_a_read(
+    mount: u32,
+    script: &str,
+    meanwhile: impl FnOnce(&TestCluster, &File),
+) -> [Vec<u8>; 2] {
     let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "mkdir in out; truncate -s 3M out/f; sync -f .");
     bash(&cluster.mount(2), "seq 400000 >in/source; sync -f .");
@@ -668,7 +678,8 @@ fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &Fi
         "source = os.open({source:?}, os.O_RDONLY); raw = open(source, 'rb', 0); pages = mmap.mmap(file, 0); view = memoryview(pages); pages[0] = 0"
     );
     let file = open_both_ways(&path);
-    let mut reader = start_python(&path, &first, &format!("assert {read} == 2500000; pages.flush()"));
+    let mut reader =
+        start_python(&path, &format!("{first}; there = {:?}", cluster.mount(1).join("out/f")), script);
     // Whoever reads the source must now wait for the third mount.
     bash(&cluster.mount(2), "touch in/source; sync -f .");
     cluster.pause_every_thread(Node::Mount(2));
@@ -678,14 +689,13 @@ fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &Fi
     cluster.resume(&[Node::Mount(2)]);
     assert!(reader.wait().unwrap().success());
     file.sync_all().unwrap();
-    let [saved, source] = ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap());
-    saved[100..2_500_100] == source[..2_500_000]
+    ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap())
 }
 
-const READ: &str = "os.readv(source, [view[100:2500100]])";
+pub(crate) const READ: &str = "os.readv(source, [view[100:2500100]])";
 const READ_IN_PIECES: &str = "os.preadv(source, [view[100:5000], view[5000:2500100]], 0)";
 
-fn map_again(_: &TestCluster, file: &File) {
+pub(crate) fn map_again(_: &TestCluster, file: &File) {
     Mapping::new(file, ProtFlags::READ).unwrap();
 }
 
@@ -716,11 +726,11 @@ fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mounts_chmod() {
     assert!(keeps_a_read(1, READ, |cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f"))));
 }
 
-/// The mapping's mount hears nothing of that read, and the kernel drops the pages unasked.
+/// The mapping's mount hears nothing of that read, and the kernel drops the pages unasked. `late_reads` has this for newer kernels.
 #[test]
-#[should_panic(expected = "known issue: a direct read into a mapping is lost")]
 fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mmap_of_that_file() {
-    assert!(keeps_a_read(1, READ, map_again), "known issue: a direct read into a mapping is lost");
+    const ISSUE: &str = "known issue: a direct read into a mapping is lost";
+    fail_on_old_kernels(|| assert!(keeps_a_read(1, READ, map_again), "{ISSUE}"), ISSUE);
 }
 
 /// As [`after_an_append`], but the first mount has also written through its descriptor.

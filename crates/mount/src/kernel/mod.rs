@@ -19,7 +19,7 @@ pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount, 
 pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
 pub(crate) use dirty_limit::DirtyLimit;
-pub(crate) use file_leases::leased_files;
+pub(crate) use file_leases::{LeaseFinder, leased_files};
 pub(crate) use mount_table::{MountEntry, MountTable};
 pub(crate) use namespaces::{
     ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,

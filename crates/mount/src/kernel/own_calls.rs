@@ -94,11 +94,11 @@ impl OwnCalls {
         })
     }
 
-    /// Opens a file for a `call` that writes its mapped pages back.
+    /// Opens a file for a `call` on its mapped pages.
     ///
     /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
     /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
-    pub(crate) fn with_pages(&self, node: NodeId, call: fn(&File) -> io::Result<()>) -> io::Result<()> {
+    pub(crate) fn with_pages<T>(&self, node: NodeId, call: fn(&File) -> io::Result<T>) -> io::Result<T> {
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
         let (anchor, flags) = (self.open_anchor(top.as_fd())?, libc::O_RDONLY | libc::O_NONBLOCK);
         self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, flags)?.into()))

@@ -16,7 +16,7 @@ use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, LockCheck, Name};
-use deputy_serve::{Cached, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
+use deputy_serve::{Cached, ClientCore, Errno, Job, Kernel, PageHold, Result, Runtime, Server};
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
@@ -26,10 +26,11 @@ use rustc_hash::FxHashSet;
 use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
+use super::page_holder::PageHolder;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, OwnCalls, leased_files};
+use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files};
 use crate::placement::{Placement, become_real_time};
 use crate::task::Task;
 
@@ -47,6 +48,7 @@ pub(crate) struct Linux {
     reader: OnceLock<Reader>,
     pub(super) mappable_files: MappableFiles,
     pub(super) read_ahead: ReadAhead,
+    pub(super) page_holder: PageHolder,
     allows_stores: bool,
     /// It is set before the first request.
     pub(super) caches_reads: AtomicBool,
@@ -86,11 +88,15 @@ impl Linux {
                  that takes CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it"
             );
         }
+        let mut leases = LeaseFinder::default();
         Ok(Linux {
             driver,
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
             read_ahead: ReadAhead::default(),
+            page_holder: PageHolder::start(move |node| {
+                mount.wait().host().open_unless_leased(node, &mut leases)
+            })?,
             allows_stores: allows_stores && sees_calls,
             caches_reads: AtomicBool::new(false),
             sees_calls,
@@ -188,6 +194,17 @@ impl Linux {
             Either::Left(_) => Ok(()),
             Either::Right(_) => Err(Errno::INTR),
         }
+    }
+
+    /// It may block.
+    fn open_unless_leased(&self, node: NodeId, leases: &mut LeaseFinder) -> io::Result<File> {
+        if let Some(opener) = self.mappable_files.sole_opener(node)
+            && leases
+                .is_leased((self.own_calls().device_number(), Ino(node.0)), Path::new(&opener.path("")))?
+        {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.own_calls().with_pages(node, File::try_clone)
     }
 
     /// For an operation that may block in the kernel.
@@ -331,6 +348,11 @@ impl Kernel for Linux {
 
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {
         self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, thread).await
+    }
+
+    /// A page that is written back from a copy may have gone by now, with or without later stores.
+    async fn hold_pages(&self, node: NodeId, offset: u64, len: usize) -> Option<Box<dyn PageHold>> {
+        if self.writes_back_copies { None } else { self.page_holder.hold(node, offset, len).await }
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {

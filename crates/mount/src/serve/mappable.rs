@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::kernel::{DeviceNumber, DirtyLimit};
+use crate::task::Task;
 
 /// The limit begins above so many files with pages, and ends at half as many.
 const MANY_FILES: usize = 256;
@@ -32,15 +33,16 @@ struct State {
 
 #[derive(Default)]
 struct Mappable {
-    handles: usize,
+    /// With each, the thread that has opened it.
+    handles: FxHashMap<Handle, Task>,
 }
 
 impl MappableFiles {
-    pub(super) fn opened(&self, handle: Handle, node: NodeId, flags: OpenFlags) {
+    pub(super) fn opened(&self, opener: Task, handle: Handle, node: NodeId, flags: OpenFlags) {
         if flags.0 & libc::O_ACCMODE == libc::O_RDWR {
             let mut state = self.0.lock();
             state.handles.insert(handle, node);
-            state.files.entry(node).or_default().handles += 1;
+            state.files.entry(node).or_default().handles.insert(handle, opener);
         }
     }
 
@@ -59,8 +61,8 @@ impl MappableFiles {
         let mut state = self.0.lock();
         if let Some(Entry::Occupied(mut file)) = state.handles.remove(&handle).map(|it| state.files.entry(it))
         {
-            file.get_mut().handles -= 1;
-            if file.get().handles == 0 {
+            file.get_mut().handles.remove(&handle);
+            if file.get().handles.is_empty() {
                 let (node, _) = file.remove_entry();
                 state.filled.remove(&node);
             }
@@ -73,7 +75,12 @@ impl MappableFiles {
     /// Whether one of `nodes` has a single handle. No other can have a lease.
     pub(super) fn may_have_lease(&self, nodes: &FxHashSet<NodeId>) -> bool {
         let state = self.0.lock();
-        nodes.iter().any(|node| state.files.get(node).is_some_and(|it| it.handles == 1))
+        nodes.iter().any(|node| state.files.get(node).is_some_and(|it| it.handles.len() == 1))
+    }
+
+    pub(super) fn sole_opener(&self, node: NodeId) -> Option<Task> {
+        let state = self.0.lock();
+        state.files.get(&node).filter(|it| it.handles.len() == 1)?.handles.values().next().copied()
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {

@@ -7,6 +7,7 @@ mod host;
 mod leaving;
 mod mappable;
 mod overdue;
+mod page_holder;
 mod read_ahead;
 mod read_call;
 mod reader;

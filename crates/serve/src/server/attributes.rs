@@ -114,6 +114,9 @@ impl<H: Host> Server<H> {
             stat
         } else {
             self.await_cuts(origin, ino, set.size.unwrap_or(0)).await;
+            if let Some(size) = set.size {
+                self.outdate_reads(origin, ino, size..u64::MAX).await;
+            }
             // One that fails may have taken effect all the same.
             let stat = self.call(origin, op::SetAttr { ino, handle, set }).await;
             if let Err(errno) = stat {

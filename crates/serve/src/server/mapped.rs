@@ -45,6 +45,7 @@ impl<H: Host> Server<H> {
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
         let read = || async {
             self.await_copy(origin, ino).await?;
+            self.save_landed_for_fill(origin, ino, self.pages(offset, len.into())).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
             self.read_for_pages(origin, ino, op::Read { handle, ..call }).await
         };
@@ -275,12 +276,14 @@ impl<H: Host> Server<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
+        self.hold_written_pages(origin, ino, offset, &data).await;
         let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
         let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
         self.purges.lock().leave(ino, origin.id);
         if let Err(errno) = outcome {
             // The program may never call msync.
             tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
+            self.held_pages.lock().overwritten(ino, offset..offset + len);
             // The kernel takes these pages for clean from now on.
             self.doubt_pages(NodeId::of(ino), self.pages(offset, len));
         }

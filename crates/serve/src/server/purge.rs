@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// After this long a drop is begun again around the requests that have got in its way. Each may leave a thread waiting, so this doubles.
 const FIRST_LOOK: Duration = Duration::from_micros(200);
 /// A large file's pages are dropped a stretch at a time. The client core goes on waiting while those are being finished.
-const STRETCH_BYTES: u64 = 8 << 20;
+const STRETCH_BYTES: u64 = 4 << 20;
 const MAX_STRETCHES: u64 = 1024;
 
 /// All the pages of a file of that size. The last come first, so that a program which reads ahead is met only once.

@@ -51,6 +51,10 @@ impl Storers {
         self.0.lock().open.contains_key(&ino)
     }
 
+    pub(super) fn is_last(&self, ino: Ino, handle: Handle) -> bool {
+        self.0.lock().open.get(&ino).is_some_and(|it| *it == [handle])
+    }
+
     fn of(&self, ino: Ino) -> Vec<Handle> {
         self.0.lock().open.get(&ino).cloned().unwrap_or_default()
     }
@@ -76,20 +80,34 @@ impl<H: Host> Server<H> {
             let size = self.call(origin, op::GetAttr { ino }).await?.attr.size;
             let data = data.slice(buffer.bytes);
             let data = data.slice(..size.saturating_sub(offset).min(data.len() as u64) as usize);
-            let mut outcome = Ok(());
-            // Any but the mapping's own may be closed meanwhile.
-            for handle in self.storers.of(ino) {
-                outcome = self
-                    .call(origin, op::Write { handle, position: Position::At(offset), data: data.clone() })
-                    .await;
-                if outcome.is_ok() || self.storers.of(ino).contains(&handle) {
-                    break;
-                }
-            }
+            let range = offset..offset + data.len() as u64;
+            self.outdate_reads(origin, ino, range.clone()).await;
+            let outcome = self.write_as_stores(origin, ino, Position::At(offset), data).await;
             self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
-            self.drop_bypassed(ino, offset..offset + data.len() as u64).await;
+            self.drop_bypassed(ino, range.clone()).await;
+            // The reply has yet to land in the pages that were just dropped.
+            self.outdate_reads(origin, ino, range).await;
             outcome?;
         }
         Ok(())
+    }
+
+    /// Through a descriptor that can be mapped for stores, whoever the caller is.
+    pub(super) async fn write_as_stores(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        position: Position,
+        data: Bytes,
+    ) -> Result<()> {
+        let (origin, mut outcome) = (Origin { is_exempt: true, ..origin }, Ok(()));
+        // Any but the mapping's own may be closed meanwhile.
+        for handle in self.storers.of(ino) {
+            outcome = self.call(origin, op::Write { handle, position, data: data.clone() }).await;
+            if outcome.is_ok() || self.storers.of(ino).contains(&handle) {
+                break;
+            }
+        }
+        outcome
     }
 }

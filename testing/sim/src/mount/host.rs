@@ -145,6 +145,11 @@ impl Kernel for Daemon {
         .await;
     }
 
+    /// No read of the model's outlasts a drop.
+    async fn hold_pages(&self, _: NodeId, _: u64, _: usize) -> Option<Box<dyn deputy_serve::PageHold>> {
+        None
+    }
+
     async fn send_stores(&self, node: NodeId, _: Tid) -> Result<()> {
         self.in_kernel(async move |thread| {
             if let Some(inode) = thread.machine.vfs.inode(node) {

@@ -1,0 +1,243 @@
+//! The pages that were written back last, and which of their bytes have changed since.
+//!
+//! A file has one page at an offset at a time, and a new one comes only by a fill. So a write-back is of the very page that
+//! is held here, unless a fill has given that a *successor*.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use deputy_proto::Ino;
+
+use crate::errno::Result;
+use crate::host::PageHold;
+
+/// Each takes a descriptor, and a look at every sync of its file.
+const MAX_BATCHES: usize = 4096;
+const MAX_BYTES: usize = 32 << 20;
+const MAX_BATCH_BYTES: u64 = 1 << 20;
+/// So many batches with changes may be passed over to make room for one.
+const MAX_SPARED: usize = 4;
+/// Each fill looks at all the pages that its offset has had. One goes when its successors have been written back so often.
+const MAX_LATER_WRITE_BACKS: u64 = 16;
+/// A read leaves some bytes as they were. Changes that are less than a sector apart count as one.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Default)]
+pub(crate) struct HeldPages {
+    batches: BTreeMap<Key, Batch>,
+    /// The first is the next to go.
+    queue: BTreeMap<u64, Key>,
+    bytes: usize,
+    clock: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    ino: Ino,
+    offset: u64,
+    written_at: u64,
+}
+
+/// The pages of one write-back.
+struct Batch {
+    hold: Box<dyn PageHold>,
+    len: usize,
+    queued_at: u64,
+    /// Those that still matter, by their offsets in the file.
+    pages: BTreeMap<u64, Page>,
+}
+
+#[derive(Default)]
+struct Page {
+    /// What it had when the file last took its bytes.
+    saved: Bytes,
+    saved_at: u64,
+    /// For each byte, whether the file has had it from elsewhere since. It is empty if none.
+    outdated: Vec<bool>,
+    has_successor: bool,
+    later_write_backs: u64,
+}
+
+/// A page that was seen to differ from what has been saved of it.
+pub(crate) struct Change {
+    key: Key,
+    offset: u64,
+    bytes: Bytes,
+    seen_at: u64,
+}
+
+impl Page {
+    /// Returns whether any byte is left that is not outdated.
+    fn outdate(&mut self, is_outdated: impl Fn(usize, u8) -> bool) -> bool {
+        self.outdated.resize(self.saved.len(), false);
+        for (at, (flag, &byte)) in self.outdated.iter_mut().zip(&self.saved).enumerate() {
+            *flag |= is_outdated(at, byte);
+        }
+        self.outdated.contains(&false)
+    }
+}
+
+impl HeldPages {
+    /// The kernel has sent `data` from its pages, which are in `hold` if they could be had.
+    pub(crate) fn written_back(
+        &mut self,
+        (ino, offset): (Ino, u64),
+        data: &Bytes,
+        page_bytes: usize,
+        hold: Option<Box<dyn PageHold>>,
+    ) {
+        self.retain(ino, offset..offset + data.len() as u64, |start, page| {
+            let newer = data.get(start.wrapping_sub(offset) as usize..).unwrap_or_default();
+            page.later_write_backs += 1;
+            page.has_successor && page.outdate(|at, byte| newer.get(at).is_some_and(|&it| it != byte))
+        });
+        let Some(hold) = hold.filter(|_| self.make_room(data.len())) else { return };
+        let now = self.tick();
+        let page = |it| Page { saved: data.slice_ref(it), saved_at: now, ..Page::default() };
+        let pages = (offset..).step_by(page_bytes).zip(data.chunks(page_bytes).map(page)).collect();
+        self.insert(
+            Key { ino, offset, written_at: now },
+            Batch { hold, len: data.len(), queued_at: now, pages },
+        );
+    }
+
+    /// The kernel has new pages for `range`.
+    pub(crate) fn filled(&mut self, ino: Ino, range: Range<u64>) {
+        self.retain(ino, range, |_, page| {
+            page.has_successor = true;
+            true
+        });
+    }
+
+    /// Call it when the changes in `range` have just been saved.
+    pub(crate) fn retire(&mut self, ino: Ino, range: Range<u64>) {
+        self.retain(ino, range, |_, page| page.later_write_backs < MAX_LATER_WRITE_BACKS);
+    }
+
+    /// A call changes these bytes, and so comes after any read into them that has begun.
+    pub(crate) fn overwritten(&mut self, ino: Ino, range: Range<u64>) {
+        self.retain(ino, range.clone(), |start, page| {
+            page.outdate(|at, _| range.contains(&(start + at as u64)))
+        });
+    }
+
+    pub(crate) fn forget(&mut self, ino: Ino) {
+        self.retain(ino, 0..u64::MAX, |_, _| false);
+    }
+
+    pub(crate) fn files(&self) -> Vec<Ino> {
+        let mut files = Vec::from_iter(self.batches.keys().map(|it| it.ino));
+        files.dedup();
+        files
+    }
+
+    /// Of the pages that have any of `range`, oldest first.
+    pub(crate) fn changes(&mut self, ino: Ino, range: &Range<u64>) -> Result<Vec<Change>> {
+        let (mut keys, mut changes) = (self.keys(ino, range), Vec::new());
+        keys.sort_by_key(|it| it.written_at);
+        for key in keys {
+            changes.extend(self.look(key, range)?);
+        }
+        Ok(changes)
+    }
+
+    /// The offsets and bytes of `change` that the file still lacks. A write-back of its page has left none.
+    pub(crate) fn unsaved(&mut self, change: &Change) -> Vec<(u64, Bytes)> {
+        let Some(page) = self.page_before(change) else { return Vec::new() };
+        let (mut runs, mut may_join) = (Vec::<Range<usize>>::new(), false);
+        for (at, (old, new)) in page.saved.iter().zip(&change.bytes).enumerate() {
+            if page.outdated.get(at) == Some(&true) {
+                may_join = false;
+            } else if old != new {
+                match runs.last_mut() {
+                    Some(last) if may_join && at - last.end < SECTOR_BYTES => last.end = at + 1,
+                    _ => runs.push(at..at + 1),
+                }
+                may_join = true;
+            }
+        }
+        runs.into_iter().map(|it| (change.offset + it.start as u64, change.bytes.slice(it))).collect()
+    }
+
+    pub(crate) fn saved(&mut self, change: &Change) {
+        if let Some(page) = self.page_before(change) {
+            (page.saved, page.saved_at) = (change.bytes.clone(), change.seen_at);
+        }
+    }
+
+    fn page_before(&mut self, change: &Change) -> Option<&mut Page> {
+        let page = self.batches.get_mut(&change.key)?.pages.get_mut(&change.offset)?;
+        (page.saved_at < change.seen_at).then_some(page)
+    }
+
+    fn look(&mut self, key: Key, range: &Range<u64>) -> Result<Vec<Change>> {
+        let (seen_at, batch, mut changes) = (self.tick(), &self.batches[&key], Vec::new());
+        batch.hold.show(&mut |all| {
+            for (&offset, page) in batch.pages.iter().filter(|(at, it)| overlaps(**at, it.saved.len(), range))
+            {
+                let bytes = &all[(offset - key.offset) as usize..][..page.saved.len()];
+                if bytes != page.saved {
+                    changes.push(Change { key, offset, bytes: Bytes::copy_from_slice(bytes), seen_at });
+                }
+            }
+        })?;
+        Ok(changes)
+    }
+
+    /// A batch with changes stays until those are saved.
+    fn make_room(&mut self, len: usize) -> bool {
+        let mut spared = 0;
+        while self.batches.len() >= MAX_BATCHES || self.bytes + len > MAX_BYTES {
+            let Some(&key) = self.queue.values().next().filter(|_| spared < MAX_SPARED) else { return false };
+            let is_idle = self.look(key, &(0..u64::MAX)).is_ok_and(|it| it.is_empty());
+            let batch = self.remove(key);
+            if !is_idle {
+                let queued_at = self.tick();
+                self.insert(key, Batch { queued_at, ..batch });
+                spared += 1;
+            }
+        }
+        len as u64 <= MAX_BATCH_BYTES
+    }
+
+    /// Shows `keep` each page that has any of `range`, with its offset.
+    fn retain(&mut self, ino: Ino, range: Range<u64>, mut keep: impl FnMut(u64, &mut Page) -> bool) {
+        for key in self.keys(ino, &range) {
+            let pages = &mut self.batches.get_mut(&key).expect("it was just found").pages;
+            pages.retain(|&start, page| !overlaps(start, page.saved.len(), &range) || keep(start, page));
+            if pages.is_empty() {
+                self.remove(key);
+            }
+        }
+    }
+
+    fn keys(&self, ino: Ino, range: &Range<u64>) -> Vec<Key> {
+        let key = |offset| Key { ino, offset, written_at: 0 };
+        let near = self.batches.range(key(range.start.saturating_sub(MAX_BATCH_BYTES))..);
+        let near = near.take_while(|(it, _)| **it < key(range.end));
+        near.filter(|(key, batch)| overlaps(key.offset, batch.len, range)).map(|(key, _)| *key).collect()
+    }
+
+    fn insert(&mut self, key: Key, batch: Batch) {
+        self.bytes += batch.len;
+        self.queue.insert(batch.queued_at, key);
+        self.batches.insert(key, batch);
+    }
+
+    fn remove(&mut self, key: Key) -> Batch {
+        let batch = self.batches.remove(&key).expect("it is held");
+        self.bytes -= batch.len;
+        self.queue.remove(&batch.queued_at);
+        batch
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+}
+
+fn overlaps(start: u64, len: usize, range: &Range<u64>) -> bool {
+    start.max(range.start) < (start + len as u64).min(range.end)
+}
