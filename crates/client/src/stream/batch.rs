@@ -75,7 +75,7 @@ pub(super) struct SealedBatch {
     /// Present if it has bytes.
     pub(super) delivery: Option<Box<Delivery>>,
     pub(super) summary: Summary,
-    /// Handbacks may follow it though it could bounce, or wait for another shard.
+    /// Handbacks may follow it though it could bounce.
     pub(super) is_trusted: bool,
     pub(super) needs_vetting: bool,
     /// When it was sealed, if its shard may need another's word to apply it: a vote, a finding or a decision.

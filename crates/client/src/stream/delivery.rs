@@ -208,6 +208,10 @@ impl Delivery {
         self.diverted.as_ref().is_some_and(|(diversion, _)| diversion.has_resident_bytes())
     }
 
+    pub(super) fn has_shared_bytes(&self) -> bool {
+        self.diverted.as_ref().is_some_and(|(diversion, _)| diversion.has_shared_bytes())
+    }
+
     /// Also takes back a diversion.
     pub(super) fn upload_whole(&mut self, rt: &mut Runtime, chunks: Vec<Chunk>) {
         self.diverted = None;

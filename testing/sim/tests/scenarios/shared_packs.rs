@@ -210,6 +210,42 @@ fn the_late_upload_of_a_batch_that_has_bounced_is_repeated_for_a_reader() {
     finish(world, [b, a], dir);
 }
 
+/// Seed 1000006226 at bdf1f425. A recall waits for twelve batches, and their pack was retired while the holder was cut off.
+#[test]
+fn small_batches_that_point_into_a_retired_pack_cost_a_distant_holder_one_bounce() {
+    let (mut world, a, _, dir) = about_to_retire(0, 0);
+    let holder = world.add_client_with(|it| (it.write_linger, it.batch_records) = (millis(1), 1));
+    let path = dir.clone();
+    let files = must(&mut world, holder, async move |fs| {
+        let mut files = Vec::new();
+        for number in 0..12 {
+            files.push(fs.create(fs.locate(&format!("{path}/{number}")).await?, true).await?);
+        }
+        fs.syncfs().await.and(Ok(files))
+    });
+    world.cut(holder, world.leader(ShardId(1)).unwrap());
+    must(&mut world, holder, async move |fs| {
+        for (number, file) in files.into_iter().enumerate().rev() {
+            fs.append(file, contents(number as u8 % 3)).await?;
+        }
+        Ok(())
+    });
+    world.spawn(holder, async |fs| fs.syncfs().await);
+    world.await_that("the bytes were found", |it| it.counters(holder).found_bytes == 12 * FILE_BYTES as u64);
+    world.isolate(holder);
+    for _ in 0..19 {
+        world.sweep_all();
+        world.run_for(millis(200));
+    }
+    world.set_distance(holder, millis(900));
+    readmit(&mut world, holder);
+    world.await_that("a batch bounced", |_| times_reached("uploaded a batch that had bounced") > 0);
+    let path = dir.clone();
+    must(&mut world, a, async move |fs| read_back(&fs, &path).await);
+    assert_eq!((times_reached("uploaded a batch that had bounced"), evictions(&mut world)), (0, 0));
+    finish(world, [holder, a], dir);
+}
+
 /// It answers the recall by narrowing its right, and that can't pass an earlier handback, which follows the batch.
 #[test]
 fn a_holder_whose_batch_has_bounced_is_not_evicted_while_the_store_is_away() {

@@ -446,7 +446,7 @@ fn assert_only_changed_names_wait(world: &mut World, (a, b): (ClientId, ClientId
     world.join(changed).and(world.join(other)).unwrap();
     assert_eq!((syncfs(world, a), evictions(world)), (Ok(()), 0));
     world.audit();
-    assert!(is_in_time, "known issue, if its mount is distant: another name had to wait");
+    assert!(is_in_time, "another name had to wait");
 }
 
 /// Moves a file from `d` to `far`, and stops the shard that sends the first note that `is_lost`.
@@ -482,9 +482,14 @@ fn other_names_do_not_wait_for_a_coordinator_that_goes_down_just_after_its_commi
 }
 
 #[test]
-#[should_panic(expected = "known issue, if its mount is distant: another name had to wait")]
 fn other_names_of_a_distant_mount_do_not_wait_for_a_coordinator_that_goes_down() {
     a_shard_goes_down_as_it_sends(|note| matches!(note, Note::Decided { .. }), ShardId(0), millis(400));
+}
+
+#[test]
+fn other_names_of_a_distant_mount_do_not_wait_for_a_participant_that_goes_down() {
+    let is_vote = |note: &Note| matches!(note, Note::Prepared { .. } | Note::Finding { .. });
+    a_shard_goes_down_as_it_sends(is_vote, ShardId(1), millis(400));
 }
 
 #[test]
