@@ -20,13 +20,17 @@ const CLOSE_GRACE: Duration = Duration::from_millis(250);
 /// An open that may map, and has waited this long for its right, asks about pins meanwhile. Then the holders of both are waited for together.
 const ASKS_AHEAD_AFTER: Duration = Duration::from_millis(500);
 
+fn right_for(mode: OpenMode) -> Mode {
+    if mode.writes { Mode::Write } else { Mode::Read }
+}
+
 /// Makes sure of the right that `mode` takes.
 pub(super) fn ensure_right_to_open<'a>(
     at: &'a mut Attempt<'_>,
     ino: Ino,
     mode: OpenMode,
 ) -> OpResult<&'a Node> {
-    let needed = if mode.writes { Mode::Write } else { Mode::Read };
+    let needed = right_for(mode);
     let is_clear = |node: &Node| node.holds(needed) && !mode.conflicts_with(node.open_elsewhere());
     // If it took the right back meanwhile, two such calls would pass it to and fro for as long as they wait.
     if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket())
@@ -73,9 +77,9 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
     let confirmed = at.call.answers_about(ino).filter_map(mode_in).last();
     let confirmed =
         confirmed.filter(|_| at.wb.sessions.queries().find_open_modes(at.call.ticket()).is_none());
-    let elsewhere = match confirmed
-        .filter(|&it| mode.is_text_busy(it) && at.wb.cache.get(ino).is_none_or(|it| !it.holds(Mode::Write)))
-    {
+    let elsewhere = match confirmed.filter(|&it| {
+        mode.is_text_busy(it) && at.wb.cache.get(ino).is_none_or(|it| !it.holds(right_for(mode)))
+    }) {
         Some(confirmed) if !probe::planted(Bug::IgnoreOpenModes) => {
             at.call.also_wake_on(Wait::Inode(ino));
             confirmed

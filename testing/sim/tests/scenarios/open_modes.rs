@@ -112,3 +112,17 @@ fn a_page_is_stale_if_another_client_wrote_it_while_the_create_was_waiting_to_be
     let store = Call::Write { handle, position: Position::Mapped(0), data: "ours".into() };
     assert_eq!(world.run(a, async |fs| fs.call(store).await).err(), Some(FsError::StalePage));
 }
+
+/// Seed 1000005004 at bdf1f425.
+#[test]
+fn a_program_that_was_found_busy_runs_as_soon_as_a_grant_shows_that_its_writer_has_gone() {
+    let (mut world, a, b) = cluster();
+    let (writer, _) = open(&mut world, a, OpenMode::WRITE).unwrap();
+    let run = world.spawn(b, async |fs| fs.open_in(OpenMode::EXECUTE, fs.stat("d/old").await?.ino).await);
+    world.run_for(Duration::from_millis(100));
+    must(&mut world, a, async move |fs| fs.append(writer, "!").await.and(fs.close(writer).await));
+    assert!(!run.is_done());
+    open(&mut world, b, OpenMode::READ).unwrap();
+    assert!(world.run_until(Duration::from_millis(10), |_| run.is_done()));
+    world.join(run).unwrap();
+}
