@@ -11,6 +11,7 @@ mod files;
 mod foresight;
 mod locks;
 mod lookup;
+mod lost_races;
 mod names;
 mod open_modes;
 mod permission;

@@ -10,6 +10,7 @@ use deputy_proto::{
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
+use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
 use super::{files, relocate, xattrs};
@@ -177,7 +178,8 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
 }
 
 pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: Victim) -> OpResult<Unnamed> {
-    let target = at.ensure_name(place)?.ok_or(FsError::NotFound)?;
+    let target =
+        at.ensure_name(place).map_err(|wait| unless_gone(at, place, wait))?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
     if victim.is_other_than(Some(target.ino)) {
         return Err(FsError::Stale.into());
@@ -214,11 +216,12 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
 
 pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Victim) -> OpResult<Unnamed> {
     // All clients take two names in the same order.
-    let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
-        ensure_names(at, from, to)?
+    let names = if (from.dir, &from.name) <= (to.dir, &to.name) {
+        ensure_names(at, from, to)
     } else {
-        ensure_names(at, to, from).map(|(existing, source)| (source, existing))?
+        ensure_names(at, to, from).map(|(existing, source)| (source, existing))
     };
+    let (source, existing) = names.map_err(|wait| unless_gone(at, from, wait))?;
     let target = source.ok_or(FsError::NotFound)?;
     let unnamed = Unnamed { ino: target.ino, replaced: existing.map(|old| old.ino), has_links_left: false };
     match existing {

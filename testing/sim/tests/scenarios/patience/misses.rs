@@ -143,25 +143,47 @@ fn a_holder_that_alone_lacks_a_slow_and_uneven_store_fits_in_the_recall_timeout(
     assert!(farm.ends_in_time(walk, secs(6), 1), "known issue: a holder without an uneven store");
 }
 
-/// Nothing fails. Each rename needs both directories, and gets them a round trip after the last has had them.
-#[test]
-#[should_panic(expected = "known issue: a rename among many")]
-fn a_rename_among_many_in_the_same_directories_fits_in_the_recall_timeout() {
+/// Nothing fails. Each of 48 mounts that are 90 ms away runs `program` on the same two directories.
+/// Returns how many succeeded, and whether all were in time.
+fn race_of_dozens(
+    program: impl AsyncFn(Fs, [Ino; 2], usize) -> FsResult<()> + Copy + 'static,
+) -> (usize, bool) {
     let mut farm = Farm::new(1, 2, Duration::ZERO);
-    let (here, there) = (farm.dirs[0], farm.dirs[1]);
-    let renamers = [(); 48].map(|()| {
+    let dirs = [farm.dirs[0], farm.dirs[1]];
+    let racers = Vec::from_iter((0..48).map(|number| {
         let client = farm.world.add_client();
         farm.world.set_distance(client, millis(90));
-        farm.world.spawn(client, async move |fs| {
-            let rename = Call::Rename { from: place(here, "f"), to: place(there, "f"), victim: Victim::Any };
-            fs.call(rename).await.is_ok()
-        })
-    });
-    let are_done = |_: &World| renamers.iter().all(Task::is_done);
+        farm.world.spawn(client, async move |fs| program(fs, dirs, number).await)
+    }));
+    let are_done = |_: &World| racers.iter().all(Task::is_done);
     let is_in_time = farm.world.run_until(RECALL_TIMEOUT, are_done);
     assert!(farm.world.run_until(3 * RECALL_TIMEOUT, are_done));
-    assert_eq!(renamers.into_iter().map(|it| usize::from(farm.world.join(it))).sum::<usize>(), 1);
+    let winners = racers.into_iter().map(|it| farm.world.join(it)).filter(Result::is_ok).count();
     farm.assert_unharmed(0);
+    (winners, is_in_time)
+}
+
+#[test]
+fn dozens_of_mounts_that_race_to_rename_one_file_fit_in_the_recall_timeout() {
+    for (from, to) in [(0, 1), (1, 0)] {
+        let claim = async move |fs: Fs, dirs: [Ino; 2], _| {
+            let [from, to] = [from, to].map(|it: usize| place(dirs[it], "f"));
+            fs.call(Call::Rename { from, to, victim: Victim::Any }).await.map(drop)
+        };
+        assert_eq!(race_of_dozens(claim), (1, true));
+    }
+}
+
+/// Each needs the name and the file that it replaces, and gets them a round trip after the last has had them.
+#[test]
+#[should_panic(expected = "known issue: a rename among many")]
+fn a_rename_among_many_that_replace_one_name_fits_in_the_recall_timeout() {
+    let (winners, is_in_time) = race_of_dozens(async |fs: Fs, [here, there]: [Ino; 2], number| {
+        let (from, to) = (place(here, format!("new{number}")), place(there, "f"));
+        fs.make(from.clone(), deputy_client::NewInode::File).await?;
+        fs.call(Call::Rename { from, to, victim: Victim::Any }).await.map(drop)
+    });
+    assert_eq!(winners, 48);
     assert!(is_in_time, "known issue: a rename among many");
 }
 
