@@ -98,6 +98,8 @@ impl Leader {
 
     /// For a session that has just greeted this leader, and may have missed any.
     pub(super) fn repeat_sizes(&mut self, watcher: SessionId, state: &State, out: &mut VecDeque<Output>) {
+        // Such a debt would never be paid, and would keep every size back if the watch began again.
+        self.forgive_former_watchers(state);
         for ino in state.pins().watched_by(watcher) {
             let number = self.announcements.next_number();
             self.send_size((ino, watcher), number, state, out);
@@ -125,8 +127,12 @@ impl Leader {
     }
 
     pub(super) fn tend_announcements(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        self.announcements.debts.retain(|&(ino, watcher), _| state.pins().is_watching(ino, watcher));
+        self.forgive_former_watchers(state);
         self.answer_announcements(None, state, out);
+    }
+
+    fn forgive_former_watchers(&mut self, state: &State) {
+        self.announcements.debts.retain(|&(ino, watcher), _| state.pins().is_watching(ino, watcher));
     }
 
     /// Returns the number of the state that they are told.
