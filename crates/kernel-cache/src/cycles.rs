@@ -17,8 +17,8 @@ pub struct Cycle {
 }
 
 impl KernelCache {
-    /// For a lookup of a directory at `dentry`. Only a rename looks a name up where it has not just been checked: see `pairs.rs`.
-    pub fn cycles(&self, thread: Tid, dentry: &Dentry) -> Vec<Cycle> {
+    /// For a lookup that has found `dir` at `dentry`. Only a rename looks a name up where it has not just been checked: see `pairs.rs`.
+    pub fn cycles(&self, thread: Tid, dentry: &Dentry, dir: Ino) -> Vec<Cycle> {
         let other_parents = match (self.pairs.source(thread, dentry), self.gates.latest(thread)) {
             (Some(source), _) => vec![source.dentry.parent],
             (None, Some(checked)) if checked != self.ino(dentry.parent) => self.nodes.of(checked).collect(),
@@ -28,7 +28,10 @@ impl KernelCache {
             let steps = other_parents.iter().flat_map(|&below| self.nodes.steps_between(above, below));
             Some(Cycle { above, steps: steps.collect() }).filter(|cycle| !cycle.steps.is_empty())
         };
-        self.nodes.occupants(dentry).nodes.into_iter().filter_map(cycle).collect()
+        // The reply may bring a node from another name, with all that is below it.
+        let occupants = self.nodes.occupants(dentry).nodes;
+        let elsewhere = self.nodes.of(dir).filter(|node| !occupants.contains(node));
+        occupants.iter().copied().chain(elsewhere).filter_map(cycle).collect()
     }
 
     /// One of its steps is no longer true.

@@ -252,6 +252,20 @@ fn a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has
     assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into(), "successor".into()]));
 }
 
+/// Seed 1161007091 at bdf1f425. The rename's own lookup moves the node, and its former child with it.
+#[test]
+fn a_directory_can_be_renamed_into_a_former_child_by_a_name_that_another_mount_has_just_given_it() {
+    let set_up = async |fs: Fs| fs.mkdir("p").await.and(fs.mkdir("p/d").await).map(drop);
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let former = thread.resolve(&Path { dirs: vec![name("p")], ..path(&root, "d") }).await?;
+        thread.machine.scheduler.sleep(secs(2)).await;
+        next_call(thread);
+        thread.rename(&path(&root, "q"), &path(&former, "q")).await
+    };
+    let change = async |fs: Fs| fs.rename("p/d", "former").await.and(fs.rename("p", "q").await);
+    assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into()]));
+}
+
 /// As from io_uring. The kernel would fail to move the directory, and `mkdir` does not start over.
 #[test]
 fn a_mkdir_whose_system_call_cannot_be_read_finds_a_moved_directory() {
