@@ -321,3 +321,19 @@ fn a_directory_is_finished_by_its_writers_sync_though_other_programs_there_sync_
         assert!(world.now() < secs(1), "a sync has waited in seed {seed}");
     }
 }
+
+/// Seed 1161010839 at bdf1f425. Narrowing has raised the ctime, which the shard gives to both names as it saves them.
+#[test]
+fn a_narrowed_directory_shows_no_mtime_that_its_first_unsaved_name_alone_would_get() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.batch_bytes = 1);
+    let dir = must(&mut world, a, async |fs| fs.stat("d").await).ino;
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/first", "1").await.and(fs.put("d/second", "2").await));
+    must(&mut world, b, async move |fs| fs.lookup(place(dir, "old")).await);
+    world.run_for(deputy_proto::CHANGING_FOR);
+    attr(&mut world, a);
+    let queries = world.counters(a).queries;
+    assert_eq!((ls(&mut world, a, "d").len(), world.counters(a).queries), (3, queries));
+    assert_eq!(attr(&mut world, a).nlink, 1);
+    world.audit();
+}
