@@ -128,6 +128,8 @@ impl World {
             self.sweep_all();
             self.run_for(millis(100));
         }
+        // One may be handing over by now.
+        self.await_that("every shard had a leader", |it| it.shards().all(|shard| it.leader(shard).is_some()));
         for shard in self.shards() {
             let snapshot = self.shard(shard).snapshot();
             self.store.collect(shard, &snapshot);
