@@ -64,6 +64,7 @@ impl<H: Host> Server<H> {
             stat = Box::pin(self.stat(origin, node)).await?;
         }
         self.keep_if_fifo(origin, &stat).await?;
+        self.await_extension(origin.request.thread, &stat).await?;
         if let Some(handle) = handle {
             self.cached_reads.begin(stat.ino, handle, origin.request.thread);
             // The read may be served from cached pages, so this is the last chance to fail it.

@@ -180,6 +180,8 @@ impl<H: Host> Server<H> {
             None if is_setattr => Box::pin(self.stat_under_lock(origin, self.ino(node))).await?,
             None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
         };
+        // The size may be newer than the round's drop, and a purge may have given up on them.
+        Box::pin(self.let_readers_pass(stat.ino)).await;
         if !is_setattr {
             self.before_new_size(stat.ino).await;
         }

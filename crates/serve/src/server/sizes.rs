@@ -8,8 +8,8 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deputy_client::{CallId, Handle, Resize, op};
-use deputy_kernel_cache::{NodeId, Ticket, Write};
+use deputy_client::{CallId, Handle, Resize, Stat, op};
+use deputy_kernel_cache::{NodeId, Ticket, Tid, Write};
 use deputy_proto::Ino;
 use deputy_proto::probe::{self, Defence};
 use futures_util::future::{Either, join, select};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Origin, Server};
-use crate::errno::Errno;
+use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -113,6 +113,28 @@ impl<H: Host> Server<H> {
             probe::reached("mount: a kernel could take no size, and was not waited for");
             settled.await;
         }
+    }
+
+    /// Before a `stat` is answered. A truncation zeroes the pages from the old end on, at any time before it returns. So a
+    /// thread that was shown the new size sooner could lose its stores there.
+    pub(super) async fn await_extension(&self, thread: Tid, stat: &Stat) -> Result<()> {
+        let ino = stat.ino;
+        if !self.storers.has(ino) {
+            return Ok(());
+        }
+        while self.sizes.is_truncating(ino) && self.host.cached_size(NodeId::of(ino)).await? < stat.attr.size
+        {
+            if self.host.is_dying(thread) {
+                return Err(Errno::INTR);
+            }
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        let mut resizers = self.inspect_cache(|cache| cache.resizers(ino));
+        self.keep_unfiled(&mut resizers).await;
+        if resizers.iter().any(|it| it.thread != thread) {
+            Box::pin(self.await_cutters(ino, thread, u64::MAX)).await;
+        }
+        Ok(())
     }
 
     /// The kernel will count an append from the offset that it has chosen. If that may not be where it landed, this gives the kernel

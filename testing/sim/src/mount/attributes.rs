@@ -55,7 +55,7 @@ impl Thread {
     }
 
     /// `fuse_change_attributes_common`. Returns the old ones.
-    fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
+    pub(super) fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
         let old = inode.attr();
         self.machine.vfs.modify(inode, |cached| cached.attr = reply.attr);
         old

@@ -150,6 +150,58 @@ fn a_short_fill_is_made_again_if_an_append_has_come_before_its_look_at_the_size(
     assert_eq!(race.end().0, Ok(()));
 }
 
+/// Seed 1151004951 at bdf1f425. The purge gives up on the reader, and the `stat`s are those of an earlier round.
+#[test]
+fn the_mounts_own_stat_brings_no_larger_size_while_a_starved_reader_has_an_old_page_in_hand() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let (machine, file) = (Rc::clone(&thread.machine), thread.map(&path(&root, "f")).await?);
+        thread.refresh(file.inode(), Some(file.handle())).await?;
+        let (mut own, inode) = (Thread::new(Rc::clone(&machine), Odds::default()), Rc::clone(file.inode()));
+        machine.scheduler.spawn(Side::Kernel, async move {
+            own.set(|status| status.is_own = true);
+            own.machine.scheduler.sleep(secs(4)).await;
+            for _ in 0..2 {
+                own.refresh(&inode, None).await.unwrap();
+            }
+        });
+        machine.scheduler.sleep(secs(6)).await;
+        assert_eq!(file.inode().attr().size, 3, "the reader would copy zeros");
+        Ok(())
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, async |fs| fs.put("f", "old").await, program));
+    let mut race = races.find(|race| race.machine.linux.caches_reads()).unwrap();
+    race.world.run_for(secs(1));
+    rewrite(race, "longer");
+}
+
+/// Seed 1151012063 at bdf1f425.
+#[test]
+fn a_store_beyond_the_old_end_outlasts_a_starved_truncation_whose_size_a_stat_has_shown() {
+    let race = with_a_page(async |thread: &mut Thread, _: &File| {
+        let machine = Rc::clone(&thread.machine);
+        let file = thread.open(&path(&machine.vfs.root, "f"), Opening(libc::O_RDWR)).await.unwrap();
+        thread.store(&file, b'!').await.unwrap();
+        let (mut cutter, inode) =
+            (Thread::new(Rc::clone(&machine), Odds::default()), Rc::clone(file.inode()));
+        machine.scheduler.spawn(Side::Kernel, async move {
+            let (_lock, set) =
+                (cutter.lock(&inode.lock).await, SetAttr { size: Some(7), ..SetAttr::default() });
+            let reply = cutter.fuse_setattr(inode.node, None, set).await.unwrap();
+            cutter.store_attributes(&inode, &reply);
+            cutter.machine.scheduler.sleep(secs(3)).await;
+            cutter.cut_page(&inode, 3).await;
+            cutter.drop_page(&inode).await;
+        });
+        thread.asleep(machine.scheduler.sleep(secs(1))).await;
+        next_call(thread);
+        assert_eq!(thread.refresh(file.inode(), None).await.unwrap().size, 7);
+        thread.store_at(&file, 6, b'E').await.unwrap();
+        thread.asleep(machine.scheduler.sleep(secs(4))).await;
+        assert_eq!(thread.fault(&file).await.unwrap()[6], b'E');
+    });
+    assert_eq!(race.end().0, Ok(()));
+}
+
 /// The append is sent for offset 3 and lands at 2. A `stat` then sees the size 3, before the append is answered.
 #[test]
 fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_begin() {
