@@ -99,6 +99,16 @@ impl Liveness {
         }
     }
 
+    /// The holder's machine is alive, and no answer could have come before its receipt. So the distance does not come out of
+    /// a paused holder's patience. That runs from now, or from when it missed a renewal.
+    pub fn on_receipt(&mut self, conn: ConnId, shard: &impl ShardView) {
+        let Some(session) = shard.session_on(conn) else { return };
+        let Some(lease) = self.leases.get(&session) else { return };
+        let silent_since = self.clock.now().min(lease.renewed_at() + self.config.renewal_interval());
+        let earlier = self.timers.end(Timer::Regrouping(session)).unwrap_or_default();
+        self.timers.set(Timer::Regrouping(session), earlier.max(silent_since + self.config.patience()));
+    }
+
     /// A recall, its answer or the holder's renewals may be behind that backlog, so its time has not begun. But one whose reports
     /// get through, and say that it waits for something else, is not held up by its route.
     pub fn on_backlog(&mut self, conn: ConnId, shard: &impl ShardView) {

@@ -23,7 +23,9 @@ pub struct RouteWatch {
     until: Instant,
     /// When the latest urgent message was sent.
     urged_at: Option<Instant>,
-    /// The bytes acknowledged at the last look, if the socket was retransmitting then.
+    /// The bytes acknowledged at the last look.
+    acked: Option<u64>,
+    /// The same, if the socket was retransmitting then.
     retransmitting_at: Option<u64>,
     /// The bytes acknowledged and received, at the first look or the latest report.
     counts: Option<(u64, u64)>,
@@ -38,6 +40,8 @@ pub enum Sighting {
     Nothing,
     /// What was being retransmitted has been acknowledged, or bytes have passed both ways over a long route.
     SlowButWorking,
+    /// The peer's machine has acknowledged bytes over a long route, though its process may be paused.
+    Receipt,
     /// A long route has more to carry than its window takes, in either direction, and has carried some of that.
     Backlog,
     /// There is no need to look again.
@@ -50,6 +54,7 @@ impl RouteWatch {
         RouteWatch {
             until: now,
             urged_at: None,
+            acked: None,
             retransmitting_at: None,
             counts: None,
             held_back_at: None,
@@ -89,6 +94,7 @@ impl RouteWatch {
         if is_talking {
             self.counts = Some(counts);
         }
+        let has_receipt = self.acked.replace(tcp.bytes_acked).is_some_and(|at| tcp.bytes_acked > at);
         let is_long = tcp.timeout >= LONG_TIMEOUT;
         let is_first_look = self.bulk_from.is_none();
         let has_backlog = self.has_backlog_moved(now, tcp) && is_long;
@@ -101,6 +107,8 @@ impl RouteWatch {
             Sighting::Backlog
         } else if has_resumed || is_talking && is_long {
             Sighting::SlowButWorking
+        } else if has_receipt && is_long {
+            Sighting::Receipt
         } else if now >= self.until && !is_retransmitting {
             Sighting::Clear
         } else {
@@ -124,7 +132,7 @@ impl RouteWatch {
 #[cfg(test)]
 mod tests {
     use Delivery::{Retransmitting, Working};
-    use Sighting::{Backlog, Clear, Nothing, SlowButWorking};
+    use Sighting::{Backlog, Clear, Nothing, Receipt, SlowButWorking};
 
     use super::*;
 
@@ -200,10 +208,11 @@ mod tests {
     }
 
     #[test]
-    fn a_route_is_reported_only_if_it_is_long_and_bytes_pass_both_ways() {
+    fn a_long_route_works_if_bytes_pass_both_ways_and_gives_a_receipt_if_ours_arrive() {
         let after =
             |timeout_ms, acked, received| seen(timeout_ms, [(Working, 5, 5), (Working, acked, received)])[1];
         assert_eq!(after(1700, 6, 6), SlowButWorking);
-        assert_eq!([after(200, 6, 6), after(1700, 6, 5), after(1700, 5, 6)], [Nothing; 3]);
+        assert_eq!([after(200, 6, 6), after(200, 6, 5), after(1700, 5, 6)], [Nothing; 3]);
+        assert_eq!(after(1700, 6, 5), Receipt);
     }
 }

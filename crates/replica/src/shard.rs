@@ -14,6 +14,7 @@ pub enum ShardInput {
     Note { from: ShardId, note: Note, hops: u8 },
     Disconnect(ConnId),
     SlowRoute(ConnId),
+    Receipt(ConnId),
     Backlog(ConnId),
     StoreTested { test: StoreTest, has_passed: bool },
     Listed { pack: PackId, list: Option<Vec<Chunk>> },
@@ -148,6 +149,7 @@ impl Machine for Shard {
             ShardInput::Shelved { pack, is_durable } => self.on_shelved(pack, is_durable),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
+            ShardInput::Receipt(conn) => self.on_receipt(conn),
             ShardInput::Backlog(conn) => self.on_backlog(conn),
         }
     }

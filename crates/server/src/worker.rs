@@ -168,6 +168,7 @@ impl Worker {
             let sighting = watch.look(now, &connection.link);
             match sighting {
                 Sighting::SlowButWorking => connection.report(ShardInput::SlowRoute, &mut self.feeds),
+                Sighting::Receipt => connection.report(ShardInput::Receipt, &mut self.feeds),
                 Sighting::Backlog => connection.report(ShardInput::Backlog, &mut self.feeds),
                 Sighting::Nothing | Sighting::Clear => {}
             }

@@ -257,6 +257,11 @@ impl Shard {
         self.with_liveness(|liveness, shard| liveness.on_slow_route(conn, shard));
     }
 
+    /// The machine at the other end of the long route of `conn` has just acknowledged bytes.
+    pub fn on_receipt(&mut self, conn: ConnId) {
+        self.with_liveness(|liveness, shard| liveness.on_receipt(conn, shard));
+    }
+
     /// The transport has just carried part of a backlog over the long route of `conn`.
     pub fn on_backlog(&mut self, conn: ConnId) {
         self.with_liveness(|liveness, shard| liveness.on_backlog(conn, shard));

@@ -45,6 +45,13 @@ fn a_slow_route_does_not_help_a_holder_that_has_long_been_silent() {
     assert_eq!(lasts(3 * SECOND, &[10, 20, 30]), 33 * STEP);
 }
 
+#[test]
+fn a_receipt_gives_a_holder_its_patience_from_the_first_renewal_that_it_missed() {
+    let lasted =
+        [Duration::ZERO, 2 * SECOND].map(|silence| lasts_with(Shard::on_receipt, silence, &[15, 25]));
+    assert_eq!(lasted, [32 * STEP, 23 * STEP]);
+}
+
 /// A large grant takes eight round trips of 1.4 s, and the recall is behind it.
 #[test]
 fn patience_begins_when_the_backlog_on_a_route_has_been_carried() {

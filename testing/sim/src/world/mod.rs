@@ -51,6 +51,8 @@ enum Event {
         since: Time,
         got_through: bool,
     },
+    /// A server hears that a paused client's kernel has taken what it sent. The pipe is the client's.
+    Receipt(PipeId),
     Client(ClientId, ClientEvent),
     /// Runs a thread in a mount's kernel, which goes on while the client is paused.
     Kernel(ClientId, TaskId),
@@ -245,7 +247,7 @@ impl World {
             broken!(Progress, "the cluster is spinning");
         }
         let node = match event {
-            Event::Deliver(pipe) => self.network.ends(pipe).1,
+            Event::Deliver(pipe) | Event::Receipt(pipe) => self.network.ends(pipe).1,
             Event::Redial { pipe, .. } => self.network.ends(pipe).0,
             Event::Client(client, _) => client.into(),
             Event::Replica { server, .. } => server.into(),
@@ -259,6 +261,7 @@ impl World {
         }
         match event {
             Event::Deliver(pipe) => self.deliver(pipe),
+            Event::Receipt(pipe) => self.deliver_receipt(pipe),
             Event::Redial { pipe, since, got_through } => self.redial(pipe, since, got_through),
             Event::Client(client, event) => self.on_client_event(client, event),
             Event::Replica { server, life, shard, event } => {

@@ -21,6 +21,9 @@ use crate::oracle::broken;
 use crate::settings::{Settings, cramp_residents, draw_policy};
 use crate::time::{Clock, Time, millis, secs};
 
+/// From this round trip on, TCP's timeout shows a server that a route is long.
+const LONG_ROUTE: Duration = millis(600);
+
 const REPLICAS: usize = 3;
 
 /// What may have happened to a disk while its server was down.
@@ -358,6 +361,24 @@ impl World {
         }
     }
 
+    fn watch_route(&mut self, pipe: PipeId) {
+        let Node::Client(client) = self.network.ends(pipe).0 else { return };
+        if let Some(&round_trip) = self.network.distances.get(&client).filter(|&&it| it >= LONG_ROUTE) {
+            self.agenda.after(round_trip, Event::Receipt(pipe));
+        }
+    }
+
+    /// A client that runs gets no such help here, and must speak for itself.
+    pub(super) fn deliver_receipt(&mut self, pipe: PipeId) {
+        let (client, Node::Server(server)) = self.network.ends(pipe) else { return };
+        let is_heard = !self.network.is_cut_either_way(pipe) && !self.server(server).hosted.is_empty();
+        if is_heard && self.paused.contains_key(&client) {
+            for shard in self.shards() {
+                self.with_shard(server, shard, |shard, _| shard.on_receipt(ConnId(pipe.0 as u64)));
+            }
+        }
+    }
+
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
         let (time, is_stalled) = (self.now(), self.store.is_stalled);
         // A store that is down may hang or refuse.
@@ -529,6 +550,9 @@ impl World {
                 broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
             }
             Output::Reply { conn, reply } => {
+                if matches!(reply, Reply::Recall(_) | Reply::Inquiry(_)) {
+                    self.watch_route(PipeId(conn.0 as usize));
+                }
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
             }
             Output::TestStore(test) => {

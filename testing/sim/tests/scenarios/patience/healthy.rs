@@ -316,23 +316,40 @@ fn a_holder_that_is_cut_off_for_under_two_seconds_as_it_is_asked_keeps_its_work(
     assert!(beats.all(keeps_its_work));
 }
 
-/// The shard hears nothing for the pause and the round trip together, as it would of a dead holder.
-#[test]
-#[should_panic(expected = "known issue: distance comes out of the patience")]
-fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_work() {
+/// The pause begins just before the recall arrives. The holder has been that far away for so long.
+fn survives_a_pause(round_trip: Duration, far_for: Duration, pause: Duration) -> bool {
     let mut farm = Farm::new(1, 1, Duration::ZERO);
     let holder = farm.holders[0];
+    farm.world.set_distance(holder, round_trip);
+    farm.world.run_for(far_for);
     work(&mut farm.world, holder, farm.dirs[0], "unsaved");
-    farm.world.set_distance(holder, FAR);
     let walk = farm.walk();
-    farm.world.run_for(millis(700));
+    farm.world.run_for(round_trip / 2 - millis(50));
     farm.world.pause(holder);
-    farm.world.run_for(millis(1500));
+    farm.world.run_for(pause);
     farm.world.resume(holder);
     let mut world = farm.end_within(walk, RECALL_TIMEOUT).world;
     let synced = syncfs(&mut world, holder);
     world.audit();
-    assert!(synced.is_ok(), "known issue: distance comes out of the patience");
+    synced.is_ok()
+}
+
+#[test]
+fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_work() {
+    assert!(survives_a_pause(FAR, Duration::ZERO, millis(1500)));
+    for (round_trip, beat) in
+        [millis(700), FAR].into_iter().flat_map(|it| beats().map(move |beat| (it, beat)))
+    {
+        assert!(survives_a_pause(round_trip, secs(4) + beat, millis(1990)), "{round_trip:?} {beat:?}");
+    }
+}
+
+/// Its route is too short for a receipt to count, so the shard hears nothing for the pause and the round trip together.
+#[test]
+#[should_panic(expected = "known issue: distance comes out of the patience")]
+fn a_holder_half_a_second_away_that_pauses_for_under_two_seconds_keeps_its_work() {
+    let survives = |beat| survives_a_pause(millis(500), secs(4) + beat, millis(1990));
+    assert!(beats().all(survives), "known issue: distance comes out of the patience");
 }
 
 /// The first stall begins at that `moment` of the recall.
