@@ -118,6 +118,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [One bad byte in the marks stopped every cold start](bug-bad-byte-in-the-marks.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [A bad sector passed for a torn write, and the rest of the log was erased](bug-bad-sector-passes-for-a-torn-write.md)
+- [A distant mount was evicted while its batches bounced in turn](bug-batches-bounce-in-turn.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)
 - [`deputy bench recall` hung on small servers](bug-bench-recall-hangs.md)
 - [The benchmark called an eviction's loss a wrong answer](bug-benchmark-blames-an-eviction.md)
@@ -169,6 +170,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`open` with `O_CREAT` gave `ESTALE`](bug-estale-after-two-lost-creates.md)
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bug-evicted-for-a-prompt.md)
 - [A program that nobody had written got `SIGBUS` after two evictions](bug-evicted-program-loses-its-pages.md)
+- [A truncation that extended a file zeroed another thread's store](bug-extension-zeroes-a-store.md)
 - [An I/O error in a compaction of the log aborted the server](bug-failed-compaction-panics.md)
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)
 - [A look at a caller that failed or was late lost its read](bug-failed-look-loses-a-read.md)
@@ -178,6 +180,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A rename gave `EINVAL` for a cycle, after the kernel had missed a move](bug-false-cycle-after-a-missed-move.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
+- [A far mount that paused was evicted (mended from 0.6 s on)](bug-far-mount-pauses.md)
 - [A fault beside a copy into its file gave `SIGBUS` (partly open)](bug-fault-beside-a-copy-gives-sigbus.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [A finished directory showed the present, if other programs on its writer's mount synced too](bug-finished-directory-shows-the-present.md)
@@ -259,6 +262,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W10: a lock was refused after its holder had let go](bug-lock-refused-after-its-unlock.md)
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
 - [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
+- [Mounts that had lost the race for a name waited their turn to fail](bug-losers-of-a-rename-take-turns.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)
 - [A disk from a time that a restore gave up replaced the good replicas](bug-lost-disk-joins-without-the-store.md)
 - [A read of a lost file gave `ESTALE` instead of `EIO`](bug-lost-file-reads-as-stale.md)
@@ -290,6 +294,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
+- [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
@@ -311,6 +316,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [With five replicas, overrides on both sides of a partition gave two leaders](bug-overrides-give-two-leaders.md)
 - [A library that was overwritten after an eviction kept its old pages](bug-overwritten-library-keeps-its-pages.md)
 - [A directory's mtime left out the mount's own change](bug-own-change-missing-from-a-directorys-time.md)
+- [The mount's own `stat` gave a starved reader zeros](bug-own-stat-brings-zeros.md)
 - [The packs of a disk that was kept aside were collected](bug-packs-of-a-passed-over-disk.md)
 - [A panic in applying an entry ended every server](bug-panic-in-applying-ends-the-server.md)
 - [A large answer's parts keep others waiting (open)](bug-parts-keep-others-waiting.md)
@@ -357,6 +363,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A second mount covered a live one, and `sync -f` missed its loss](bug-second-mount-covers-the-first.md)
 - [After one killed write, the next could not be killed while the servers were away](bug-second-write-cannot-be-killed.md)
 - [W9: an mtime that was set on a directory read as the present](bug-set-directory-time-reads-as-the-present.md)
+- [A shard that went down held up all that a distant mount had on others](bug-shard-outage-holds-up-a-distant-mount.md)
 - [A cut of just under 2 s outlasted the patience](bug-short-cut-outlasts-the-patience.md)
 - [Reading a 75 KB log took 1.5 GB of the mount's memory](bug-short-pieces-pin-their-segments.md)
 - [A short store lease lapsed beside a healthy store](bug-short-store-lease-lapses.md)

@@ -7,3 +7,6 @@
 **Fix.** After an uncertain rename a node keeps both places.
 
 **Test:** `a_node_that_may_have_missed_a_move…`. It was not seen on a real mount.
+
+**Another way,** in seed 1161007091 at bdf1f425: another mount had also renamed the source. The check went by the nodes that the kernel had at that name, and the lookup itself brought the node there.
+It now takes every node of the directory. Test: `a_directory_can_be_renamed_into_a_former_child_by_a_name…`.

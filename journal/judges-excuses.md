@@ -22,6 +22,6 @@
 
 **Seeds.** No seed had both mounts and an override. A second series, from 1,000,000,000, has. The first keeps its load. The second also found [a starved write](bug-write-starves-beside-full-buffer.md).
 
-Of 8,300 seeds of that series, four more failed. 1000004903 was [a false cycle](bug-false-cycle-after-a-missed-move.md). In 1000006226 a mount was evicted that was 0.9 s away and cut off for 0.3 s, as it sent 75 batches again. In 1000005004 a create missed a wake-up, and 1000006047 has a slow `open`. Those three are not traced.
+Of 8,300 seeds of that series, four more failed. 1000004903 was [a false cycle](bug-false-cycle-after-a-missed-move.md). In 1000006226 a mount was evicted that was 0.9 s away and cut off for 0.3 s, as it sent 75 batches again. In 1000005004 a create missed a wake-up, and 1000006047 has a slow `open`. [All three are traced](wait-verdicts.md#fresh-seeds-of-both-series).
 
 **Guests.** The staged tests of sizes, appends, copies and moves now run on 6.1 and 6.12, though only one of those of appends in many pieces. All passed there, but for those that need shared mappings on 6.1. Those that race for thousands of rounds took minutes each under emulation, and run only on the host.

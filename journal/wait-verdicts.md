@@ -28,7 +28,7 @@ Each is *mended*, a *limit* that breaks no promise, or *open*. An open one names
 | 5.3 | A store that is slow and uneven | [Mended](bug-slow-upload-evicts.md) |
 | 5.4 | A mount whose link needs over 2.2 s for one pack | [Mended](bug-slow-upload-evicts.md), unless its link to the servers is as slow |
 | 5.5 | A cut of just under 2 s | [Mended](bug-short-cut-outlasts-the-patience.md) |
-| 5.6 | A far mount that also pauses | **Open:** "distance comes out of the patience". The shard hears one silence, as long as a dead holder's. To forgive it would take two dead ones to 6.8 s |
+| 5.6 | A far mount that also pauses | [Mended from 0.6 s on](bug-far-mount-pauses.md). **Open** below that: "distance comes out of the patience" |
 | 5.7 | One mount in many can't reach the leader | Limit: it is cut off from its shard. To [move the leader](unreachable-leader.md) for it would let one mount stall the rest |
 | 5.8 | A mount is back from a blackout 4 s after the first | Limit: by then it alone has been cut off for longer than the patience |
 | 5.9 | A mount without the store, or a paused one, is evicted for a lock or name that it did not need | Limit: it has failed, and the shard can't know what it needed without hearing from it |
@@ -46,7 +46,7 @@ For the open ones, the only ways to be on time are to shorten a healthy mount's 
 | 6.3 | A dead holder and a blackout | [**Open:**](bug-reader-waits-through-elections.md) "a blackout renews a dead holder's patience" |
 | 6.4 | A holder without the store, and handovers | [**Open:**](bug-reader-waits-through-elections.md) "handovers renew the patience" |
 | 6.5 | A far mount that chases leaders | **Open:** "a far holder that chases leaders". It is healthy, and needs two round trips with one leader to answer |
-| 6.6 | A rename among many | **Open:** "a rename among many". Rights move at one round trip each, so the queue grows with the mounts. Only a shard that made changes itself would be quicker, and [that lost](early-grants.md#the-shard-makes-the-change-itself) |
+| 6.6 | A rename among many | [Mended for those that fail](bug-losers-of-a-rename-take-turns.md). **Open:** "a rename among many". Rights move at one round trip each, so the queue grows with the mounts. Only a shard that made changes itself would be quicker, and [that lost](early-grants.md#the-shard-makes-the-change-itself) |
 | 6.7 | After a lost transaction | [Mended](bug-lost-transaction-holds-up-lookups.md) |
 | 6.8 | After a bounce | [Mended for near mounts](bug-bounce-holds-up-saved-names.md). **Open:** "a far mount's bounce holds up readers of saved files" |
 | 6.9 | Two failed holders and an election | **Open:** "two dead holders and an election". Two patiences leave 0.4 s of the timeout. |
@@ -89,3 +89,33 @@ Nothing waits for such an answer, but every retry until the call's own first que
 A call now asks ahead at its first miss and with its first query, and at no retry between: `an_answer_to_a_query_that_was_sent_ahead…`. The audit is as it was.
 
 As a backstop, a renewal has all waiting calls retried, at most once a second. Seven seeds in eight and all scenarios run without it, and so still report a lost wake-up.
+
+## Fresh seeds of both series
+
+These replay at bdf1f425. Those that have a file of their own are left out.
+
+| Seed | Showed | Cause | Now |
+|---|---|---|---|
+| 151003337, 1161010839 | One mtime for two states of a directory | Narrowing raises the ctime, and the shard gives that to each older change. The client showed it for all its unsaved changes, and only the first was saved | Mended: it shows the present until they are. `a_narrowed_directory_shows_no_mtime…` |
+| 1000005004 | A missed wake-up | An `exec` went by an old refusal, though a later grant showed the file closed | Mended: `a_program_that_was_found_busy…` |
+| 151000842, 151030426 | A synced directory shows the present | In the first, a client never released a granted range, which it seems to have ignored. Its sync came over 5 s after its last names had gone, and so finished nothing | Open |
+| 7614 | A lone client's directory shows the present | Its change across shards is lost | Open |
+| 1161006719 | A kernel has a size that the file never had | Its write overlaps another mount's, which has not returned | Open |
+| 1151000082 | A `stat` waits out the store's outage | Its directory's relocation seems to wait behind an upload | Open |
+| 1000006047 | An `open` takes over 6 s | Twelve mounts fight over a file that comes in many parts, beside pauses and a death | Open |
+| 3068, 4047 | Nothing any more | | Not traced |
+
+## What faults in turn cost
+
+These are the staged cases, in seconds. *Owed* is what a healthy mount would need in the same place: a patience of 2.2 s, about 1 s for an election, and 2 s to return from a blackout.
+
+| Case | Takes | Owed |
+|---|---|---|
+| Three dead holders | 6.89 | 6.6 |
+| Two and an election | 6.13 | 5.4 |
+| One and three elections | 6.65 | 5.2 |
+| One, and a blackout after 2 s | 6.05 | 6.2, or 4.2 if a mount that has paused gets less time to return |
+| Four directories of a mount 1.4 s away | 5.63 | 5.6 |
+
+A far holder beside a run of leaders takes 6.66, a holder without the store 6.31 with handovers and 5.85 with an uneven store, and moves on slow disks 7.8 to 9.9.
+A shorter chain of moves would have changes across shards wait where they are promised not to. No cure for any of these was built.
