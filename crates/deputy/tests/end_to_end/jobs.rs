@@ -715,6 +715,63 @@ fn a_job_fails_if_its_mount_point_has_been_removed() {
 }
 
 #[test]
+fn a_job_fails_for_another_bind_mount_that_has_gone_only_if_files_have_come_to_its_place() {
+    let cluster = cluster_with("mkdir part");
+    let script = r#"
+        for last in true 'touch out/late'; do
+            mount --mkdir --bind mnt0/part out
+            coproc job { "$0" run mnt0 -- bash -ec "cd $PWD; echo; read; $last" 2>said; }
+            supervisor=$job_PID
+            read -u ${job[0]}; umount out; rmdir out; mkdir out; echo >&${job[1]}
+            wait $supervisor && echo 0 || echo $?
+        done
+        ls out; grep -c 'is no longer on' said"#;
+    assert_eq!(on_another_machine(&cluster, script), "0\n125\nlate\n1\n");
+}
+
+#[test]
+fn the_outer_job_fails_if_it_ends_an_inner_job_together_with_its_pid_namespace() {
+    let cluster = cluster_with("true");
+    let script = r#"coproc unshare -fp --mount-proc "$0" run . -- sh -c 'trap "" TERM; echo; sleep 1000'
+        read <&${COPROC[0]}"#;
+    let (status, said) = Job::start(&mut job(&cluster.mount(0), script)).end();
+    assert!(status == LOST && said.contains("still running inside this one"), "{status:?}: {said}");
+}
+
+/// `start` runs the job `$JOB`, which writes to mount 1 while the store is away.
+fn succeeds_only_once_another_mount_has_saved(start: &str) {
+    let cluster = cluster_with("true");
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "bash", "-euc", start, DEPUTY]).current_dir(cluster.layout.root());
+    command.env("JOB", format!("echo; read line; echo data >{}/out", cluster.mount(1).display()));
+    let mut job = Job::start(&mut command);
+    job.line();
+    without_store(&cluster, || {
+        job.go_on();
+        eventually("it is written", || cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes") > 0.0);
+        std::thread::sleep(Duration::from_secs(2));
+        assert_eq!(job.supervisor.try_wait().unwrap(), None);
+    });
+    assert_eq!(job.end().0, Some(0));
+    cluster.kill(&[Node::Mount(1)]);
+    assert_eq!(fs::read_to_string(cluster.mount(0).join("out")).unwrap(), "data\n");
+}
+
+#[test]
+fn work_on_another_mount_is_saved_for_a_job_from_a_setuid_launcher() {
+    succeeds_only_once_another_mount_has_saved(r#"setpriv --ruid 4321 "$0" run mnt0 -- sh -pc "$JOB""#);
+}
+
+#[test]
+fn work_on_another_mount_is_saved_for_a_job_that_has_another_run_directory() {
+    let start = r#"
+        socket=/run/deputy-mounts/$(mountpoint -d mnt0)
+        mkdir own; touch own/${socket##*/}; mount --bind $socket own/${socket##*/}; mount --rbind own ${socket%/*}
+        "$0" run mnt0 -- sh -c "$JOB""#;
+    succeeds_only_once_another_mount_has_saved(start);
+}
+
+#[test]
 fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
     let cluster = cluster_with("mkdir outer");
     let script = r#"

@@ -147,7 +147,10 @@ impl Supervisor {
         self.speaker.take().map(JoinHandle::join);
         let _ = io::stderr().write_all(&report);
         saved?;
-        ensure!(!self.has_inner_loss, "a job that was still running inside this one has not saved its work");
+        ensure!(
+            !self.has_inner_loss,
+            "a job that was still running inside this one is not known to have saved its work"
+        );
         Ok(self.status.unwrap_or(FAILURE))
     }
 
@@ -186,6 +189,7 @@ impl Supervisor {
         let deadline = Instant::now() + GRACE;
         while left.processes.len() + left.inner_daemons.len() > 0 && !self.is_interrupted() {
             self.inner_daemons.extend(&left.inner_daemons);
+            self.has_inner_loss |= left.inner_daemons.iter().any(|&it| has_another_pid_namespace(it));
             if self.is_doomed() {
                 left.processes.append(&mut left.inner_daemons);
             }
@@ -249,6 +253,15 @@ impl Supervisor {
                 self.status = status.map(|it| it as u8);
             }
         }
+    }
+}
+
+/// Such a process dies with the first one there, and its status never comes here.
+fn has_another_pid_namespace(process: Pid) -> bool {
+    let [its, ours] = [process, getpid()].map(|it| std::fs::read_link(format!("/proc/{it}/ns/pid")));
+    match its {
+        Ok(its) => ours.ok() != Some(its),
+        Err(error) => error.kind() != ErrorKind::NotFound,
     }
 }
 

@@ -1,5 +1,6 @@
 //! A job's directory, and the descriptors through which its work is saved.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -14,7 +15,7 @@ use rustix::process::umask;
 use super::elsewhere::Elsewhere;
 use super::graft::{find, path_of};
 use super::user::User;
-use crate::kernel::{DeviceNumber, MountEntry, request_syncfs};
+use crate::kernel::{DeviceNumber, MountEntry, MountTable, request_syncfs};
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -89,7 +90,22 @@ impl Destination {
             }?;
             dir = enter(dir.as_fd(), name.as_ref())?;
         }
-        Ok(Workplace { dir, elsewhere })
+        Ok(Workplace { dir, elsewhere, device, mountpoints: mountpoints_of(device)? })
+    }
+}
+
+fn mountpoints_of(device: DeviceNumber) -> io::Result<BTreeSet<PathBuf>> {
+    Ok(MountTable::own()?.iter().filter(|it| it.device == device).map(|it| it.mountpoint.clone()).collect())
+}
+
+/// Whether anything is at or below `path` that is on no Deputy mount.
+fn has_local_contents(path: &Path) -> io::Result<bool> {
+    match MountEntry::of(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
+        Err(error) => Err(error),
+        Ok(Some(mount)) if mount.is_deputy => Ok(false),
+        Ok(_) if path.is_dir() => Ok(fs::read_dir(path)?.next().is_some()),
+        Ok(_) => Ok(fs::metadata(path)?.len() > 0),
     }
 }
 
@@ -105,6 +121,9 @@ fn letting_all_pass(make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
 pub(super) struct Workplace {
     dir: OwnedFd,
     elsewhere: Elsewhere,
+    device: DeviceNumber,
+    /// Where the job's mount was at its start.
+    mountpoints: BTreeSet<PathBuf>,
 }
 
 impl Workplace {
@@ -121,6 +140,15 @@ impl Workplace {
             MountEntry::of(&path_of(self.dir()))?.is_some(),
             "the job's mount point has been removed, so its paths may have led elsewhere since"
         );
+        for gone in self.mountpoints.difference(&mountpoints_of(self.device)?) {
+            let reason = || {
+                format!(
+                    "{} is no longer on the job's mount, and the job may have written there",
+                    gone.display()
+                )
+            };
+            ensure!(!has_local_contents(gone).with_context(reason)?, reason());
+        }
         Ok(())
     }
 }

@@ -40,6 +40,8 @@ impl fmt::Display for JobName {
 pub(super) struct Job {
     pub(super) name: JobName,
     supervisor: u32,
+    /// Whether root has started it. A user can give any name to a setuid program.
+    pub(super) is_certain: bool,
 }
 
 impl Job {
@@ -92,11 +94,13 @@ impl Status {
     /// The kernel escapes a line break in a name. Anybody can take a name, so only root's count.
     fn parse(text: &str) -> Option<Status> {
         let field = |key| text.lines().find_map(|line| line.strip_prefix(key)?.split('\t').next());
-        let name = JobName::parse(field("Name:\t")?).filter(|_| field("Uid:\t") == Some("0"));
+        let mut uids = text.lines().find_map(|line| line.strip_prefix("Uid:\t"))?.split('\t');
+        let (real, effective) = (uids.next()?, uids.next()?);
+        let name = JobName::parse(field("Name:\t")?).filter(|_| real == "0" || effective == "0");
         // It is 0, as is the parent, once the process has been reaped.
         let supervisor = field("Tgid:\t")?.parse().ok().filter(|&id| id != 0)?;
         Some(Status {
-            job: name.map(|name| Job { name, supervisor }),
+            job: name.map(|name| Job { name, supervisor, is_certain: real == "0" }),
             parent: field("PPid:\t")?.parse().ok()?,
             filters: field("Seccomp_filters:\t").and_then(|count| count.parse().ok()),
         })

@@ -29,9 +29,13 @@ impl Notes {
         self.tag.get_or_init(|| tag);
     }
 
+    /// Fails if the job may not find it, as one that has another `/run`.
     pub(super) fn leave(&self, job: Job) -> io::Result<()> {
         let mut left = self.left.lock();
         if left.iter().all(|(noted, _)| *noted != job) {
+            if !job.is_certain || !Interests::open()?.has(job.name)? {
+                return Err(ErrorKind::NotFound.into());
+            }
             left.extract_if(.., |(noted, _)| noted.is_known_to_be_over())
                 .for_each(|(over, _)| self.remove(over));
             DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
@@ -103,14 +107,26 @@ impl Note {
 /// A job needs its notes for as long as it has this. Dropping it removes all that no job needs, a killed one's too.
 ///
 /// It is a lock on one byte of the directory above them, which ends with its process, and shows in every namespace.
-pub(crate) struct Interest(File, JobName);
+pub(crate) struct Interest(Interests, JobName);
 
 impl Interest {
     /// Call before the job changes anything.
     pub(crate) fn declare(job: JobName) -> io::Result<Interest> {
-        let interest = Interest(File::open(Path::new(DIR).parent().expect("it has one"))?, job);
-        interest.lock(libc::F_OFD_SETLK, libc::F_RDLCK, job)?;
-        Ok(interest)
+        let interests = Interests::open()?;
+        interests.lock(libc::F_OFD_SETLK, libc::F_RDLCK, job)?;
+        Ok(Interest(interests, job))
+    }
+}
+
+struct Interests(File);
+
+impl Interests {
+    fn open() -> io::Result<Interests> {
+        File::open(Path::new(DIR).parent().expect("it has one")).map(Interests)
+    }
+
+    fn has(&self, job: JobName) -> io::Result<bool> {
+        Ok(self.lock(libc::F_OFD_GETLK, libc::F_WRLCK, job)? != libc::F_UNLCK)
     }
 
     /// Returns the kind of lock that `command` has found.
@@ -126,10 +142,7 @@ impl Interest {
 
 impl Drop for Interest {
     fn drop(&mut self) {
-        let is_over = |job| {
-            job == self.1
-                || self.lock(libc::F_OFD_GETLK, libc::F_WRLCK, job).is_ok_and(|it| it == libc::F_UNLCK)
-        };
+        let is_over = |job| job == self.1 || self.0.has(job).is_ok_and(|has| !has);
         let job_of = |note: &fs::DirEntry| JobName::parse(note.file_name().to_str()?.split_once('.')?.0);
         for note in fs::read_dir(DIR).into_iter().flatten().flatten() {
             if job_of(&note).is_some_and(is_over) {
