@@ -247,6 +247,20 @@ fn the_guides_backup_follows_links_and_its_restore_spares_another_cluster_in_the
 }
 
 #[test]
+fn the_guides_backup_has_the_credentials_of_a_cluster_that_was_started_afresh() {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    let init = format!("{DEPUTY} init . --server 127.0.0.1:7400 --store $PWD/store");
+    bash(root, &format!("mkdir backup; {init}; mv cluster.toml first.toml; {init}"));
+    let credentials = cluster.description().credentials_dir();
+    assert_ne!(credentials.file_name().unwrap(), "credentials");
+    bash(root, &steps_of_the_guide(&cluster, BACK_UP)[2]);
+    let copy = Cluster::load(&root.join("backup/cluster.toml")).unwrap().credentials_dir();
+    assert!(copy.starts_with(root.join("backup")));
+    succeed(Command::new("diff").arg("-r").arg(credentials).arg(copy));
+}
+
+#[test]
 fn the_guides_backup_is_not_merged_into_an_earlier_one() {
     let cluster = backed_up();
     let root = cluster.layout.root();
