@@ -105,6 +105,11 @@ These replay at bdf1f425. Those that have a file of their own are left out.
 | 1000006047 | An `open` takes over 6 s | Twelve mounts fight over a file that comes in many parts, beside pauses and a death | Open |
 | 3068, 4047 | Nothing any more | | Not traced |
 
+**After those fixes,** 9 of 10,400 fresh seeds had a slow call, against 6 of 18,000 before. That rise is not explained.
+
+In seed 1171000147, a rename waited while other mounts replaced its source, and so moved another directory than the kernel had there. A lookup beside it was given the kernel's old one, as the name's last state before the rename.
+`op::Departed` does not seem to ask which inode has left. That is open, and no cure was tried.
+
 ## What faults in turn cost
 
 These are the staged cases, in seconds. *Owed* is what a healthy mount would need in the same place: a patience of 2.2 s, about 1 s for an election, and 2 s to return from a blackout.
