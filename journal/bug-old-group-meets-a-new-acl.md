@@ -19,4 +19,7 @@ An inode without an ACL gets one too, since the kernel would join the old mode w
 
 **Cost.** Two reads in `/proc` for each inode on a path that the caller does not own.
 
-**What is left.** A mount that can't read stacks must not give such an ACL to `getfacl`. It uses one only if the owners and the ACL have both changed since the caller's getattr, so a second thread can still cause the mix.
+**A bug that the fix brought,** found by a tester. A caller whose stack could not be read got that ACL if its owners had changed, even from `fgetxattr`. A signal was enough to spoil the look.
+Now the mount looks again, and only a check that it has seen gets one. The test is `xattrs::a_program_reads_back_the_acl…`.
+
+**What is left.** A mount that can't read stacks can't tell a check from `getfacl`, so it still has the mix.

@@ -321,3 +321,22 @@ fn a_group_gets_no_access_by_an_acl_that_was_set_after_it_lost_the_inode() {
 fn a_user_keeps_its_access_while_that_passes_from_its_group_to_its_name() {
     assert_eq!(try_during(["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"])[1], 0);
 }
+
+#[test]
+fn a_program_reads_back_the_acl_that_it_has_set_beside_a_chown_though_it_is_hidden_or_gets_signals() {
+    const SCRIPT: &str = "
+import os, signal, struct
+NAME, file = 'system.posix_acl_access', os.open('f', os.O_CREAT)
+signal.signal(signal.SIGALRM, lambda *_: 0)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+for user in range(1, 2000):
+    entries = [(1, 6, -1), (2, 4, user), (4, 4, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack('I', 2) + b''.join(struct.pack('HHi', *it) for it in entries)
+    os.fstat(file); os.fchown(file, user, user); os.setxattr(file, NAME, acl)
+    assert os.getxattr(file, NAME) == acl
+signal.setitimer(signal.ITIMER_REAL, 0)";
+    for up in [TestCluster::up, TestCluster::up_with_hidden_calls] {
+        let cluster = up("--servers 1 --shards 1");
+        succeed(Command::new("python3").args(["-c", SCRIPT]).current_dir(cluster.mount(0)));
+    }
+}

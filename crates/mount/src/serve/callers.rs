@@ -20,6 +20,8 @@ use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// A signal wakes a caller for a moment, which spoils a look. Only the first does, and one that kills.
+const MAX_LOOKS_AT_STACK: usize = 6;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
 /// Another of the caller's threads may have its memory locked while it waits for this mount.
 const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
@@ -126,8 +128,17 @@ impl Callers for Linux {
     }
 
     async fn is_checking_access(&self, thread: Tid) -> Option<bool> {
-        self.system_call(thread).await;
-        Task::from(thread).is_checking_access()
+        let mut last = None;
+        for _ in 0..if self.sees_calls { MAX_LOOKS_AT_STACK } else { 1 } {
+            self.system_call(thread).await;
+            let found = Task::from(thread).is_checking_access();
+            // A stack that is cut short may lack just the check.
+            if found == Some(true) || found.is_some() && found == last {
+                return found;
+            }
+            last = found.or(last);
+        }
+        last
     }
 
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {

@@ -65,7 +65,7 @@ impl<H: Host> Server<H> {
         // Linux ignores one whose mask is empty.
         let stored = xattrs.get(Xattrs::ACCESS_ACL).filter(|_| perm & 0o070 != 0);
         let acl = stored.and_then(|it| Acl::parse(it)).unwrap_or_else(|| Acl::of_perm(perm));
-        if is_check == Some(true) || gate.is_some_and(|it| (it.uid, it.gid) != (uid, gid)) {
+        if is_check == Some(true) {
             return Ok(Some(acl.to_bytes_naming_owners(uid, gid)));
         }
         // A program may be asking. But told of none, the kernel would grant the owning group the mask of one that has gone.
