@@ -9,3 +9,4 @@
 **Test.** `sim: the_mounts_own_stat_brings_no_larger_size…`. It was not seen on a real mount.
 
 **What is left.** In seed 1161008295 it was a thread of the daemon that starved, before it sent a fill. A `chmod` brought the size, and the reader passed for one that has no page.
+Seeds 1161028183 and 1161028407 also give zeros after a purge has given up. What brings the size there is not traced.

@@ -103,6 +103,7 @@ These replay at bdf1f425. Those that have a file of their own are left out.
 | 1161006719 | A kernel has a size that the file never had | Its write overlaps another mount's, which has not returned | Open |
 | 1151000082 | A `stat` waits out the store's outage | Its directory's relocation seems to wait behind an upload | Open |
 | 1000006047 | An `open` takes over 6 s | Twelve mounts fight over a file that comes in many parts, beside pauses and a death | Open |
+| 1151028907 | A kernel takes a directory for removed, after an eviction | Not traced | Open |
 | 3068, 4047 | Nothing any more | | Not traced |
 
 **After those fixes,** 9 of 10,400 fresh seeds had a slow call, against 6 of 18,000 before. That rise is not explained.
