@@ -11,13 +11,11 @@
 **Not taken.** A `stat` could start a recall of a silent holder. But the kernel asks the same for every path through the directory, so any walk would evict a paused mount that has unsaved names there, which today survives an hour.
 
 Nor can anything else end it. No shard can tell a killed writer from a paused one that has made a name and not yet sent it. The saved times would be stale for that one, so they can be shown only after it has been heard or evicted.
+To evict for a real `stat` alone, which the caller's kernel stack tells from a walk, would still let `ls -l` of the parent cost a paused mount its work.
 
-**So a real `stat` now evicts it,** as it would the only writer of a directory. Once all writers have been silent for three recall timeouts, while others were heard, the leader's glimpses say that the directory is deserted.
-Only then does the mount read the caller's kernel stack, which tells a `stat` from a walk.
+**That was built, and undone** (d871259f). Once all writers had been silent for 15 s, a real `stat` evicted them, and the true times came back.
+But a tester showed that `cd`, `realpath`, SQLite and `deputy run` call `stat` on every ancestor. So any of them, anywhere below the directory, cost a paused mount its work.
 
-**Cost.** `ls -l` of the parent can cost a mount that has been paused or cut off for 15 s its unsaved work. Until such a `stat`, each walk by a mount that holds nothing there takes a round trip.
+**Still open** after a longer outage, or if the writer is killed: a listing, or `open` and `fstat`, bring the times back.
 
-**Still open** for those 15 s, and on a mount that can't read stacks. A listing, or `open` and `fstat`, bring the times back.
-
-**Tests.** `lifecycle::a_mount_that_ends_during_a_short_outage…`, `times::a_stat_gets_a_directorys_true_times…` and `a_path_through_a_directory_evicts_no_writer…`.
-`true_times_come_back_after_a_writer_has_saved_all…` is expected to fail, since the simulator's callers have no stacks.
+**Tests.** `lifecycle::a_mount_that_ends_during_a_short_outage…`; `true_times_come_back_after_a_writer_has_saved_all…` is expected to fail.

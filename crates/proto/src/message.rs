@@ -441,8 +441,6 @@ pub struct Glimpse {
     /// It is a directory in which names are held for writing. Those writers were not all asked, so its times
     /// and link count may be out of date.
     pub is_changing: bool,
-    /// All those writers have long been silent.
-    pub is_deserted: bool,
     /// A directory's parent.
     pub parent: Ino,
     /// All entries for a listing; the one, if it exists, for a lookup.

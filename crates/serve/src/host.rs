@@ -188,9 +188,6 @@ pub trait Callers {
     /// Whether the lookup that it waits for is seen to be about a dentry that the kernel has.
     async fn is_revalidating(&self, thread: Tid) -> bool;
 
-    /// Whether the attributes that it waits for are seen to be for its program, and not for a path that leads through.
-    async fn wants_times(&self, thread: Tid) -> bool;
-
     /// Whether the ACL that it waits for is for the kernel, and not for its program. `None` if that can't be told.
     async fn is_checking_access(&self, thread: Tid) -> Option<bool>;
 

@@ -15,8 +15,6 @@ pub struct Stat {
     pub acl: AclDigest,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
     pub version: u64,
-    /// It shows the present only for writers that have long been silent, and will until [`LearnTimes`](crate::op::LearnTimes).
-    pub is_deserted: bool,
 }
 
 impl Stat {

@@ -92,7 +92,6 @@ impl Node {
             holes: self.holes(),
             acl: self.xattrs.acl_digest(),
             version: self.version,
-            is_deserted: false,
         }
     }
 

@@ -11,7 +11,7 @@
 //!
 //! The kernel asks in the same way for a `stat` and for a path that leads through, so no `stat` asks the writers. The true
 //! times come back when they give up their names: at a sync, for a program that has opened the directory (`ops/times.rs`),
-//! or after some idle seconds. If they have all long been silent the directory is *deserted*, and the mount looks at who is asking.
+//! or after some idle seconds.
 
 use std::time::Duration;
 
@@ -30,19 +30,9 @@ impl Cache {
     /// Some client, perhaps this one, may be changing names in `ino`.
     pub(crate) fn note_changing(&mut self, rt: &mut Runtime, ino: Ino) {
         if let Some(dir) = self.dir_mut(ino) {
-            (dir.changing_until, dir.is_deserted) = (rt.now() + CHANGING_FOR, false);
+            dir.changing_until = rt.now() + CHANGING_FOR;
             rt.waiters_mut().wake(Wait::Inode(ino));
         }
-    }
-
-    /// The same, but they have all long been silent.
-    pub(crate) fn note_deserted(&mut self, rt: &mut Runtime, ino: Ino) {
-        self.note_changing(rt, ino);
-        self.dir_mut(ino).into_iter().for_each(|dir| dir.is_deserted = true);
-    }
-
-    pub(crate) fn is_deserted(&self, ino: Ino) -> bool {
-        self.get(ino).and_then(Node::dir).is_some_and(|dir| dir.is_deserted)
     }
 
     /// The next `stat` of `ino` is to ask its shard whether it is changing.

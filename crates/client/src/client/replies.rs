@@ -105,7 +105,6 @@ impl Client {
         let wb = &mut self.base.writeback();
         let suspended = wb.handles.suspended_files();
         match answer {
-            Answer::Glimpse(ref glimpse) if glimpse.is_deserted => wb.cache.note_deserted(wb.rt, ino),
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
             Answer::Glimpse(_) => wb.cache.doubt_changing(ino),
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),

@@ -92,8 +92,7 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
     let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
-    let is_deserted = at.call.glimpse(ino).map_or_else(|| at.wb.cache.is_deserted(ino), |it| it.is_deserted);
-    Ok(Stat { holes, acl: acl.unwrap_or_default(), is_deserted, ..unheld(at, ino, attr, ino) })
+    Ok(Stat { holes, acl: acl.unwrap_or_default(), ..unheld(at, ino, attr, ino) })
 }
 
 fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
@@ -104,7 +103,7 @@ fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
 fn unheld(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
     let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
-    Stat { ino, attr, holes: 0, acl: AclDigest::default(), version, is_deserted: false }
+    Stat { ino, attr, holes: 0, acl: AclDigest::default(), version }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {

@@ -170,7 +170,7 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
         _ => attr.linked(time),
     }
     at.access(ino).link()?;
-    let found = Found { stat: Stat { ino, attr, holes, acl, version, is_deserted: false } };
+    let found = Found { stat: Stat { ino, attr, holes, acl, version } };
     let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
     make_change(at, change)?;
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());

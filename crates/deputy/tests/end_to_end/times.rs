@@ -2,13 +2,12 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::path::Path;
+use std::time::SystemTime;
 
-use deputy_local::Node;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::harness::{TestCluster, bash, eventually, syncfs};
+use crate::harness::{TestCluster, bash};
 
 fn mtime(path: impl AsRef<Path>) -> SystemTime {
     fs::metadata(path).unwrap().modified().unwrap()
@@ -49,44 +48,6 @@ fn tar_finds_no_change_in_a_shared_directory_whose_writers_have_ended_without_a_
     }
     fs::create_dir(cluster.mount(1).join("job")).unwrap();
     bash(&cluster.mount(0), "set -o pipefail; touch job/f{1..50}; tar -c job | wc -c");
-}
-
-/// Has mount 0 stop while it holds names in a directory, which it does for two idle seconds. Returns the directory as mount 1 sees it.
-fn desert(cluster: &TestCluster) -> PathBuf {
-    for dir in (0..).map(|number| format!("dir{number}")) {
-        fill(cluster, &dir);
-        // The way there must not need mount 0.
-        bash(&cluster.mount(1), "touch .");
-        cluster.pause(&[Node::Mount(0)]);
-        let dir = cluster.mount(1).join(dir);
-        syncfs(&dir.join("1.39")).unwrap();
-        if fs::metadata(&dir).unwrap().nlink() == 1 {
-            return dir;
-        }
-        cluster.resume(&[Node::Mount(0)]);
-    }
-    unreachable!()
-}
-
-#[test]
-fn a_stat_gets_a_directorys_true_times_some_time_after_its_last_writer_was_killed() {
-    let cluster = TestCluster::up("--mounts 2 --servers 1 --shards 1");
-    let dir = desert(&cluster);
-    cluster.kill(&[Node::Mount(0)]);
-    eventually("it has two links", || fs::metadata(&dir).unwrap().nlink() == 2);
-    assert_eq!(mtime(&dir), mtime(&dir));
-}
-
-#[test]
-fn a_path_through_a_directory_evicts_no_writer_there_that_has_long_been_paused() {
-    let cluster = TestCluster::up("--mounts 2 --servers 1 --shards 1");
-    let (dir, since) = (desert(&cluster), Instant::now());
-    eventually("it has been paused for 25 s", || {
-        dir.join("1.39").exists() && since.elapsed().as_secs() >= 25
-    });
-    cluster.resume(&[Node::Mount(0)]);
-    bash(&cluster.mount(0), "touch new; sync -f .");
-    assert_eq!(cluster.metric(Node::Mount(0), "deputy_mount_evictions_total"), 0.0);
 }
 
 #[test]

@@ -122,11 +122,6 @@ impl Callers for Linux {
         Task::from(thread).is_revalidating()
     }
 
-    async fn wants_times(&self, thread: Tid) -> bool {
-        self.system_call(thread).await;
-        Task::from(thread).wants_times()
-    }
-
     async fn is_checking_access(&self, thread: Tid) -> Option<bool> {
         let mut last = None;
         for _ in 0..if self.sees_calls { MAX_LOOKS_AT_STACK } else { 1 } {

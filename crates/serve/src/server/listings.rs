@@ -150,15 +150,13 @@ impl<H: Host> Server<H> {
     }
 
     /// For a getattr of `node` that has found `stat`. One that follows an `opendir` is nearly always an `fstat`, which `tar` and
-    /// its like compare with later ones. So that is worth a question to each writer. So is any `stat` of a deserted directory,
-    /// but not a path through it, which must cost a paused mount nothing. Returns whether it has asked them.
+    /// its like compare with later ones. So that is worth a question to each writer. Returns whether it has asked them.
     pub(super) async fn learn_times(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
         if stat.attr.kind != Kind::Dir {
             return Ok(false);
         }
         let opened = self.listings.0.lock().unseen.remove(&origin.request.thread);
-        let is_due = stat.may_be_changing() && opened.is_some_and(|(dir, _)| dir == node)
-            || stat.is_deserted && Box::pin(self.host.wants_times(origin.request.thread)).await;
+        let is_due = stat.may_be_changing() && opened.is_some_and(|(dir, _)| dir == node);
         if is_due {
             Box::pin(self.call(origin.about(node), op::LearnTimes { dir: stat.ino })).await?;
         }

@@ -170,7 +170,6 @@ impl Leader {
             holes: inode.holes(),
             xattrs: state.tree().xattrs(ino),
             is_changing: false,
-            is_deserted: false,
             parent: ino,
             entries: Entries::default(),
             child: None,

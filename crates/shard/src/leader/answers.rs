@@ -105,7 +105,6 @@ pub(super) fn glimpse(
         holes: inode.holes(),
         xattrs: state.tree().xattrs(ino),
         is_changing: is_own || chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
-        is_deserted: chooser.is_deserted(state, ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,
         child: child.filter(|child| child.holes() == 0).map(|child| child.attr),

@@ -3,7 +3,6 @@
 //! A directory is granted whole unless there are signs that it is shared. No right is ever recalled just to make a
 //! directory whole again: clients return the names that they have stopped using, and that is enough.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deputy_namespace::Inode;
@@ -39,7 +38,6 @@ pub(super) struct Chooser {
     stopped: Marks,
     /// Those whose writers have lately been asked to give up the names that they are done with.
     prompted: Marks,
-    absentees: BTreeSet<SessionId>,
 }
 
 /// Directories, and until when each counts.
@@ -54,8 +52,8 @@ impl Marks {
 
 impl Chooser {
     pub(super) fn new(policy: Policy, shards: u16) -> Chooser {
-        let (handed_over, fought_over, changing, stopped, prompted, absentees) = Default::default();
-        Chooser { policy, shards, handed_over, fought_over, changing, stopped, prompted, absentees }
+        let (handed_over, fought_over, changing, stopped, prompted) = Default::default();
+        Chooser { policy, shards, handed_over, fought_over, changing, stopped, prompted }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -107,12 +105,6 @@ impl Chooser {
             || self.changing.has(dir) && holders.writer(dir).is_none()
     }
 
-    /// Whether all who hold names in `dir` for writing are absent. Its true times come back only if somebody asks them.
-    pub(super) fn is_deserted(&self, state: &State, dir: Ino) -> bool {
-        let mut writers = state.holders().of_names(dir, Mode::Write).peekable();
-        writers.peek().is_some() && writers.all(|writer| self.absentees.contains(&writer))
-    }
-
     /// An anchor to go with a right on names that may soon be recalled. The directory then stays cached, and with it the
     /// permissions that a kernel checks before each lookup.
     pub(super) fn anchor_beside(&self, state: &State, asker: SessionId, right: &Right) -> Option<Right> {
@@ -127,14 +119,11 @@ impl Chooser {
     /// The same for a `stat` of a directory that others are writing in. Its times are the present in any case.
     pub(super) fn anchor_for_stat(&self, state: &State, asker: SessionId, dir: Ino) -> Option<Right> {
         let has_some = state.holders().split(dir).is_some_and(|split| split.parts_of(asker) > 0);
-        // Only a glimpse can say that it is deserted.
-        let is_of_use = !has_some && self.is_changing(state, dir) && !self.is_deserted(state, dir);
-        let anchor = Right::anchor(dir);
+        let (is_of_use, anchor) = (!has_some && self.is_changing(state, dir), Right::anchor(dir));
         (is_of_use && state.is_grantable(asker, &anchor)).then_some(anchor)
     }
 
-    pub(super) fn tick(&mut self, now: Instant, absentees: BTreeSet<SessionId>) {
-        self.absentees = absentees;
+    pub(super) fn tick(&mut self, now: Instant) {
         for marks in [
             &mut self.handed_over,
             &mut self.fought_over,

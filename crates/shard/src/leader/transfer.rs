@@ -95,7 +95,7 @@ impl Transfer {
         if let Some(Answer::Glimpse(mut glimpse)) = whole.filter(|_| self.is_under_way()) {
             probe::reached("kept a glimpse while its parts were sent");
             // The client would take that for the present.
-            (glimpse.is_changing, glimpse.is_deserted) = (false, false);
+            glimpse.is_changing = false;
             (self.glimpse, self.is_reserved) = (Some(Answer::Glimpse(glimpse)), false);
             return None;
         }

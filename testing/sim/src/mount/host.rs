@@ -240,11 +240,6 @@ impl Callers for Daemon {
         Some(false)
     }
 
-    /// The model's threads have no stacks.
-    async fn wants_times(&self, _: Tid) -> bool {
-        false
-    }
-
     /// The model's programs have no paths in memory.
     async fn paths_to_change(&self, _: Tid) -> Vec<Vec<u8>> {
         Vec::new()
