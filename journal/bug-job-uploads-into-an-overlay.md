@@ -19,7 +19,10 @@ The first token is written in the background, so a store that is away or full st
 
 **Tests.** `moved_store::a_mount_that_starts_below_an_overlay…`, `a_mount_whose_store_is_covered…`, `a_job_below_an_overlay…`, and `packs: tokens::`.
 
-**Cost.** Two new messages. With S3, each writable mount's start takes about eight more small requests, its own and a server's. Its first upload waits for those, and so for a server that can read the store. None of that was timed.
+**Cost.** Two new messages. With S3, each writable mount's start takes about eight more small requests, its own and a server's. With a directory, its first upload waits for a server that can read the store.
+
+**At first a bucket's uploads waited too.** A tester of this fix showed what that cost. A reader took 7.2 s instead of 4.0 at 1.3 s a request, waited out an outage of the servers' route alone, and had a new mount evicted that was 0.3 s away.
+So they no longer wait, and those that come before a token's verdict are unproved.
 
 **A server below an overlay** shelved into that, and found the tokens of mounts beside it. Now one whose store is on overlayfs or FUSE does neither until another server has found a token of its own. After a miss its marks fail too, so `status` names it.
 It costs a cluster that lives in one container a second server at each one's first pack. Other stores are spared that, since a shard with one replica must serve alone. The test is `a_server_below_an_overlay…`.

@@ -10,9 +10,9 @@ It deletes the copy, or the collector does with the pack. A node does that for t
 **Why not always.** Each pack would take a second write, a listing and a deletion. Every sync would wait for a service that lists late, and mounts would have to delete more than their failed retries. A copy of the bucket has the marker too, and would still pass.
 That was then tried. It does mend the test that is expected to fail. But a store that deletes nothing kept the copies of the marker, every upload took a listing, and of 51 other tests of packs three failed and one did not end in 170 s. It was not kept, and remains the cure for whoever takes those costs.
 
-**Each job is a new node,** and had to make its own first miss. Now a server that has lately missed the marker says so when it finds a mount's [token](bug-job-uploads-into-an-overlay.md), which comes before any upload. A missed token counts as a miss too.
+**Each job is a new node,** and had to make its own first miss. Now a server that has lately missed the marker says so when it finds a mount's [token](bug-job-uploads-into-an-overlay.md). A missed token counts as a miss too.
 `packs: tokens::a_new_mount_proves_the_bucket…` shows that.
 
-**What is left.** A node's uploads before its first miss, if no server had had one when it started, and an address that alternates between the store and a copy.
+**What is left.** A node's uploads before its first miss or that warning, and an address that alternates between the store and a copy.
 
 **Tests.** In `packs: outsiders`, `a_writer_that_has_once_met_another_bucket…` passes, and `an_upload_does_not_count_if_only_another_bucket…` is expected to fail.

@@ -3,6 +3,8 @@
 //! An overlay, a mirror or a fresh copy shows all that the servers have written, and keeps a mount's writes to itself. So the
 //! mount writes a *token*, an empty object with a new name, and has a server look for it. Uploads count only in a
 //! [location](Location) where one has been found.
+//!
+//! No overlay covers a bucket, and a token takes several round trips there. So its uploads wait for none until some have been missed.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -58,6 +60,7 @@ impl Tokens {
     /// Fails unless a server has found a token in the `location` of a write, or anywhere if that is yet to come.
     pub(crate) async fn check(self: &Arc<Tokens>, location: Option<Location>) -> Result<(), StoreError> {
         match &mut *self.missed_at.lock() {
+            None if self.objects.is_service() => return Ok(()),
             None => {}
             Some(at) if at.elapsed() < MISSES_BELIEVED_FOR => return Err(self.unseen()),
             Some(at) => *at = Instant::now(),

@@ -12,8 +12,6 @@ use deputy_proto::TokenVerdict;
 use crate::gateway::{behind, reply};
 use crate::site::{Site, eventually, pack, start_upload, wait};
 
-crate::on_each_store!(an_upload_waits_until_some_server_has_found_a_token_and_later_ones_need_none);
-
 fn questions_of(writer: &Packs) -> Receiver<(u64, Lookers)> {
     let (ask, asked) = channel();
     writer.show_tokens_through(move |token, lookers| _ = ask.send((token, lookers)));
@@ -27,7 +25,19 @@ fn look_for(finder: &TokenFinder, token: u64) -> Option<TokenVerdict> {
     verdict.recv().ok()
 }
 
-fn an_upload_waits_until_some_server_has_found_a_token_and_later_ones_need_none(site: Site) {
+#[test]
+fn an_upload_to_a_bucket_waits_for_no_server() {
+    let site = Site::garage();
+    let writer = site.client();
+    let asked = questions_of(&writer);
+    writer.show_a_token();
+    wait(asked);
+    wait(start_upload(&writer, pack(1), 10));
+}
+
+#[test]
+fn an_upload_to_a_directory_waits_until_some_server_has_found_a_token_and_later_ones_need_none() {
+    let site = Site::directory();
     let (writer, finder) = (site.client(), TokenFinder::new(site.store()));
     let (asked, upload) = (questions_of(&writer), start_upload(&writer, pack(1), 10));
     let (token, first) = asked.recv().unwrap();
@@ -62,7 +72,7 @@ fn a_token_that_a_mount_has_left_in_a_directory_is_deleted_by_a_later_mount() {
 }
 
 #[test]
-fn a_new_mount_proves_the_bucket_of_its_first_upload_if_a_server_has_met_another() {
+fn a_new_mount_proves_the_bucket_of_its_uploads_once_it_hears_that_a_server_has_met_another() {
     let (site, looks, proofs) = (Site::garage(), AtomicU32::new(0), Arc::new(AtomicU32::new(0)));
     let servers = behind(&site, move |_, service| match looks.fetch_add(1, SeqCst) {
         0 => reply("404 Not Found", ""),
@@ -75,9 +85,10 @@ fn a_new_mount_proves_the_bucket_of_its_first_upload_if_a_server_has_met_another
         service()
     });
     let writer = Packs::new(mounts, 0);
-    let (asked, upload) = (questions_of(&writer), start_upload(&writer, pack(1), 10));
+    let asked = questions_of(&writer);
+    writer.show_a_token();
     let (token, _) = wait(asked);
     writer.on_looked_for(token, look_for(&TokenFinder::new(servers), token).unwrap());
-    wait(upload);
+    wait(start_upload(&writer, pack(1), 10));
     assert_ne!(proofs.load(SeqCst), 0);
 }
