@@ -510,10 +510,33 @@ fn a_store_below_the_old_end_leaves_what_another_mount_has_appended() {
     }
 }
 
+/// A drop could lose a direct read into that page.
+#[test]
+fn fsync_of_a_directory_drops_no_page_of_its_files_nor_of_a_leased_one_elsewhere() {
+    const SCRIPT: &str = "
+import ctypes
+os.chdir(os.path.dirname(sys.argv[1])); os.mkdir('d')
+inside = os.open('d/f', os.O_RDWR | os.O_CREAT); os.ftruncate(inside, 2)
+mappings, present = [mmap.mmap(it, 2) for it in (file, inside)], ctypes.c_ubyte()
+for pages in mappings: pages[1] = 7
+os.fsync(os.open('d', os.O_RDONLY))
+for pages in mappings:
+    at = ctypes.byref(ctypes.c_char.from_buffer(pages))
+    assert ctypes.CDLL(None).mincore(at, ctypes.c_size_t(2), ctypes.byref(present)) == 0 and present.value & 1";
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let status = start_leaseholder(&cluster, SCRIPT).wait().unwrap();
+    assert!(status.success(), "{status}");
+}
+
 /// To wait for its pages, the mount would open the file.
 #[test]
 fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
-    sync_beside_a_lease("");
+    sync_beside_a_lease("", "syncfs(file)");
+}
+
+#[test]
+fn fsync_of_a_directory_keeps_a_write_lease_and_saves_the_holders_stores() {
+    sync_beside_a_lease("", "fsync(os.open(os.path.dirname(sys.argv[1]), os.O_RDONLY))");
 }
 
 #[test]
@@ -528,21 +551,22 @@ opener.join()
 while os.path.exists(f'/proc/self/task/{opener.native_id}'): time.sleep(0.01)
 [file] = opened
 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)";
-    sync_beside_a_lease(REOPEN);
+    sync_beside_a_lease(REOPEN, "syncfs(file)");
 }
 
-fn sync_beside_a_lease(first: &str) {
+fn sync_beside_a_lease(first: &str, sync: &str) {
     const SCRIPT: &str = "
 import ctypes, threading
 signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK))
 pages, outcomes = mmap.mmap(file, 2), []
 pages[1] = 7
-thread = threading.Thread(target=lambda: outcomes.append(ctypes.CDLL(None).syncfs(file)))
+thread = threading.Thread(target=lambda: outcomes.append(ctypes.CDLL(None).SYNC))
 thread.start()
 while thread.is_alive(): thread.join(0.01)
 assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').read() == bytes([48, 7])";
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let status = start_leaseholder(&cluster, &format!("{first}{SCRIPT}")).wait().unwrap();
+    let script = format!("{first}{}", SCRIPT.replace("SYNC", sync));
+    let status = start_leaseholder(&cluster, &script).wait().unwrap();
     assert_ne!(status.code(), Some(LEASE_IS_BROKEN), "syncfs has broken the lease");
     assert!(status.success(), "{status}");
 }
@@ -633,6 +657,32 @@ ctypes.memset(at, 0, 1)";
         assert!(!(was_early && was_waiting), "{sign} has overtaken the stores");
         assert_eq!(fs::read(&there).unwrap()[0], 1);
     }
+}
+
+/// Each page is a write-back of its own, and the kernel sends 1,024 at a time.
+#[test]
+fn a_rename_after_munmap_overtakes_none_of_thousands_of_scattered_stores() {
+    const PAGES: usize = 4000;
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    // On a small machine the mount may have fewer dirty pages than that.
+    let allow = "cd /sys/class/bdi; d=$(stat -c %Hd:%Ld ~-); cd $d || cd $d-fuseblk
+        echo 100 >max_ratio; echo 0 >strict_limit";
+    bash(&cluster.mount(0), &format!("truncate -s {} f; mkdir d; : >d/tmp; sync .; {allow}", PAGES * 8192));
+    let script = format!(
+        "python3 - <<END
+import ctypes, os
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+file, size = os.open('f', os.O_RDWR), ctypes.c_size_t({PAGES} * 8192)
+at = libc.mmap(None, size, 3, 1, file, ctypes.c_long(0)); os.close(file)
+for n in range({PAGES}): ctypes.memset(at + n * 8192, 1, 1)
+libc.munmap(ctypes.c_void_p(at), size)
+os.rename('d/tmp', 'd/DONE')
+print(os.pread(os.open('{}/f', os.O_RDONLY), 1, ({PAGES} - 1) * 8192)[0])
+END
+        sync f; [ f -nt d ] && echo later || echo earlier",
+        cluster.mount(1).display()
+    );
+    assert_eq!(bash(&cluster.mount(0), &script), "1\nearlier\n");
 }
 
 /// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.

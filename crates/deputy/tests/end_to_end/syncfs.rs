@@ -121,6 +121,39 @@ fn stores_are_saved_when_the_kernel_finds_the_mount_congested() {
     assert_eq!(fs::read(&there).unwrap()[0], 2);
 }
 
+#[test]
+fn stores_are_saved_by_fsync_of_a_directory_while_they_are_mapped() {
+    assert_directory_saves_stores(|_, mapping| mapping);
+}
+
+/// An old kernel's `munmap` does not wait for the write-backs, and those wait for the other mount's right.
+#[test]
+fn stores_are_saved_by_fsync_of_a_directory_just_after_munmap() {
+    assert_directory_saves_stores(|cluster, mapping| {
+        fs::metadata(cluster.mount(1).join("p/f")).unwrap();
+        drop(mapping);
+    });
+}
+
+#[test]
+fn stores_are_saved_by_fsync_of_a_directory_on_a_covered_mount() {
+    assert_directory_saves_stores(|cluster, mapping| (mapping, Cover::new(cluster.mount(0), "ro")));
+}
+
+/// What `first` returns is kept until the mount has been killed.
+fn assert_directory_saves_stores<T>(first: impl FnOnce(&TestCluster, Mapping) -> T) {
+    let cluster = delegating_cluster();
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("p/f"));
+    fs::write(&here, [0; 8192]).unwrap();
+    let dir = File::open(cluster.mount(0).join("p")).unwrap();
+    let mapping = Mapping::new(&open_both_ways(&here), ProtFlags::WRITE).unwrap();
+    mapping.store(0, 1);
+    let _kept = first(&cluster, mapping);
+    dir.sync_all().unwrap();
+    cluster.kill(&[MOUNT]);
+    assert_eq!(fs::read(there).unwrap()[0], 1);
+}
+
 fn assert_stores_are_saved(cluster: &TestCluster, files: u32) {
     let names = Vec::from_iter((0..files).map(|n| format!("p/{n}")));
     let map = |name| {
