@@ -13,6 +13,7 @@ use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
 use deputy_kernel_cache::{Essentials, NodeId, Settle, Ticket, Tid};
 use deputy_proto::{Ino, Instant, Name};
+use rustc_hash::FxHashSet;
 
 use crate::errno::Result;
 
@@ -94,6 +95,12 @@ pub trait Kernel {
 
     /// Takes hold of the pages of a write-back that has yet to be answered, if it can.
     async fn hold_pages(&self, node: NodeId, offset: u64, len: usize) -> Option<Box<dyn PageHold>>;
+
+    /// The same for every file, but for those that it returns, whose pages would be dropped after all. `None` if no file can have stores.
+    async fn send_stores_without_drops(&self, thread: Tid) -> Result<Option<FxHashSet<NodeId>>>;
+
+    /// It has no more copies of pages that wait to be written back. `None` if that can't be told.
+    fn most_copied_pages(&self) -> Option<u64>;
 
     /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
     async fn raise_size(&self, node: NodeId, size: NonZeroU64);

@@ -661,25 +661,33 @@ ctypes.memset(at, 0, 1)";
 
 /// Each page is a write-back of its own, and the kernel sends 1,024 at a time.
 #[test]
-fn a_rename_after_munmap_overtakes_none_of_thousands_of_scattered_stores() {
-    const PAGES: usize = 4000;
+fn a_change_after_munmap_overtakes_none_of_thousands_of_scattered_stores() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    // On a small machine the mount may have fewer dirty pages than that.
-    let allow = "cd /sys/class/bdi; d=$(stat -c %Hd:%Ld ~-); cd $d || cd $d-fuseblk
+    // On a small machine the mount would be allowed too few dirty pages.
+    let prepare = "truncate -s 64M f; : >DONE; sync .
+        number=$(stat -c %Hd:%Ld .); cd /sys/class/bdi; cd $number-fuseblk || cd $number
         echo 100 >max_ratio; echo 0 >strict_limit";
-    bash(&cluster.mount(0), &format!("truncate -s {} f; mkdir d; : >d/tmp; sync .; {allow}", PAGES * 8192));
+    bash(&cluster.mount(0), prepare);
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
     let script = format!(
         "python3 - <<END
-import ctypes, os
+import ctypes, os, re, signal
 libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
-file, size = os.open('f', os.O_RDWR), ctypes.c_size_t({PAGES} * 8192)
+file, done, size = os.open('f', os.O_RDWR), os.open('DONE', os.O_WRONLY), ctypes.c_size_t(64 << 20)
+os.write(done, b'not ')
 at = libc.mmap(None, size, 3, 1, file, ctypes.c_long(0)); os.close(file)
-for n in range({PAGES}): ctypes.memset(at + n * 8192, 1, 1)
+for n in range(8192): ctypes.string_at(at + n * 8192, 1)
+is_old = [int(it) for it in re.findall('[0-9]+', os.uname().release)] < [6, 16]
+if is_old: os.kill({daemon}, signal.SIGSTOP)
+for n in range(8192): ctypes.memset(at + n * 8192, 1, 1)
 libc.munmap(ctypes.c_void_p(at), size)
-os.rename('d/tmp', 'd/DONE')
-print(os.pread(os.open('{}/f', os.O_RDONLY), 1, ({PAGES} - 1) * 8192)[0])
+counts = dict(map(str.split, open('/proc/vmstat')))
+os.kill({daemon}, signal.SIGCONT)
+os.pwrite(done, b'done', 0)
+print(os.pread(os.open('{}/f', os.O_RDONLY), 1, 8191 * 8192)[0])
+assert not is_old or int(counts['nr_writeback_temp']) > 4096, counts['nr_writeback_temp']
 END
-        sync f; [ f -nt d ] && echo later || echo earlier",
+        sync f; [ f -nt DONE ] && echo later || echo earlier",
         cluster.mount(1).display()
     );
     assert_eq!(bash(&cluster.mount(0), &script), "1\nearlier\n");
@@ -688,10 +696,17 @@ END
 /// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.
 #[test]
 fn munmap_returns_before_an_old_kernel_has_written_its_stores_back() {
-    fail_on_old_kernels(read_after_munmap, "known issue: munmap does not wait");
+    fail_on_old_kernels(|| read_after_munmap(|_| {}), "known issue: munmap does not wait");
 }
 
-fn read_after_munmap() {
+/// Likewise expected to fail. A limit of zero stands for reads that have taken all of it.
+#[test]
+fn a_change_follows_stores_that_an_old_kernel_holds_behind_other_requests() {
+    let test = || read_after_munmap(|mount| fs::create_dir(mount.join("DONE")).unwrap());
+    fail_on_old_kernels(test, "known issue: munmap does not wait");
+}
+
+fn read_after_munmap(then: fn(&Path)) {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
     let file = open_both_ways(&cluster.mount(0).join("f"));
@@ -702,6 +717,7 @@ fn read_after_munmap() {
     // The write-back is slow to come.
     limit.write_all(b"0").unwrap();
     drop(mapping);
+    then(&cluster.mount(0));
     let byte = fs::read(cluster.mount(1).join("f")).unwrap()[0];
     limit.write_all(b"1024").unwrap();
     read_ahead(&cluster.mount(0).join("other"));

@@ -38,6 +38,10 @@ use crate::task::Task;
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
 /// The first whose `munmap` waits until its write-backs have been answered.
 const AWAITS_WRITE_BACKS: [u32; 2] = [6, 16];
+/// So many reads for pages may soon be all that the kernel lets be under way.
+const MANY_READS: usize = 128;
+/// Each processor keeps up to 125 from the kernel's counts of pages.
+const UNCOUNTED_PAGES: u64 = 1 << 15;
 
 /// What one mount's threads share. It lives as long as the process.
 pub(crate) type Mount = Server<Linux>;
@@ -61,6 +65,14 @@ pub(crate) struct Linux {
     file_clock: FileClock,
     pub(super) overdue: Overdue,
     channel: OnceLock<Arc<Channel>>,
+}
+
+/// What is done with a file that has a lease, or that the daemon can't open.
+#[derive(Clone, Copy)]
+enum Unopened {
+    /// That writes its pages back too, breaks no lease, and works wherever the mount is.
+    Drop,
+    LeaveOut,
 }
 
 /// The ways to reach the kernel.
@@ -164,17 +176,26 @@ impl Linux {
     /// On newer kernels a `syncfs` only starts to write mapped pages back, and leaves out as many as it likes.
     /// Fails if `thread` is being killed. A write-back that fails is a loss, which the sync itself reports.
     pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
-        let mut nodes = self.mappable_files.nodes();
-        nodes.retain(|node| self.mount.wait().inspect_cache(|cache| cache.may_hide_data(cache.ino(*node))));
-        self.write_pages_back(nodes, File::sync_all, thread).await
+        self.write_pages_back(self.files_with_stores(), File::sync_all, Unopened::Drop, thread)
+            .await
+            .map(drop)
     }
 
+    /// Those that may have some.
+    fn files_with_stores(&self) -> FxHashSet<NodeId> {
+        let mut nodes = self.mappable_files.nodes();
+        nodes.retain(|node| self.mount.wait().inspect_cache(|cache| cache.may_hide_data(cache.ino(*node))));
+        nodes
+    }
+
+    /// Returns those that it has left out.
     async fn write_pages_back(
         &self,
         nodes: FxHashSet<NodeId>,
         call: fn(&File) -> io::Result<()>,
+        unopened: Unopened,
         thread: Tid,
-    ) -> Result<()> {
+    ) -> Result<FxHashSet<NodeId>> {
         let written = pin!(async {
             let mount = self.own_calls().device_number();
             let leased = match self.mappable_files.may_have_lease(&nodes) {
@@ -182,16 +203,20 @@ impl Linux {
                 true => self.pool.unblock(move || leased_files(mount)).await.unwrap_or_default(),
                 false => FxHashSet::default(),
             };
+            let mut left_out = FxHashSet::default();
             for node in nodes {
                 let opened = self.unblock(move |channel| channel.own_calls.with_pages(node, call));
-                // A drop writes them back too, breaks no lease, and works wherever the mount is.
                 if leased.contains(&Ino(node.0)) || opened.await.is_err() {
-                    self.drop_pages(node, 0..u64::MAX).await;
+                    match unopened {
+                        Unopened::Drop => self.drop_pages(node, 0..u64::MAX).await,
+                        Unopened::LeaveOut => _ = left_out.insert(node),
+                    }
                 }
             }
+            left_out
         });
         match select(written, pin!(self.until_dying(thread))).await {
-            Either::Left(_) => Ok(()),
+            Either::Left((left_out, _)) => Ok(left_out),
             Either::Right(_) => Err(Errno::INTR),
         }
     }
@@ -347,7 +372,26 @@ impl Kernel for Linux {
     }
 
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {
-        self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, thread).await
+        self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, Unopened::Drop, thread)
+            .await
+            .map(drop)
+    }
+
+    async fn send_stores_without_drops(&self, thread: Tid) -> Result<Option<FxHashSet<NodeId>>> {
+        let nodes = self.files_with_stores();
+        if nodes.is_empty() {
+            return Ok(None);
+        }
+        // Only `fsync` waits for a write-back that reads keep in an old kernel. But it keeps later ones there itself.
+        let may_be_held = self.writes_back_copies && self.read_ahead.count() >= MANY_READS;
+        let call = if may_be_held { File::sync_all } else { sync_pages };
+        self.write_pages_back(nodes, call, Unopened::LeaveOut, thread).await.map(Some)
+    }
+
+    fn most_copied_pages(&self) -> Option<u64> {
+        let counts = std::fs::read_to_string("/proc/vmstat").ok()?;
+        let count = counts.lines().find_map(|it| it.strip_prefix("nr_writeback_temp "))?;
+        Some(count.parse::<u64>().ok()? + UNCOUNTED_PAGES)
     }
 
     /// A page that is written back from a copy may have gone by now, with or without later stores.

@@ -83,8 +83,12 @@ impl ReadAhead {
         }
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.reads.lock().len()
+    }
+
     fn look_interval(&self) -> Duration {
-        (INTERVAL_PER_READ * self.reads.lock().len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+        (INTERVAL_PER_READ * self.count() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
     }
 
     pub(super) fn note_lock(&self, handle: Handle) {

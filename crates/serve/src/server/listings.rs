@@ -145,7 +145,8 @@ impl<H: Host> Server<H> {
         Ok(handle)
     }
 
-    pub async fn fsyncdir(&self, origin: Origin, handle: Handle) -> Result<()> {
+    pub async fn fsyncdir(&self, origin: Origin, dir: NodeId, handle: Handle) -> Result<()> {
+        Box::pin(self.follow_stores_in(origin, self.ino(dir))).await?;
         self.call(origin, op::Fsync { handle }).await
     }
 

@@ -14,6 +14,7 @@ use deputy_serve::{
     Runtime, Splitting,
 };
 use futures_channel::oneshot;
+use rustc_hash::FxHashSet;
 
 use super::machine::{Daemon, Output};
 use super::scheduler::Side;
@@ -158,6 +159,14 @@ impl Kernel for Daemon {
             Ok(())
         })
         .await
+    }
+
+    async fn send_stores_without_drops(&self, _: Tid) -> Result<Option<FxHashSet<NodeId>>> {
+        unreachable!("this kernel sends no FSYNCDIR")
+    }
+
+    fn most_copied_pages(&self) -> Option<u64> {
+        None
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
