@@ -129,6 +129,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`CAP_CHOWN` alone gave away another's setuid file](bug-cap-chown-gives-away-a-setuid-file.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
+- [On old kernels a rename or unlock after `munmap` overtook scattered stores](bug-change-overtakes-scattered-stores.md)
 - [Two changes of servers that began together did not see each other](bug-changes-of-servers-at-once.md)
 - [`deputy check` could excuse an honest mount's eviction as a liar](bug-check-excuses-an-overstep.md)
 - [`deputy check` blamed the locks for its own `close`](bug-checker-ends-its-own-lock.md)
@@ -192,6 +193,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S1: a former owner changes a file](bug-former-owner-changes-a-file.md)
 - [One read of a fragmented file stalled a mount (S4)](bug-fragmented-read-stalls-the-mount.md)
 - [A server that was frozen through a restore stopped the restored cluster](bug-frozen-server-outlives-a-restore.md)
+- [`fsync` of a directory succeeded without its files' mapped stores](bug-fsync-of-a-directory-skips-mapped-stores.md)
 - [`fsync` of a directory did not save other mounts' names](bug-fsync-of-a-directory-skips-other-mounts.md)
 - [`fsync` of a lost directory succeeded once the loss was accepted](bug-fsync-of-a-lost-directory.md)
 - [`fsync` passed over another mount's changes](bug-fsync-passes-over-another-mount.md)

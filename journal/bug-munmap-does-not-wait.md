@@ -10,5 +10,5 @@
 
 **Cost.** On those kernels such calls wait as long as the write-back does, whichever file it is of. That can be for a recall, or for room while the store is away.
 
-**Still open,** with `munmap_returns_before_an_old_kernel…` expected to fail there. A reader that is told by other means can get the old bytes. So can any, if the kernel holds the write-back behind 1,024 other requests, or the program is killed as it waits.
+**Still open,** with `munmap_returns_before_an_old_kernel…` expected to fail there. A reader that is told by other means can get the old bytes. So can any, if the kernel holds the write-back behind [other kinds of request](bug-change-overtakes-scattered-stores.md), or the program is killed as it waits.
 The test shows why no cure is possible in the mount: `munmap` has returned before it has heard of anything. Use `msync`.

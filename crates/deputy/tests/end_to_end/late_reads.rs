@@ -42,6 +42,7 @@ fn each_call_that_shows_or_saves_stores_does_so_for_a_read_into_dropped_pages() 
         ("pass", "os.pread(file, 4, 100)"),
         ("pages.flush()", elsewhere),
         ("os.close(file)", elsewhere),
+        ("os.fsync(os.open(os.path.dirname(os.readlink(f'/dev/fd/{file}')), 0))", elsewhere),
         ("import ctypes; assert ctypes.CDLL(None).syncfs(file) == 0", elsewhere),
     ] {
         after_a_read(1, &format!("{READ}; {call}; assert {seen} == b'1\\n2\\n', {call:?}"), map_again);

@@ -108,6 +108,7 @@ impl<H: Host> Server<H> {
         for node in unsent {
             self.host.send_stores(node, thread).await?;
         }
+        self.save_all_landed(origin).await?;
         self.follow_sent_stores(origin).await
     }
 
