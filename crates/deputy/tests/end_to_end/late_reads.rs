@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use deputy_local::Node;
 use rustix::mm::ProtFlags;
 
 use crate::harness::{TestCluster, bash};
@@ -104,4 +105,40 @@ pages[0] = 2; pages.flush()
 assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
 END";
     bash(&TestCluster::up("--shards 1").mount(0), SCRIPT);
+}
+
+/// Such a descriptor shows no lease.
+#[test]
+fn msync_keeps_a_write_lease_beside_an_o_path_descriptor() {
+    const SCRIPT: &str = "python3 - <<END
+import fcntl, mmap, os
+os.mknod('f'); path = os.open('f', os.O_PATH)
+file = os.open('f', os.O_RDWR); os.ftruncate(file, 1); pages = mmap.mmap(file, 0)
+assert path < file
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+pages[0] = 1; pages.flush()
+assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+END";
+    bash(&TestCluster::up("--shards 1").mount(0), SCRIPT);
+}
+
+/// A walk for each file would read over 20,000 descriptors.
+#[test]
+fn write_backs_of_many_files_share_a_walk_of_their_programs_descriptors() {
+    let cluster = TestCluster::up("--shards 1");
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let script = format!(
+        "python3 - <<END
+import mmap, os
+others = [os.open('/dev/null', os.O_RDONLY) for _ in range(400)]
+files = [os.open(str(n), os.O_RDWR | os.O_CREAT) for n in range(50)]
+for file in files: os.ftruncate(file, 1)
+mappings = [mmap.mmap(file, 0) for file in files]
+reads = lambda: int(open('/proc/{daemon}/io').read().split('syscr:')[1].split()[0])
+before = reads()
+for pages in mappings: pages[0] = 1; pages.flush()
+assert reads() - before < 20000, reads() - before
+END"
+    );
+    bash(&cluster.mount(0), &script);
 }

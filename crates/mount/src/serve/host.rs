@@ -106,8 +106,8 @@ impl Linux {
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
             read_ahead: ReadAhead::default(),
-            page_holder: PageHolder::start(move |node| {
-                mount.wait().host().open_unless_leased(node, &mut leases)
+            page_holder: PageHolder::start(move |node, asked| {
+                mount.wait().host().open_unless_leased(node, asked, &mut leases)
             })?,
             allows_stores: allows_stores && sees_calls,
             caches_reads: AtomicBool::new(false),
@@ -222,10 +222,18 @@ impl Linux {
     }
 
     /// It may block.
-    fn open_unless_leased(&self, node: NodeId, leases: &mut LeaseFinder) -> io::Result<File> {
+    fn open_unless_leased(
+        &self,
+        node: NodeId,
+        asked: std::time::Instant,
+        leases: &mut LeaseFinder,
+    ) -> io::Result<File> {
         if let Some(opener) = self.mappable_files.sole_opener(node)
-            && leases
-                .is_leased((self.own_calls().device_number(), Ino(node.0)), Path::new(&opener.path("")))?
+            && leases.is_leased(
+                (self.own_calls().device_number(), Ino(node.0)),
+                Path::new(&opener.path("")),
+                asked,
+            )?
         {
             return Err(io::ErrorKind::WouldBlock.into());
         }

@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_kernel_cache::NodeId;
 use deputy_serve::{Errno, PageHold};
@@ -52,6 +52,7 @@ struct Order {
     /// A file, an offset and a length. Without them the open file is closed.
     pages: Option<(NodeId, u64, usize)>,
     answer: oneshot::Sender<Hold>,
+    given: Instant,
 }
 
 struct Hold {
@@ -68,8 +69,9 @@ impl Pipe {
 }
 
 impl PageHolder {
+    /// `open` is also told when the pages were asked for.
     pub(super) fn start(
-        open: impl FnMut(NodeId) -> io::Result<File> + Send + 'static,
+        open: impl FnMut(NodeId, Instant) -> io::Result<File> + Send + 'static,
     ) -> io::Result<PageHolder> {
         let window = Mutex::new(Window { pipe: Pipe::new()?, bytes: Vec::new() });
         let shared = Arc::new(Shared { window, is_stuck: false.into(), open: Mutex::default() });
@@ -94,13 +96,13 @@ impl PageHolder {
             return None;
         }
         let (answer, answered) = oneshot::channel();
-        self.orders.send(Order { pages, answer }).ok()?;
+        self.orders.send(Order { pages, answer, given: Instant::now() }).ok()?;
         if let Either::Left((hold, _)) = select(answered, Delay::new(PATIENCE)).await {
             return hold.ok();
         }
         self.shared.is_stuck.store(true, Ordering::SeqCst);
         // It may have got free just now, and says so only after an order.
-        let _ = self.orders.send(Order { pages: None, answer: oneshot::channel().0 });
+        let _ = self.orders.send(Order { pages: None, answer: oneshot::channel().0, given: Instant::now() });
         None
     }
 }
@@ -109,16 +111,16 @@ impl Shared {
     fn serve(
         self: Arc<Self>,
         inbox: &mpsc::Receiver<Order>,
-        mut open: impl FnMut(NodeId) -> io::Result<File>,
+        mut open: impl FnMut(NodeId, Instant) -> io::Result<File>,
     ) {
         let mut next = None;
         while let Some(order) = next.take().or_else(|| inbox.recv().ok()) {
             self.is_stuck.store(false, Ordering::SeqCst);
             let Some((node, ..)) = order.pages else { continue };
             *self.open.lock() = Some(node);
-            let file = open(node);
+            let file = open(node, order.given);
             next = Some(order);
-            while let Some(Order { pages: Some((_, offset, len)), answer }) =
+            while let Some(Order { pages: Some((_, offset, len)), answer, .. }) =
                 next.take_if(|it| it.pages.is_some_and(|pages| pages.0 == node))
             {
                 match file.as_ref().ok().and_then(|file| self.take_hold(file, offset, len).ok()) {
