@@ -408,6 +408,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bug-sync-rests-on-a-lost-shared-pack.md)
 - [L1: a synced rename across shards lost the file](bug-synced-rename-loses-the-file.md)
 - [`syncfs` broke a write lease, and waited 45 s for it](bug-syncfs-breaks-a-lease.md)
+- [The look for a write lease missed one, and held up every `msync`](bug-held-pages-look-for-leases.md)
 - [L10: syncfs confirms mapped stores that it never saw](bug-syncfs-misses-mapped-stores.md)
 - [`syncfs` saved nothing for a process that had entered a job](bug-syncfs-saves-nothing-after-nsenter.md)
 - [`syncfs` succeeded over stores that had not been written back](bug-syncfs-skips-mapped-pages.md)

@@ -46,4 +46,4 @@ The daemon opens the file for each write-back, which watchers of that file can s
 - Before Linux 6.16 a write-back is of a copy, and its page may have gone. Nothing is held there.
 - Nor is anything held if the daemon can't open the file: it has a write lease, or the mount has left its place.
 - A page that is filled while the read is under way lacks its bytes until the next of those calls.
-- Leases are found through the opening thread's descriptors. If it has none left, a write-back waits for a reading of `/proc/locks`, which can take tens of milliseconds. A lease that is taken between that look and the `open` is broken.
+- Leases are [found](bug-held-pages-look-for-leases.md) through the opening thread's descriptors. If it has none left, a write-back waits for a reading of `/proc/locks`, which can take tens of milliseconds. A lease that is taken between that look and the `open` is broken.
