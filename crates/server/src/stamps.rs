@@ -5,6 +5,8 @@
 //! Nothing is written to it meanwhile, since that would hide the difference.
 //!
 //! A server that finds only its own stamp has been writing to a copy. If it has left nothing but marks there, it *disowns* those.
+//!
+//! One that can't reach the store gets no stamp of its own while its disk goes on. So it *borrows* its peers', which its next start looks for.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -39,10 +41,13 @@ pub(crate) struct Stamps {
 #[derive(Default)]
 struct State {
     own: Option<Stamp>,
+    borrowed: Option<Stamp>,
     /// What the disk has.
-    saved: Option<Stamp>,
-    /// What it had at the start.
+    saved: Stored,
+    /// What it had at the start, of its own and borrowed. The second counts only until the store has shown it.
     inherited: Option<Stamp>,
+    inherited_loan: Option<Stamp>,
+    is_store_away: bool,
     has_written: bool,
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
@@ -60,6 +65,16 @@ struct State {
     has_gone_back: bool,
 }
 
+/// This server's own, and one that it has borrowed.
+type Stored = [Option<Stamp>; 2];
+
+impl State {
+    /// The latest that the disk has to show.
+    fn of_disk(&self) -> Option<Stamp> {
+        self.inherited_loan.or(self.own)
+    }
+}
+
 impl Stamps {
     pub(crate) fn new(store: Store, tell_clients: impl Fn(Stamp) + Send + Sync + 'static) -> Stamps {
         Stamps { store, tell_clients: Box::new(tell_clients), state: Mutex::default() }
@@ -71,25 +86,27 @@ impl Stamps {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             bytes => bytes?,
         };
-        let stored = decode_next::<(Option<Stamp>, u64)>(&mut &bytes[..]).ok();
-        let (stamp, _) =
-            stored.filter(|(stamp, sum)| *sum == checksum(*stamp)).ok_or(io::ErrorKind::InvalidData)?;
+        let stored = decode_next::<(Stored, u64)>(&mut &bytes[..]).ok();
+        let (saved @ [stamp, borrowed], _) =
+            stored.filter(|(stamps, sum)| *sum == checksum(*stamps)).ok_or(io::ErrorKind::InvalidData)?;
         let mut state = self.state.lock().unwrap();
-        (state.own, state.saved, state.inherited) = (stamp, stamp, stamp);
+        (state.own, state.saved, state.inherited) = (stamp, saved, stamp);
+        (state.borrowed, state.inherited_loan) = (borrowed, borrowed);
         self.store.expect_stamp(stamp);
         Ok(())
     }
 
     /// It writes in place, and syncs only a new file: an older stamp is still true.
     pub(crate) fn save(&self, disk: &Path) -> io::Result<()> {
-        let State { own, saved, .. } = *self.state.lock().unwrap();
-        if own != saved {
+        let State { own, borrowed, saved, .. } = *self.state.lock().unwrap();
+        let stamps = [own, borrowed];
+        if stamps != saved {
             let file = File::options().write(true).create(true).truncate(false).open(disk.join(FILE_NAME))?;
-            file.write_all_at(&encode(&(own, checksum(own))), 0)?;
-            if saved.is_none() {
+            file.write_all_at(&encode(&(stamps, checksum(stamps))), 0)?;
+            if saved == [None; 2] {
                 file.sync_all().and_then(|()| File::open(disk)?.sync_all())?;
             }
-            self.state.lock().unwrap().saved = own;
+            self.state.lock().unwrap().saved = stamps;
         }
         Ok(())
     }
@@ -100,14 +117,18 @@ impl Stamps {
         state.unchecked_since = None;
         let heard = state.of_peers.values().filter(|(at, _)| at.elapsed() < PEER_SILENCE);
         let of_peers = Vec::from_iter(heard.map(|&(_, stamp)| stamp).take(MAX_PEERS_CHECKED));
-        let all = [&of_peers, state.own.as_slice()].concat();
+        let all = [&of_peers, state.own.as_slice(), state.inherited_loan.as_slice()].concat();
         drop(state);
-        let found = self.store.has_stamps(&all);
+        let (found, has_looked) = (self.store.has_stamps(&all), !all.is_empty());
 
         let mut state = self.state.lock().unwrap();
+        state.is_store_away = found.is_err();
         let missing =
             Vec::from_iter(all.into_iter().zip(found?).filter(|(_, is_found)| !is_found).map(|it| it.0));
-        let lacks_own = state.own.is_some_and(|own| missing.contains(&own));
+        let lacks_own = [state.own, state.inherited_loan].iter().flatten().any(|it| missing.contains(it));
+        if !lacks_own && has_looked {
+            (state.borrowed, state.inherited_loan) = (None, None);
+        }
         let proof = missing.last().copied().filter(|_| lacks_own || 2 * missing.len() > of_peers.len());
         if proof.is_some() && !state.has_gone_back {
             error!("the object store has gone back, and counts as away; `deputy status` says what to do");
@@ -151,6 +172,9 @@ impl Stamps {
 
     pub(crate) fn on_peers(&self, peer: ServerId, stamp: Stamp) {
         let mut state = self.state.lock().unwrap();
+        if state.is_store_away {
+            state.borrowed = Some(stamp);
+        }
         if state.of_peers.insert(peer, (Instant::now(), stamp)).is_none_or(|(_, old)| old != stamp) {
             state.unchecked_since.get_or_insert_with(Instant::now);
             *state.ahead.entry(peer).or_default() += 1;
@@ -187,7 +211,7 @@ impl Stamps {
     /// The disk's stamp, while the store has said nothing of it.
     pub(crate) fn unchecked(&self) -> Option<Stamp> {
         let state = self.state.lock().unwrap();
-        state.own.filter(|_| !state.is_disk_vetted && !state.has_gone_back)
+        state.of_disk().filter(|_| !state.is_disk_vetted && !state.has_gone_back)
     }
 
     pub(crate) fn is_check_due(&self) -> bool {
@@ -199,7 +223,7 @@ impl Stamps {
         let mut state = self.state.lock().unwrap();
         if state.has_gone_back {
             warn!("an operator has accepted a store that has gone back");
-            (state.own, state.inherited) = (None, None);
+            (state.own, state.inherited, state.borrowed, state.inherited_loan) = Default::default();
         }
     }
 
@@ -228,18 +252,18 @@ impl Stamps {
     /// Whether the store or another server has shown that the disk is from this history.
     pub(crate) fn is_disk_known(&self) -> bool {
         let state = self.state.lock().unwrap();
-        state.is_disk_vetted || state.own.is_none() || state.is_vouched_for
+        state.is_disk_vetted || state.of_disk().is_none() || state.is_vouched_for
     }
 
     /// A disk that is ahead of the store keeps to itself. So does one that can't find out, until another server vouches for it.
     pub(crate) fn may_hear_peers(&self) -> bool {
         let state = self.state.lock().unwrap();
-        state.is_disk_vetted || (state.own.is_none() || state.is_vouched_for) && !state.has_gone_back
+        state.is_disk_vetted || (state.of_disk().is_none() || state.is_vouched_for) && !state.has_gone_back
     }
 }
 
-fn checksum(stamp: Option<Stamp>) -> u64 {
-    stable_hash(&encode(&stamp))
+fn checksum(stamps: Stored) -> u64 {
+    stable_hash(&encode(&stamps))
 }
 
 #[cfg(test)]

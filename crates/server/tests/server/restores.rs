@@ -203,3 +203,26 @@ fn a_disk_from_a_lost_time_whose_checkpoint_is_damaged_tells_the_others_nothing_
     });
     assert!(replica(&cluster, LAST).counters.checkpoints_fetched > 0);
 }
+
+#[test]
+fn a_disk_that_caught_up_without_the_store_takes_no_part_after_a_restore_has_missed_it() {
+    let mut cluster = TestCluster::start(3, 1);
+    work_and_stop(&mut cluster);
+    shell(&cluster, "mkdir backup; cp -a server-[01] backup; until cp -aT store restored; do :; done");
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    work(&cluster);
+    cluster.stop(LAST);
+    shell(&cluster, "rm -r server-2");
+    start_without_the_store(&mut cluster, LAST);
+    await_all(&cluster);
+    eventually("it has borrowed a stamp", || {
+        cluster.settings(LAST).data.join("stamp").exists().then_some(())
+    });
+    ALL.into_iter().for_each(|id| cluster.stop(id));
+
+    shell(&cluster, "rm -r server-[01]; mv backup/* .");
+    cluster.description.store = Store::Directory { path: "restored".into() };
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    eventually("it objects to the store", || cluster.status(LAST).has_store_gone_back.then_some(()));
+    assert_the_others_go_on(&mut cluster);
+}
