@@ -4,6 +4,7 @@ use deputy_proto::ServerId;
 use deputy_replica::{PlaceError, Role};
 
 use crate::cluster::{Cluster, ids};
+use crate::eras::{back_up, restore};
 
 fn loaded(servers: usize) -> Cluster {
     let mut cluster = Cluster::of(servers);
@@ -68,8 +69,28 @@ fn a_move_outlives_the_leader_that_began_it() {
 fn a_shard_shrinks_to_one_replica_and_grows_again() {
     let mut cluster = loaded(3);
     move_to(&mut cluster, &[1]);
-    move_to(&mut cluster, &[2, 0, 1]);
+    cluster.replica(1).place(ids(&[2, 0, 1])).unwrap();
+    cluster.run_ms(1000);
+    cluster.write_marks();
+    await_placement(&mut cluster, &[2, 0, 1]);
     cluster.settle();
+}
+
+#[test]
+fn a_sole_voter_stays_alone_until_the_store_would_stop_its_older_disks() {
+    let mut cluster = Cluster::of(3);
+    move_to(&mut cluster, &[1]);
+    let old = back_up(&mut cluster, &[1]);
+    cluster.write_marks();
+    cluster.replica(1).place(ids(&[2, 0, 1])).unwrap();
+    cluster.run_ms(20_000);
+    cluster.save(10);
+    assert_eq!(cluster.status(1).membership.voters, ids(&[1]));
+
+    cluster.write_marks();
+    await_placement(&mut cluster, &[2, 0, 1]);
+    restore(&mut cluster, &old);
+    assert_eq!(cluster.leader(), None);
 }
 
 #[test]
