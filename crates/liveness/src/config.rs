@@ -30,11 +30,6 @@ impl Config {
         self.recall_timeout * 9 / 10
     }
 
-    /// A session that has been silent for this long is taken to have stopped changing names.
-    pub(crate) fn absence(&self) -> Duration {
-        self.recall_timeout * 3
-    }
-
     /// The most that one lap through the server's queues counts for on the lease clock.
     pub(crate) fn longest_lap(&self) -> Duration {
         self.patience() / LAPS_PER_PATIENCE

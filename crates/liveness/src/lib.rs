@@ -191,13 +191,6 @@ impl Liveness {
         !self.earshot.is_lull(self.clock.now())
     }
 
-    /// The sessions that have long been silent while others were heard. They may be dead, paused or cut off.
-    pub fn absentees(&self) -> BTreeSet<SessionId> {
-        let silence = |lease: &Lease| self.now().since(lease.heard_at().max(self.earshot.working_since()));
-        let is_absent = |it: &SessionId| self.leases.get(it).map(silence) >= Some(self.config.absence());
-        self.unleased.iter().copied().filter(|it| self.hears_clients() && is_absent(it)).collect()
-    }
-
     /// Whether this server's own writes to the store fail or hang. It tries only while a holder waits for an upload.
     pub fn is_store_down(&self) -> bool {
         self.holdups.is_store_down(self.clock.read_at())
