@@ -249,6 +249,14 @@ fn a_committed_batch_that_does_not_fit_keeps_its_names_and_bytes_aside_and_remov
 }
 
 #[test]
+#[should_panic(expected = "known issue: a committed batch is not applied")]
+fn a_committed_batch_that_does_not_fit_leaves_its_names_where_they_were_made() {
+    let (rig, dir) = commit_two_arrivals(false, |_, _| Vec::new());
+    let dir = rig.shard.namespace().get(dir).unwrap().dir().unwrap();
+    assert!(dir.entries.get(b"file").is_some(), "known issue: a committed batch is not applied");
+}
+
+#[test]
 fn a_committed_batch_that_does_not_fit_is_counted() {
     for is_in_doubt in [true, false] {
         let (mut rig, _) = commit_two_arrivals(is_in_doubt, |_, _| Vec::new());
