@@ -508,8 +508,7 @@ impl State {
         }
     }
 
-    /// A client that has `seen` more than this shard remembers can't go on with its session.
-    /// Nor can one that has locks and is from before this era: the lost entries may have given those to others.
+    /// A client that has `seen` more than this shard remembers can't go on with its session. Its word harms nobody else.
     fn compare_pasts(
         &mut self,
         conn: ConnId,
@@ -538,12 +537,7 @@ impl State {
         if let Some(session) = given_up {
             events.push(|| Event::Output(Output::Reply { conn, reply: Reply::GivenUp { session } }));
         }
-        let mut ended = Vec::from_iter(ahead);
-        if is_setback && self.format >= Format::V8 {
-            let old = self.sessions.iter().map(|(id, _)| id).filter(|&id| self.history.is_before_era(id));
-            ended.extend(old.filter(|&id| self.locks.held_by(id) > 0));
-        }
-        ended.into_iter().for_each(|id| self.evict(id, EvictionReason::Setback, events));
+        ahead.into_iter().for_each(|id| self.evict(id, EvictionReason::Setback, events));
     }
 
     /// The live session that a greeting leads to, or else what to tell the client.

@@ -77,10 +77,6 @@ impl History {
         moment > self.now || self.gaps.iter().any(|(moments, _)| moments.contains(&moment))
     }
 
-    pub(super) fn is_before_era(&self, session: SessionId) -> bool {
-        self.gaps.front().is_some_and(|(_, skipped)| session < *skipped.start())
-    }
-
     pub(super) fn has_skipped(&self, session: SessionId) -> bool {
         self.gaps.iter().any(|(_, sessions)| sessions.contains(&session))
     }
