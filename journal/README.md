@@ -114,6 +114,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Stores to a page that the mount had just appended were refused](bug-appended-page-counts-as-stale.md)
 - [A backup that was started beside the live cluster deleted what that saved](bug-backup-beside-the-live-cluster.md)
 - [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
+- [The guide's backup lacked the credentials of a cluster that was started afresh](bug-backup-lacks-credentials.md)
 - [A backup that was copied over a server's data made it panic](bug-backup-over-a-disk-panics.md)
 - [One bad byte in the marks stopped every cold start](bug-bad-byte-in-the-marks.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
@@ -162,6 +163,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
 - [A mount that was started detached refused writable mappings](bug-detached-mount-refuses-mappings.md)
 - [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
+- [A disk without a stamp undid a restore](bug-disk-without-a-stamp-undoes-a-restore.md)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
@@ -230,6 +232,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`deputy run --user` could give that user root's directory](bug-job-gives-away-anothers-directory.md)
 - [Another user's job can hand root's terminal to a process outside the job (open)](bug-job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
+- [A job gave status 0 over unsaved work in four unusual set-ups](bug-job-succeeds-in-unusual-places.md)
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bug-job-succeeds-over-work-elsewhere.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bug-job-types-into-roots-terminal.md)
 - [A job that was started below an overlay uploaded into that](bug-job-uploads-into-an-overlay.md)
@@ -254,6 +257,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
 - [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
+- [A leader without the store kept readers waiting for five minutes](bug-leader-without-the-store-relays-nothing.md)
 - [A light farm filled a small server](bug-light-farm-fills-a-small-server.md)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
@@ -299,6 +303,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)
+- [A check of access joined an old group with a new ACL](bug-old-group-meets-a-new-acl.md)
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
 - [One user can exhaust a mount that others share](bug-one-user-exhausts-a-mount.md)
@@ -341,7 +346,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
 - [A limit on the mounts' rate evicted a healthy mount](bug-refused-mount-is-evicted.md)
 - [The owning group got in while an ACL was taken away](bug-removed-acl-lets-the-group-in.md)
-- [A check of access joined an old group with a new ACL](bug-old-group-meets-a-new-acl.md)
 - [A valid rename of a directory gave `ENOENT`](bug-removed-ancestor-fails-a-rename.md)
 - [After `fsck --repair`, a directory gave `ENOENT` or got its mount evicted](bug-removed-copy-outlives-the-repair.md)
 - [A directory that its own mount had removed gave `ESTALE`](bug-removed-directory-gives-estale.md)
@@ -381,10 +385,10 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)
 - [With a slow store, a loaded library could be overwritten](bug-slow-store-unprotects-a-library.md)
 - [A slow way to the store, or an uneven store, evicted a healthy mount](bug-slow-upload-evicts.md)
-- [A leader without the store kept readers waiting for five minutes](bug-leader-without-the-store-relays-nothing.md)
 - [A small sync waited out an outage of the store (P6)](bug-small-sync-waits-for-the-store.md)
 - [An outage of Garage's data disk gave EIO for a healthy file](bug-small-witnesses-pass-without-disks.md)
 - [Small synced appends filled a disk of the planned size (P4)](bug-small-writes-fill-the-disk.md)
+- [An old disk of a shard's only replica took that shard back](bug-sole-replicas-old-disk.md)
 - [SQLite on two mounts dies of `SIGBUS` (open)](bug-sqlite-dies-of-sigbus.md)
 - [W7: a name that was renamed away still resolved](bug-stale-names.md)
 - [After a stall of the store, the collector rested twenty times as long](bug-stall-earns-the-collector-a-rest.md)

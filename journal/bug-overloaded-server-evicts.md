@@ -49,3 +49,5 @@ It holds nothing, and ends after 45 s. That is not counted or logged as an evict
 - A worker that blocks for good ends no lap, so no dead holder is evicted: `a_worker_that_blocks_for_good_does_not_keep_a_dead_holder`. It gives the shard the wait that `waits.rs` would report, so a cure in the server alone would need another test.
 
 **The judges.** The simulator's servers take no time over a request, and `deputy check` has eight mounts.
+
+**Built, and left out.** Queues explained stranded clients for 20 s at most, as a crowd does. That is still not the 3 s that are promised, and the farm had not been run with it, where it might move leaders that are only busy.

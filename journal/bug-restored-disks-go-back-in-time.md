@@ -46,7 +46,7 @@ A replica's published status would not do, since it can be a tick old. The stop 
 
 **Ending every session at a cold start: built, and undone.** No evicted session then returns. But 14 of the simulator's scenarios of restarts and outages failed, each with a healthy mount evicted. Every power cut would cost all unsaved work.
 
-**A mount that saw more: not built.** Its word could end the sessions from before the cold start, as an override that loses something does. But the revived holder may be back first, and the witness may have ended.
+**A mount that saw more: built for sessions with locks (4b154d38), and undone.** A tester of that fix had a healthy holder evicted by the late witness of an old override, and any liar could do the same after a cold start. Its word could end the sessions from before the cold start, as an override that loses something does. But the revived holder may be back first, and the witness may have ended.
 So that closes nothing, and lets any client evict all others after each power cut.
 
 What is left takes a crash of every server, or a store that takes no writes, and then a restore of every disk.

@@ -18,6 +18,6 @@ An unseen revalidation has only [the rule](bug-raced-lookup-unmounts.md#one-rule
 
 To refuse such mounts altogether would be simpler, and would end mounts in ordinary containers.
 
-**Tests.** `unseen_callers`, which takes the daemon's descriptors away. In `mount/src/task.rs`, `a_thread_of_roots_that_cannot_be_looked_at…` and `a_lease_is_read_with_its_file_system…`.
+**Tests.** `unseen_callers`, which takes the daemon's descriptors away. In `mount/src/task.rs`, `a_thread_of_roots_that_cannot_be_looked_at…`.
 
 **Cost.** Without `CAP_SYS_PTRACE`, mold, Go's linker, LMDB and SQLite's write-ahead log get `ENODEV`. And `O_RDONLY` descriptors there read through the page cache, with its races: FUSE has no other way to allow only their mappings.
