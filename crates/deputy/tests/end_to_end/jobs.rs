@@ -732,10 +732,34 @@ fn a_job_fails_for_another_bind_mount_that_has_gone_only_if_files_have_come_to_i
 #[test]
 fn the_outer_job_fails_if_it_ends_an_inner_job_together_with_its_pid_namespace() {
     let cluster = cluster_with("true");
-    let script = r#"coproc unshare -fp --mount-proc "$0" run . -- sh -c 'trap "" TERM; echo; sleep 1000'
+    let script = r#"coproc unshare -fp --mount-proc "$0" run . -- sh -c 'trap "" TERM; echo data >out; echo; sleep 1000'
         read <&${COPROC[0]}"#;
-    let (status, said) = Job::start(&mut job(&cluster.mount(0), script)).end();
+    let (status, said) = without_store(&cluster, || Job::start(&mut job(&cluster.mount(0), script)).end());
     assert!(status == LOST && said.contains("still running inside this one"), "{status:?}: {said}");
+}
+
+/// The supervisor is stopped meanwhile, so that the inner job has all the time that it needs.
+#[test]
+fn the_outer_job_succeeds_if_an_inner_job_in_a_pid_namespace_outlives_its_command_and_saves() {
+    let cluster = cluster_with("true");
+    let (lock, sign) = (cluster.scratch().join("lock"), cluster.scratch().join("end"));
+    let script = format!(
+        r#"exec 3>{lock:?}; flock 3
+        coproc unshare -fp --mount-proc "$0" run . -- sh -c 'echo data >out; echo; until [ -e {sign:?} ]; do sleep .1; done'
+        read <&${{COPROC[0]}}"#
+    );
+    let mut outer = Job::start(&mut job(&cluster.mount(0), &script));
+    let mut first = String::new();
+    BufReader::new(outer.supervisor.stderr.as_mut().unwrap()).read_line(&mut first).unwrap();
+    assert!(first.contains("outlived the command"), "{first}");
+    kill_process(outer.supervisor(), Signal::STOP).unwrap();
+    fs::write(sign, "").unwrap();
+    // The inner job's supervisor has inherited it.
+    File::open(lock).unwrap().lock().unwrap();
+    kill_process(outer.supervisor(), Signal::CONT).unwrap();
+    let (status, said) = outer.end();
+    assert_eq!(status, Some(0), "{said}");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("out")).unwrap(), "data\n");
 }
 
 /// `start` runs the job `$JOB`, which writes to mount 1 while the store is away.

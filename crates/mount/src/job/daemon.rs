@@ -19,6 +19,7 @@ use signal_hook::iterator::Signals;
 use tracing::warn;
 
 use super::link::{self, News, Order};
+use super::receipt::Receipt;
 use super::{graft, processes};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
@@ -46,8 +47,10 @@ enum Event {
     Disconnected,
 }
 
-/// Its status says whether all was saved.
+/// Its status and its [`Receipt`] say whether all was saved.
 pub fn run(args: Args) -> Result<ExitCode> {
+    // An outer job looks for it once this process has its name.
+    let receipt = Receipt::new()?;
     rustix::thread::set_name(processes::DAEMON_NAME)?;
     // Where a whole cgroup is asked to stop, the job needs its mount until it has.
     let _unheeded = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
@@ -91,6 +94,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     // Its own supervisor has had its verdict, or will give none but failure.
     let saved = service.departure.leave();
+    if served.is_ok() && saved.is_ok() {
+        receipt.sign();
+    }
     served.map(|()| if saved.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -13,6 +13,7 @@ mod keys;
 mod link;
 mod listener;
 mod processes;
+mod receipt;
 mod seccomp;
 mod supervisor;
 mod user;

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::SigSet;
 use nix::unistd;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, setsid, wait,
 };
@@ -26,7 +26,8 @@ use signal_hook::iterator::{Handle, SignalsInfo};
 
 use super::graft::path_of;
 use super::link::{self, News, Order};
-use super::processes;
+use super::processes::{self, Found};
+use super::receipt::Receipt;
 use super::workplace::Workplace;
 use crate::control;
 use crate::kernel::DeviceNumber;
@@ -65,6 +66,8 @@ pub(super) struct Supervisor {
     has_loss: bool,
     /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
     inner_daemons: FxHashSet<Pid>,
+    /// Of those in other PID namespaces.
+    receipts: FxHashMap<Pid, Option<Receipt>>,
     has_inner_loss: bool,
     /// Until it has been reaped.
     command: Option<Pid>,
@@ -108,6 +111,7 @@ impl Supervisor {
             has_daemon,
             has_loss,
             inner_daemons: FxHashSet::default(),
+            receipts: FxHashMap::default(),
             has_inner_loss: false,
             command,
             status,
@@ -148,7 +152,8 @@ impl Supervisor {
         let _ = io::stderr().write_all(&report);
         saved?;
         ensure!(
-            !self.has_inner_loss,
+            !self.has_inner_loss
+                && self.receipts.values().all(|it| it.as_ref().is_some_and(Receipt::is_signed)),
             "a job that was still running inside this one is not known to have saved its work"
         );
         Ok(self.status.unwrap_or(FAILURE))
@@ -178,8 +183,18 @@ impl Supervisor {
         self.interruption.is_some_and(|it| it.elapsed() >= 2 * GRACE)
     }
 
+    /// Notes the inner daemons at once, since the next signal may end them with their PID namespace.
+    fn find_processes(&mut self) -> io::Result<Found> {
+        let found = processes::descendants(&self.strangers, self.daemon)?;
+        self.inner_daemons.extend(&found.inner_daemons);
+        for &daemon in found.inner_daemons.iter().filter(|&&it| has_another_pid_namespace(it)) {
+            self.receipts.entry(daemon).or_insert_with(|| Receipt::of(daemon));
+        }
+        Ok(found)
+    }
+
     fn end_processes(&mut self) -> io::Result<()> {
-        let mut left = processes::descendants(&self.strangers, self.daemon)?;
+        let mut left = self.find_processes()?;
         if !left.processes.is_empty() && !self.is_doomed() {
             self.mention("ending the processes that have outlived the command");
             processes::signal(&left.processes, Signal::TERM);
@@ -188,8 +203,6 @@ impl Supervisor {
         processes::signal(&left.inner_daemons, Signal::CONT);
         let deadline = Instant::now() + GRACE;
         while left.processes.len() + left.inner_daemons.len() > 0 && !self.is_interrupted() {
-            self.inner_daemons.extend(&left.inner_daemons);
-            self.has_inner_loss |= left.inner_daemons.iter().any(|&it| has_another_pid_namespace(it));
             if self.is_doomed() {
                 left.processes.append(&mut left.inner_daemons);
             }
@@ -197,7 +210,7 @@ impl Supervisor {
                 processes::signal(&left.processes, Signal::KILL);
             }
             self.handle_event(Some(LOOK_INTERVAL));
-            left = processes::descendants(&self.strangers, self.daemon)?;
+            left = self.find_processes()?;
         }
         Ok(())
     }
