@@ -285,9 +285,8 @@ fn a_write_to_a_page_that_a_fault_waits_for_can_be_killed() {
         scope.spawn(|| std::hint::black_box(bytes[0]));
         eventually("the fault waits", || has_thread_in("self", &["filemap_fault", "folio_wait"]));
         drop(writer.stdin.take());
-        let stack = format!("/proc/{}/stack", writer.id());
-        eventually("the write waits", || {
-            fs::read_to_string(&stack).unwrap().contains("fuse_file_write_iter")
+        eventually("the write waits for the page", || {
+            has_thread_in(writer.id(), &["fuse_file_write_iter", "folio_wait"])
         });
         writer.kill().unwrap();
         // Any other call ends within 1.25 s.

@@ -78,19 +78,30 @@ fn a_page_that_was_filled_during_a_read_shows_it_at_once() {
     assert_eq!(saved[0], source[100], "known issue: a mapping lacks a direct read until a sync");
 }
 
+/// Whether the read is saved, if `mebibytes` of another file are written back after its pages. What is not must be as it was.
+fn outlasts_stores(mebibytes: u32) -> bool {
+    let [saved, source] = after_a_read(
+        1,
+        &format!("assert {READ} == 2500000; pages.flush()"),
+        |cluster, file| {
+            map_again(cluster, file);
+            let flood = "pages = mmap.mmap(os.open('flood', os.O_RDWR), 0); pages[:] = bytes(len(pages)); pages.flush()";
+            bash(
+                &cluster.mount(0).join("out"),
+                &format!("truncate -s {mebibytes}M flood; python3 -c \"import mmap, os; {flood}\""),
+            );
+        },
+    );
+    let (saved, source) = (&saved[100..2_500_100], &source[..2_500_000]);
+    assert!(saved.iter().zip(source).all(|(saved, read)| saved == read || *saved == 0));
+    saved == source
+}
+
 #[test]
 #[should_panic(expected = "known issue: a direct read into a mapping is lost")]
 fn a_read_into_dropped_pages_outlasts_a_flood_of_stores() {
-    let is_kept = keeps_a_read(1, READ, |cluster, file| {
-        map_again(cluster, file);
-        let flood =
-            "pages = mmap.mmap(os.open('flood', os.O_RDWR), 0); pages[:] = bytes(40 << 20); pages.flush()";
-        bash(
-            &cluster.mount(0).join("out"),
-            &format!("truncate -s 40M flood; python3 -c \"import mmap, os; {flood}\""),
-        );
-    });
-    assert!(is_kept, "known issue: a direct read into a mapping is lost");
+    assert!(outlasts_stores(4), "it takes no flood");
+    assert!(outlasts_stores(40), "known issue: a direct read into a mapping is lost");
 }
 
 /// The mount must not open the file for its pages. A broken lease would kill the program.

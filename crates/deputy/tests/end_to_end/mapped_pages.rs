@@ -696,17 +696,23 @@ END
 /// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.
 #[test]
 fn munmap_returns_before_an_old_kernel_has_written_its_stores_back() {
-    fail_on_old_kernels(|| read_after_munmap(|_| {}), "known issue: munmap does not wait");
+    const ISSUE: &str = "known issue: munmap does not wait";
+    fail_on_old_kernels(|| assert!(is_read_after_munmap(|_| {}), "{ISSUE}"), ISSUE);
 }
 
 /// Likewise expected to fail. A limit of zero stands for reads that have taken all of it.
 #[test]
 fn a_change_follows_stores_that_an_old_kernel_holds_behind_other_requests() {
-    let test = || read_after_munmap(|mount| fs::create_dir(mount.join("DONE")).unwrap());
-    fail_on_old_kernels(test, "known issue: munmap does not wait");
+    const ISSUE: &str = "known issue: a change overtakes stores that the kernel holds";
+    fn sign(cluster: &TestCluster) {
+        fs::create_dir(cluster.mount(0).join("DONE")).unwrap();
+        assert!(cluster.mount(1).join("DONE").is_dir());
+    }
+    fail_on_old_kernels(|| assert!(is_read_after_munmap(sign), "{ISSUE}"), ISSUE);
 }
 
-fn read_after_munmap(then: fn(&Path)) {
+/// Whether another mount has the store after `then`. It must have the old byte otherwise, and the store in the end.
+fn is_read_after_munmap(then: fn(&TestCluster)) -> bool {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
     let file = open_both_ways(&cluster.mount(0).join("f"));
@@ -717,11 +723,14 @@ fn read_after_munmap(then: fn(&Path)) {
     // The write-back is slow to come.
     limit.write_all(b"0").unwrap();
     drop(mapping);
-    then(&cluster.mount(0));
-    let byte = fs::read(cluster.mount(1).join("f")).unwrap()[0];
+    then(&cluster);
+    let first_byte = || fs::read(cluster.mount(1).join("f")).unwrap()[0];
+    let byte = first_byte();
     limit.write_all(b"1024").unwrap();
     read_ahead(&cluster.mount(0).join("other"));
-    assert_eq!(byte, 1, "known issue: munmap does not wait");
+    assert!(byte <= 1, "{byte}");
+    eventually("the store has arrived", || first_byte() == 1);
+    byte == 1
 }
 
 /// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::thread;
 
 use deputy_local::Node;
-use rustix::fs::{AtFlags, OFlags, fcntl_setfl, statat};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, fcntl_setfl, statat, statx};
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
@@ -159,15 +159,19 @@ fn is_unreserved_at_once_by_a_kill(before_load: &str) -> bool {
         eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
         assert_eq!(open().err(), Some(std::io::ErrorKind::ExecutableFileBusy));
         program.kill().and_then(|()| program.wait()).unwrap();
-        // This follows any release.
-        fs::metadata(cluster.mount(0)).unwrap();
+        follow_releases(&cluster);
         let is_free = open().is_ok();
         eventually("the file is free", || open().is_ok());
         is_free
     })
 }
 
-/// Whether another mount can write a file once `let_go` has ended its use here, while read-ahead can't end.
+/// A request that the kernel must send to mount 0, and does behind the releases so far. A plain `stat` may need none.
+fn follow_releases(cluster: &TestCluster) {
+    statx(CWD, cluster.mount(0), AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS).unwrap();
+}
+
+/// Whether another mount can write a file once `let_go` has ended its use here, while read-ahead can't end. It must once that has.
 fn is_unreserved_after(let_go: fn(File, &dyn Fn())) -> bool {
     let cluster = cluster_with("true");
     bash(&cluster.mount(1), "head -c 100000 /dev/urandom >f; sync f");
@@ -176,12 +180,14 @@ fn is_unreserved_after(let_go: fn(File, &dyn Fn())) -> bool {
         eventually("it waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
         assert_eq!(open(1).unwrap_err().kind(), std::io::ErrorKind::ExecutableFileBusy);
     };
-    without_store(&cluster, || {
+    let refusal = without_store(&cluster, || {
         let_go(open(0).unwrap(), &await_read);
-        // This follows any release.
-        fs::metadata(cluster.mount(0)).unwrap();
-        open(1).is_ok()
-    })
+        follow_releases(&cluster);
+        open(1).err().map(|it| it.kind())
+    });
+    assert!(refusal.is_none_or(|it| it == std::io::ErrorKind::ExecutableFileBusy), "{refusal:?}");
+    eventually("the file is free", || open(1).is_ok());
+    refusal.is_none()
 }
 
 #[test]
