@@ -108,7 +108,11 @@ fn random_sequences_of_every_kind_of_lock_get_the_answers_that_tmpfs_gives() {
 /// Whether a `flock` is free just after its last `close`, while the read-ahead that `read_ahead` starts can't end. The kernel
 /// does not say that a `close` is the last, and releases the file only after its reads.
 fn is_free_after_close(read_ahead: impl FnOnce(File)) -> bool {
-    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    is_free_after_close_on(TestCluster::up, read_ahead)
+}
+
+fn is_free_after_close_on(up: fn(&str) -> TestCluster, read_ahead: impl FnOnce(File)) -> bool {
+    let cluster = up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let [here, there] = shared_file(&cluster);
     let [holder, rival] = [&here, &here].map(|path| File::open(path).unwrap());
     holder.lock().unwrap();
@@ -156,6 +160,29 @@ fn read_ahead_that_a_close_has_failed_does_not_go_on() {
 fn a_flock_ends_at_its_last_close_though_another_thread_has_the_file_read_ahead() {
     let by_another = |file: File| thread::scope(|scope| scope.spawn(|| read_ahead(&file)).join().unwrap());
     assert!(is_free_after_close(by_another));
+}
+
+/// Such a mount can't tell that the thread waits for something else.
+#[test]
+#[should_panic(expected = "known issue: a hidden thread's read-ahead keeps a lock")]
+fn a_flock_ends_at_its_last_close_though_a_hidden_thread_that_lives_on_has_the_file_read_ahead() {
+    let is_free = |up| {
+        let (_leash, pulled) = mpsc::channel::<()>();
+        is_free_after_close_on(up, |file| {
+            let (sender, returned) = mpsc::channel();
+            thread::spawn(move || {
+                read_ahead(&file);
+                sender.send(file).unwrap();
+                pulled.recv()
+            });
+            drop(returned.recv().unwrap());
+        })
+    };
+    assert!(is_free(TestCluster::up));
+    assert!(
+        is_free(TestCluster::up_with_hidden_calls),
+        "known issue: a hidden thread's read-ahead keeps a lock"
+    );
 }
 
 #[test]

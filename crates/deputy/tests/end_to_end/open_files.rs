@@ -16,7 +16,9 @@ use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
 use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
+use crate::kernel::errno;
 use crate::page_cache::has_shared_mappings;
+use crate::permissions::as_user;
 
 const PAGE: usize = 4096;
 
@@ -716,14 +718,34 @@ fn a_store_to_a_page_that_a_reader_has_filled_keeps_another_mounts_write_out() {
 #[should_panic(expected = "known issue: a second mount's store is lost")]
 fn two_mounts_that_store_to_pages_which_readers_have_filled_lose_nothing() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let outcomes = store_to_pages_of_readers(&shared_file(&cluster));
+    assert!(!outcomes.contains(&Err(Errno::IO)), "known issue: a second mount's store is lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue: one user makes a mount read-only")]
+fn a_users_lost_store_keeps_no_other_user_from_writing() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let paths = shared_file(&cluster);
+    bash(cluster.layout.root(), "chmod 755 . mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
+    let outcomes = as_user(|| store_to_pages_of_readers(&paths));
+    for (mount, outcome) in (0..).zip(outcomes) {
+        let refusal = errno(fs::write(cluster.mount(mount).join("roots"), "x"));
+        let is_for_loss = outcome == Err(Errno::IO) && refusal == Some(Errno::IO);
+        assert!(!is_for_loss, "known issue: one user makes a mount read-only");
+        assert_eq!(refusal, None);
+    }
+}
+
+/// Returns what `msync` gives on each mount.
+fn store_to_pages_of_readers(paths: &[PathBuf; 2]) -> [Result<(), Errno>; 2] {
     let mappings = paths.each_ref().map(|it| Mapping::new(&open_both_ways(it), ProtFlags::WRITE).unwrap());
     let views = paths.each_ref().map(|it| Mapping::view(&File::open(it).unwrap()));
     assert_eq!(views.each_ref().map(|it| it.load(0)), [0, 0]);
     mappings.iter().enumerate().for_each(|(at, mapping)| mapping.store(at, 1));
     let outcomes = mappings.each_ref().map(Mapping::sync);
     assert!(outcomes.contains(&Ok(())), "{outcomes:?}");
-    assert!(!outcomes.contains(&Err(Errno::IO)), "known issue: a second mount's store is lost");
+    outcomes
 }
 
 /// Counts the daemon's reads, since times depend on the machine. To visit a file takes at least six.

@@ -84,6 +84,30 @@ finally:
     assert_eq!(succeed(python.arg(DEPUTY).args(cluster.up_command().get_args())), "ENODEV\nx\n");
 }
 
+/// The same cover comes too late for the mount to know of it.
+#[test]
+#[should_panic(expected = "known issue: a hidden read beside a writable mapping fails")]
+fn a_program_that_a_policy_hides_from_a_running_mount_can_read_beside_a_writable_mapping() {
+    let script = "
+import errno, mmap, os, subprocess
+file = os.open('f', os.O_RDWR | os.O_CREAT)
+os.write(file, b'x')
+mapping = mmap.mmap(file, 1)
+assert mapping[0] == os.pread(file, 1, 0)[0]
+call = '/proc/{0}/task/{0}/syscall'.format(os.getpid())
+subprocess.run(['mount', '--bind', '-o', 'ro', '/proc/sys/net/ipv4/route/flush', call], check=True)
+try:
+    print(os.pread(file, 1, 0).decode())
+except OSError as error:
+    print(errno.errorcode[error.errno])
+finally:
+    subprocess.run(['umount', call], check=True)";
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let read = succeed(Command::new("python3").args(["-c", script]).current_dir(cluster.mount(0)));
+    assert_ne!(read, "EIO\n", "known issue: a hidden read beside a writable mapping fails");
+    assert_eq!(read, "x\n");
+}
+
 /// Its parent is then process 1, which some machines hide even from root.
 #[test]
 fn a_job_that_is_started_detached_can_map_a_file_for_writing() {
