@@ -17,10 +17,20 @@ A hash in each extent would need no signature, but would double an extent's memo
 **Cost.** A shared pack is 0.8% and 768 bytes larger, and a reader hashes what it fetches. Its first read of a pack takes a second round trip, as does each inspection. Damage to the header now spoils all of a pack until it is mended.
 The credentials can't be replaced by another authority's. After an upgrade, each known tree is uploaded twice more. None of that was timed.
 
-**What is left.** Shared packs of formats 6 and 7 are unsigned, and stay with their files. A server that signed them now would vouch for bytes that it can't check.
+**Packs of formats 6 and 7** were left unsigned at first. Shard 0's collector now reads each once and writes an *endorsement*, a signed object with each block's hash, and at last a signed *roll* of the packs that have one.
+Readers check from then on. A client could delete all of that, so each server remembers on its disk that the roll is written, and tells its peers, and each client ahead of its first reply.
+
+| Other way | Why not |
+|---|---|
+| A signed try in place of the old one | It writes every byte again and deletes good copies. A pack that is put back from a backup, or that one listing had missed, would be unreadable for good |
+| Endorsements without a roll | The same goes for a pack that was missing or wrong at the upgrade. It is now left off the roll, and read as before |
+| The marks record that it is done | A client can spoil those, and a server that restarts would then sign what has been forged since |
+| Readers always ask for one | Old files would wait until all is read, and for ever if the store is full |
+
+`deputy accept-store` has the missing ones written again, since the copy may be from before them. The disks remember that too, until the store has a roll.
+That costs one reading of every old shared pack, 0.8% of their size, and three more requests for a mount's first read of each. A lost endorsement spoils its pack, as a lost header does. None of that was timed.
+
+**What is left.** Nothing outside the store has ever held the old packs' hashes, so what is forged before the roll is written is signed too, if its list of hashes was forged with it. A full store puts that moment off.
 Whoever has the store's keys can still delete or spoil objects, add tickets and beacons, which are only names, and replace a private pack. Its certificate lets it overwrite those files anyway.
 
-**Signing them once was designed, and not built.** Shard 0's collector would give each a signed try, and the marks would then record that no unsigned one counts. Nothing outside the store has ever held their hashes, so what was forged by then would be signed too.
-A pack that one listing had missed would be unreadable for good, and so would one that is put back from an older backup.
-
-**Tests.** `packs: forgery::`, and `server: marks::marks_that_a_client_has_written_stop_no_shard`. `a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7` is expected to fail.
+**Tests.** `packs: forgery::`, `server: marks::marks_that_a_client_has_written_stop_no_shard`, `formats::no_mount_reads_a_forged_shared_pack…` and `formats::a_copy_of_the_store_from_before_the_upgrade…`.

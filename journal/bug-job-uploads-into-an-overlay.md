@@ -29,3 +29,15 @@ It costs a cluster that lives in one container a second server at each one's fir
 
 **What is left,** by reading. Servers below one overlay find each other's tokens, just as those of a cluster in one container do, and an only server has nobody to ask. A bucket is proved only once.
 An overlay may remember that a pack was missing, and its mount then gets `EIO` for that.
+
+**The waits that remain** are shown by `behind_the_store::a_new_mount_saves_to_a_directory…` and `moved_store::a_sole_replica_on_overlayfs…`, which are expected to fail.
+A server can't remember its proof across a restart: an overlay's device number is given out again, so another overlay could pass for it.
+
+**A far mount that starts during an outage of a directory store** was suspected of being evicted, as it had been with a bucket. It was not, in three runs at each of four distances. Its reader waits about one round trip more after the store's return:
+
+| Round trip | 2a979389 | With tokens |
+|---|---|---|
+| 0.3 s | 0.2 to 0.4 s | 0.6 to 0.7 s |
+| 0.8 s | 0.7 to 0.8 s | 1.4 to 1.6 s |
+| 1.2 s | 0.9 to 1.0 s | 1.9 to 2.3 s |
+| 1.5 s | 0.9 to 1.1 s | 2.3 to 2.7 s |

@@ -13,4 +13,7 @@ An outage or a full store stops the peers' marks too, so those move no leader.
 
 **Cost.** A handover, also when `status` has such a server test the store.
 
-**What is left,** by reading. A leader that can read the store but not write to it stays. The rule is in the server, so the simulator lacks it.
+**A leader that could read the store but not write to it** stayed, since each reading cleared the count. A reader then waited for all 180 s of a test. Now, after a failed write of its marks, only a write clears it.
+The test is `a_leader_that_can_only_read_the_store…`.
+
+**What is left.** A leader that can write marks but no packs stays. The rule is in the server, so the simulator lacks it.

@@ -15,6 +15,7 @@ Commit 73338cdf never evicts for the store, and relays on a second connection. A
 A tester of packs found that shards which waited for one of the mount's four turns evicted it, so each now has a turn of its own. With 240 MiB to relay on a loaded machine, readers waited up to 7.9 s, and servers peaked at 400 MiB instead of 170.
 
 **What is left.** A backlog that takes over 4.4 s by both ways. `a_mount_whose_backlog_takes_over_five_seconds…` is expected to fail.
+So is `a_reader_waits_under_five_seconds_for_a_backlog…`, in which disks that lag by 0.2 s make a reader wait 8 s for 22 packs.
 
 **Tests.** In `sim: slow_store`: `a_mount_whose_own_link_needs_three_seconds…`, `a_store_whose_writes_take_anything_from_one_second_to_eight…`, `a_mount_whose_requests_to_the_store_hang…` and `a_mount_is_not_evicted_while_its_backlog…`.
 Also `s3::a_mount_whose_requests_to_the_store_hang…` and `packs: relay::`.

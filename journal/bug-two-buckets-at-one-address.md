@@ -13,6 +13,9 @@ That was then tried. It does mend the test that is expected to fail. But a store
 **Each job is a new node,** and had to make its own first miss. Now a server that has lately missed the marker says so when it finds a mount's [token](bug-job-uploads-into-an-overlay.md). A missed token counts as a miss too.
 `packs: tokens::a_new_mount_proves_the_bucket…` shows that.
 
-**What is left.** A node's uploads before its first miss or that warning, and an address that alternates between the store and a copy.
+A token's verdict could come after the first uploads, and [waiting for it cost too much](bug-job-uploads-into-an-overlay.md). So such a server also warns each client as it connects, ahead of any reply, which costs no wait.
+The tests are `s3::a_server_that_has_met_another_bucket…` and `packs: tokens::a_mount_that_is_warned…`.
+
+**What is left.** A node's uploads before its first miss, if its servers had made none when it connected, and an address that alternates between the store and a copy.
 
 **Tests.** In `packs: outsiders`, `a_writer_that_has_once_met_another_bucket…` passes, and `an_upload_does_not_count_if_only_another_bucket…` is expected to fail.

@@ -315,7 +315,7 @@ impl State {
                     self.agent.packs().on_looked_for(token, verdict);
                     continue;
                 }
-                DialEvent::Stamp(stamp) => self.agent.packs().expect_stamp(stamp),
+                DialEvent::Store(news) => self.agent.packs().hear(news),
                 DialEvent::Reply { reply: Reply::Relayed { number, is_taken }, .. } => {
                     self.agent.packs().on_relayed(number, is_taken)
                 }
@@ -335,7 +335,7 @@ impl State {
                 }
                 DialEvent::Receiving { server, .. } => core.on_receiving(now, server),
                 DialEvent::Servers(servers) => core.set_servers(servers),
-                DialEvent::Stamp(_) => {}
+                DialEvent::Store(_) => {}
             });
         }
         while let Some((_, answer)) = mailbox.take() {

@@ -151,7 +151,7 @@ impl Pool {
                 DialEvent::Receiving { client, server } => {
                     self.tell(client, |core, now| core.on_receiving(now, server));
                 }
-                DialEvent::Stamp(stamp) => self.packs.expect_stamp(stamp),
+                DialEvent::Store(news) => self.packs.hear(news),
                 DialEvent::Servers(servers) => {
                     for client in (0..self.members.len() as u32).map(ClientKey) {
                         self.tell(client, |core, _| core.set_servers(servers.clone()));

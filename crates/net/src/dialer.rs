@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{Reply, Request, ServerId, ShardId, Stamp};
+use deputy_proto::{Reply, Request, ServerId, ShardId};
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -33,7 +33,8 @@ use self::servers::Servers;
 use self::timer::Timer;
 use crate::addresses::Location;
 use crate::{
-    Addresses, Credentials, Link, LinkError, Purpose, Scratch, TickSchedule, ToClient, ToServer, Traffic,
+    Addresses, Credentials, Link, LinkError, Purpose, Scratch, StoreNews, TickSchedule, ToClient, ToServer,
+    Traffic,
 };
 
 const WAKER: Token = Token(usize::MAX);
@@ -67,8 +68,7 @@ pub enum DialEvent {
     },
     /// The cluster consists of these servers now. For every client.
     Servers(Vec<ServerId>),
-    /// The store that the servers use has this.
-    Stamp(Stamp),
+    Store(StoreNews),
 }
 
 /// Ends the current `turn`, or the next, from any thread.
@@ -183,7 +183,7 @@ impl Dialer {
             DialEvent::Reply { client: owner, .. }
             | DialEvent::Receiving { client: owner, .. }
             | DialEvent::Disconnected { client: owner, .. } => *owner != client,
-            DialEvent::Servers(_) | DialEvent::Stamp(_) => true,
+            DialEvent::Servers(_) | DialEvent::Store(_) => true,
         });
     }
 
@@ -299,7 +299,7 @@ impl Dialer {
                     self.servers.on_welcome(&self.channels[slot].roster)
                 }
                 ToClient::Reply(_, Reply::NotLeader { .. }) => self.servers.on_miss(Instant::now()),
-                ToClient::Reply(..) | ToClient::Stamp(_) => false,
+                ToClient::Reply(..) | ToClient::Store(_) => false,
                 ToClient::Roster(roster) => self.servers.on_roster(roster),
             };
             if has_changed {
@@ -310,7 +310,7 @@ impl Dialer {
                     self.report(DialEvent::Reply { client, server, shard, reply })
                 }
                 ToClient::Roster(roster) => self.channels[slot].roster = roster,
-                ToClient::Stamp(stamp) => self.report(DialEvent::Stamp(stamp)),
+                ToClient::Store(news) => self.report(DialEvent::Store(news)),
             }
         }
         if self.channels[slot].has_more_of_a_slow_message() {

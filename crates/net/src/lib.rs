@@ -30,7 +30,7 @@ pub use frames::{Inbox, Outbox};
 pub use greeting::{Greeting, GreetingReply, MAX_GREETING_BYTES, Purpose};
 pub use heartbeat::TickSchedule;
 pub use link::{Link, LinkError, Scratch, Traffic};
-pub use message::{ToClient, ToServer};
+pub use message::{StoreNews, ToClient, ToServer};
 pub use metrics::serve_metrics;
 pub use role::Role;
 pub use route_watch::{RouteWatch, Sighting};

@@ -18,6 +18,17 @@ pub enum ToClient {
     Reply(ShardId, Reply),
     /// Sent on connecting and on each change, once the cluster's membership has ever changed.
     Roster(Roster),
-    /// Sent on connecting and on each change.
+    /// Sent on connecting, ahead of every reply.
+    Store(StoreNews),
+}
+
+/// What a server knows of the object store, and a client can't find out for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreNews {
+    /// The store that the servers use has this. It is sent again at each change.
     Stamp(Stamp),
+    /// The shared packs from before format 8 have their endorsements. It is also sent when that comes true.
+    Endorsed,
+    /// The store's address has lately led to another bucket.
+    Doubted,
 }

@@ -9,6 +9,7 @@
 //! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
+//! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
 //! <cluster>/marks/0-<n>                   a sign that a server has marks; n has the server and a random part
 //! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
@@ -42,6 +43,24 @@ pub(crate) const LISTING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Its tries are what any node writes to test the store. No session has the number 0, so the collector deletes those that are left.
 pub(crate) const SCRATCH: PackId = PackId { shard: ShardId(0), session: SessionId(0), batch: Seq(1 << 32) };
+
+/// It lists the packs that have an [endorsement](crate::endorsements). Their names follow its own.
+pub(crate) const ROLL: PackId =
+    PackId { shard: PackId::SHARED, session: SessionId(0), batch: Seq(1 << 61) }.signed();
+/// No leader has written more shared packs than these can count.
+const NUMBER_BITS: u32 = 29;
+
+/// `None` unless `pack` is a shared one from before format 8.
+pub(crate) fn endorsement_of(pack: PackId) -> Option<PackId> {
+    let (leader, number) = (u64::from(pack.session.0), pack.batch.0);
+    (pack.is_shared() && leader > 0 && number >> NUMBER_BITS == 0)
+        .then_some(PackId { batch: Seq(ROLL.batch.0 | leader << NUMBER_BITS | number), ..ROLL })
+}
+
+/// Whether files need this object: it has their bytes, or is an endorsement.
+pub(crate) fn is_needed_by_files(pack: PackId) -> bool {
+    pack.shard != MARKS && (pack.session.0 != 0 || pack >= ROLL)
+}
 
 /// A read of so many `bytes` has failed as it would if the object were damaged.
 #[derive(Debug, thiserror::Error)]

@@ -31,7 +31,7 @@ impl Collector {
             while sleep(pause, &dropped, &sweeper.damaged_packs) {
                 if !source.is_leading() {
                     (pause, list_at) = (SHORTEST_PAUSE, Instant::now());
-                    sweeper.damaged_packs.forget();
+                    sweeper.stand_by();
                     continue;
                 }
                 if let Err(error) = sweeper.review_damage(&mut source) {
@@ -42,7 +42,11 @@ impl Collector {
                 pause = match sweeper.sweep_within(reach, &mut source) {
                     Ok(round) => {
                         list_at = list_at.max(Instant::now() + rest(round.listing_time, round.packs));
-                        let is_idle = round.deleted + round.compacted + round.deferred == 0;
+                        let is_endorsing = sweeper.endorse().unwrap_or_else(|error| {
+                            tracing::warn!(%error, "cannot sign the shared packs from before format 8");
+                            false
+                        });
+                        let is_idle = round.deleted + round.compacted + round.deferred == 0 && !is_endorsing;
                         if !is_idle {
                             tracing::debug!(%shard, ?round, "collected packs");
                         }

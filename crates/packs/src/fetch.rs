@@ -122,11 +122,14 @@ pub(crate) async fn segment_in(
         None if key.is_first() && !key.pack.is_signed() => segment_if_whole(objects, key, id).await?,
         None => None,
     };
-    if let Some(segment) = segment.filter(Segment::is_intact) {
-        return Ok(segment);
-    }
-    let (current, _) = self::layout(objects, key).await?;
-    segment_under(objects, key, id, layout.insert(Arc::new(current))).await
+    let segment = match segment.filter(Segment::is_intact) {
+        Some(segment) => segment,
+        None => {
+            let (current, _) = self::layout(objects, key).await?;
+            segment_under(objects, key, id, layout.insert(Arc::new(current))).await?
+        }
+    };
+    objects.check_endorsement(key, id, segment).await
 }
 
 /// The first damage that an attempt at segment `id` met.

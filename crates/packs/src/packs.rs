@@ -12,7 +12,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, Stamp, TokenVerdict};
+use deputy_net::StoreNews;
+use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, TokenVerdict};
 use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use lru::LruCache;
@@ -247,9 +248,12 @@ impl Packs {
         assemble(&segments?, offset, len).ok()
     }
 
-    /// From now on a store without this counts as away.
-    pub fn expect_stamp(&self, stamp: Stamp) {
-        self.store.expect_stamp(Some(stamp));
+    pub fn hear(&self, news: StoreNews) {
+        match news {
+            StoreNews::Stamp(stamp) => self.store.expect_stamp(Some(stamp)),
+            StoreNews::Endorsed => self.store.require_endorsements(),
+            StoreNews::Doubted => self.store.objects.doubt_address(),
+        }
     }
 
     pub fn counters(&self) -> Counters {

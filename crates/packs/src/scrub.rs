@@ -1,10 +1,11 @@
 //! Scrubbing: reading packs from the store to see what it really holds of them, for `fsck`.
 
 use bytes::Bytes;
-use deputy_proto::{Chunk, ChunkHash, PackId};
+use deputy_proto::{Chunk, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
+use crate::backend::endorsement_of;
 use crate::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::key::{Key, TryId};
@@ -12,7 +13,7 @@ use crate::sharer::{confirm, list_in};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
 use crate::whole::Contents;
-use crate::{Store, StoreError, shared};
+use crate::{Stage, Store, StoreError, shared};
 
 const CONCURRENT_PACKS: usize = 32;
 
@@ -110,6 +111,11 @@ impl Store {
             Err(Failure::Store(error)) => Err(error),
         };
         self.probe()?;
+        let packs = Vec::from_iter(packs);
+        // No server tells a tool.
+        if self.endorsement_stage() == Stage::Open && packs.iter().any(|&it| endorsement_of(it).is_some()) {
+            self.look_for_roll();
+        }
         self.runtime()
             .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
     }
@@ -151,10 +157,7 @@ async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readab
     let mut false_chunks = Vec::new();
     if depth != Depth::Headers && pack.is_shared() && is_readable {
         let contents = Contents::of_try(objects, key, shared::MAX_BYTES).await?;
-        let is_false = |chunk: &Chunk| {
-            contents.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)
-        };
-        false_chunks.extend(list_in(&contents).into_iter().flatten().filter(is_false));
+        false_chunks.extend(list_in(&contents).into_iter().flatten().filter(|it| contents.belies(it)));
     }
     Ok(Readable { is_first: key.is_first(), layout, damaged, false_chunks })
 }

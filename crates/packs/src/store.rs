@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::access;
-use crate::backend::{DISCARD_PATIENCE, LISTING_INTERVAL, Location, MARKS, MAX_LISTING_LAG, Slice};
+use crate::backend::{
+    DISCARD_PATIENCE, LISTING_INTERVAL, Location, MAX_LISTING_LAG, Slice, is_needed_by_files,
+};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
@@ -144,6 +146,11 @@ impl Store {
         self.objects.has_stored_contents.load(Relaxed)
     }
 
+    /// Whether its address has lately led to another bucket.
+    pub fn is_doubted(&self) -> bool {
+        self.objects.is_address_doubted()
+    }
+
     /// What the packs of a cluster with this many shards take up, garbage included. Lists them all, and blocks.
     pub fn size(&self, shards: u16) -> Result<StoreSize, StoreError> {
         let mut size = StoreSize::default();
@@ -235,7 +242,7 @@ impl Objects {
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = new.key();
         let location = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
-        let has_contents = key.pack.shard != MARKS && key.pack.session.0 != 0;
+        let has_contents = is_needed_by_files(key.pack);
         self.check_overlay(location, has_contents).await?;
         self.has_stored_contents.fetch_or(has_contents, Relaxed);
         self.wait_until_listed(key, MAX_LISTING_LAG).await.map(|()| key)

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{PackId, ShardId};
+use deputy_proto::{INDEX_SHARD, PackId, ShardId};
 use futures_util::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::backend::endorsement_of;
+use crate::endorser::Endorser;
 use crate::listing::{Listing, TempFile};
 use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
 use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
 use crate::tries::Failure;
-use crate::{Census, DamagedPacks, Key, Noticeboard, Store, StoreError, Tally};
+use crate::{Census, DamagedPacks, Key, Noticeboard, Stage, Store, StoreError, Tally};
 
 const CONCURRENT_REWRITES: usize = 4;
 /// No rewrite starts later in a round than this, so that deleting never falls far behind.
@@ -33,14 +35,15 @@ pub struct Sweeper {
     damaged: FxHashMap<PackId, Instant>,
     /// What rewrites have left. No more start until it is deleted, or a store that deletes nothing would fill up with them.
     garbage: Vec<Key>,
+    endorser: Endorser,
 }
 
 impl Sweeper {
     /// For `shard`, which is one of `shards`.
     pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
-        let (tally, sparse, damaged, garbage, damaged_packs) = Default::default();
+        let (tally, sparse, damaged, garbage, damaged_packs, endorser) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, damaged_packs, shard, shards, tally, sparse, damaged, garbage }
+        Sweeper { store, board, damaged_packs, shard, shards, tally, sparse, damaged, garbage, endorser }
     }
 
     /// In place of one that no other collector sees.
@@ -59,6 +62,20 @@ impl Sweeper {
         self.damaged_packs.review(&self.store, self.shard, (source, &mut self.tally))
     }
 
+    /// Blocks while it endorses some of the old shared packs that the last round has listed. Returns whether more are left.
+    pub fn endorse(&mut self) -> Result<bool, StoreError> {
+        self.endorser.go_on(&self.store)
+    }
+
+    /// For a server that does not lead the shard. It may block.
+    pub(crate) fn stand_by(&mut self) {
+        self.damaged_packs.forget();
+        self.endorser = Endorser::default();
+        if self.shard == INDEX_SHARD && self.store.endorsement_stage() == Stage::Renewing {
+            self.store.look_for_roll();
+        }
+    }
+
     pub(crate) fn shard(&self) -> ShardId {
         self.shard
     }
@@ -72,7 +89,8 @@ impl Sweeper {
     pub fn sweep_within(&mut self, reach: Reach, source: &mut impl Source) -> Result<Round, StoreError> {
         let (mut round, shard) = (Round::default(), (self.shard, self.shards));
         self.tally.revisit(self.sparse.iter().copied());
-        let mut shelves = StoreAndBoard { store: &self.store, board: &self.board };
+        let mut shelves =
+            StoreAndBoard { store: &self.store, board: &self.board, endorser: &mut self.endorser };
         let settled = delete_dead_packs(shard, &mut shelves, (source, &mut self.tally), reach, &mut round)?;
         if let Some(mut settled) = settled {
             self.damaged.retain(|_, found_at| found_at.elapsed() < DAMAGE_BELIEVED_FOR);
@@ -136,6 +154,7 @@ fn is_worth_rewriting(Settled { stored, live }: &Settled) -> bool {
 struct StoreAndBoard<'a> {
     store: &'a Store,
     board: &'a Noticeboard,
+    endorser: &'a mut Endorser,
 }
 
 impl Shelves for StoreAndBoard<'_> {
@@ -143,15 +162,20 @@ impl Shelves for StoreAndBoard<'_> {
 
     fn list(&mut self, dir: ShardId) -> Result<Listing, StoreError> {
         if dir == PackId::SHARED {
-            self.store.list_shared()
+            self.store
+                .list_shared()
+                .inspect(|it| self.endorser.on_listed(it.objects.iter().map(|it| it.0.pack)))
         } else {
             self.store.runtime().block_on(self.store.objects.list(dir))
         }
     }
 
     fn delete(&mut self, dir: ShardId, keys: Vec<Key>, temp_files: Vec<TempFile>) -> Result<(), StoreError> {
-        let names = temp_files.into_iter().map(|it| it.name).chain(keys.into_iter().map(Key::name));
-        self.store.runtime().block_on(self.store.objects.delete(dir, names.collect()))
+        let names = temp_files.into_iter().map(|it| it.name).chain(keys.iter().map(|it| it.name()));
+        self.store.runtime().block_on(self.store.objects.delete(dir, names.collect()))?;
+        let mut endorsements =
+            keys.iter().filter(|it| it.is_first()).filter_map(|it| endorsement_of(it.pack));
+        endorsements.try_for_each(|name| self.store.post(name, None::<&()>))
     }
 
     fn census(&mut self, shard: ShardId) -> Result<Option<Census>, StoreError> {

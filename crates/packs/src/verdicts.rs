@@ -1,15 +1,19 @@
-//! What a process remembers while it tells unreadable objects from an outage.
+//! What a process remembers while it judges objects: to tell unreadable ones from an outage, and changed ones from true ones.
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deputy_proto::{ChunkHash, PackId};
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use crate::key::Key;
 
 const MAX_VERDICTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// Each takes about 1% of its pack's size.
+const MAX_ENDORSEMENTS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 /// Long enough for a reboot. A bad disk looks the same, and does not return.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
@@ -26,6 +30,23 @@ pub(crate) struct Verdicts {
     pub(crate) absence: Mutex<Absence>,
     /// Held by whoever waits for the end of that.
     pub(crate) watch: tokio::sync::Mutex<()>,
+    pub(crate) stage: Mutex<Stage>,
+    /// Those that were last used, by name.
+    pub(crate) endorsements: Mutex<LruCache<PackId, Arc<Endorsement>>>,
+}
+
+/// The hash of each block of a shared pack, unless that was dead or damaged.
+pub(crate) type Endorsement = Vec<Option<ChunkHash>>;
+
+/// How far the servers have got with endorsing the shared packs from before format 8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Readers take those as they are. A cluster that has none stays here.
+    Open,
+    /// Readers check them, and no more are endorsed.
+    Required,
+    /// Readers check them, and a server is to write those that the store lacks.
+    Renewing,
 }
 
 /// From when to when one of the service's nodes has seemed to be down.
@@ -64,6 +85,8 @@ impl Default for Verdicts {
             sample: None.into(),
             absence: Mutex::default(),
             watch: ().into(),
+            stage: Stage::Open.into(),
+            endorsements: Mutex::new(LruCache::new(MAX_ENDORSEMENTS)),
         }
     }
 }

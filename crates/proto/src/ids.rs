@@ -158,7 +158,7 @@ impl PackId {
 
     /// The name of a shared pack that counts only with a server's signature. Before format 8, none had one.
     #[must_use]
-    pub fn signed(self) -> PackId {
+    pub const fn signed(self) -> PackId {
         PackId { batch: Seq(self.batch.0 | Self::SIGNED), ..self }
     }
 

@@ -130,7 +130,7 @@ impl Load<'_> {
                 let (client, server) = match event {
                     DialEvent::Reply { client, server, .. } => (client, server),
                     DialEvent::Disconnected { reason, .. } => bail!(reason),
-                    DialEvent::Receiving { .. } | DialEvent::Servers(_) | DialEvent::Stamp(_) => continue,
+                    DialEvent::Receiving { .. } | DialEvent::Servers(_) | DialEvent::Store(_) => continue,
                 };
                 let line = client.0 as usize * servers.len()
                     + servers.iter().take_while(|&&id| id != server).count();

@@ -5,10 +5,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use deputy_net::StoreNews;
+use deputy_packs::Stage;
 use deputy_replica::{Role, Status};
 use tracing::warn;
 
 use crate::capacity::Trimmer;
+use crate::endorsement_file;
 use crate::peers::PeerFrame;
 use crate::settings::Settings;
 use crate::shared::Shared;
@@ -18,13 +21,15 @@ const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// This has a thread to itself, since a disk may hang. So it also saves the roster and the stamp, which may have to wait for room.
 pub(crate) fn measure(shared: &Shared, data: &Path) {
-    let mut was_saved = true;
+    let (mut was_saved, mut saved_stage) = (true, Stage::Open);
     while !shared.is_stopping() {
         thread::sleep(MEASURING_INTERVAL);
         shared.capacity.reserve(data);
         shared.capacity.measure(data);
         let stamped = shared.marks.stamps().save(data).context("cannot save the store's stamp");
-        let outcome = shared.membership.save().and(stamped);
+        let staged = endorsement_file::save(data, shared.store.endorsement_stage(), &mut saved_stage)
+            .context("cannot save that the old shared packs are signed");
+        let outcome = shared.membership.save().and(stamped).and(staged);
         if let (true, Err(error)) = (std::mem::replace(&mut was_saved, outcome.is_ok()), outcome) {
             warn!("{error:#}; it is in use, and will be saved when it can be");
         }
@@ -35,7 +40,7 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
 pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let mut trimmer = Trimmer::new(settings.release_free_memory);
     let (stamps, mut has_spread_roster) = (shared.marks.stamps(), false);
-    let mut gives_way = false;
+    let (mut gives_way, mut has_told_clients) = (false, false);
     while !shared.is_stopping() {
         // Only a leader relays packs, so one that alone lacks the store makes way once a recall waits for an upload.
         let must_give_way = stamps.is_left_behind() && (gives_way || shared.store.is_being_tested());
@@ -52,6 +57,15 @@ pub(crate) fn report(shared: &Shared, settings: &Settings) {
         let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
         if let Some(stamp) = stamps.for_peers() {
             shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Stamp(stamp))).collect());
+        }
+        if shared.store.endorsement_stage() == Stage::Required {
+            if !std::mem::replace(&mut has_told_clients, true) {
+                shared.mailboxes.announce_news(StoreNews::Endorsed);
+            }
+            // A disk that has missed a restore would stop the others from endorsing.
+            if stamps.is_disk_vetted() && !stamps.has_gone_back() {
+                shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Endorsed)).collect());
+            }
         }
         let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
         shared.capacity.on_report(shared.id, report);

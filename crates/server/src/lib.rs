@@ -24,6 +24,7 @@ mod collection;
 pub mod command;
 mod comparison;
 mod counters;
+mod endorsement_file;
 mod mailboxes;
 mod marks;
 mod membership;

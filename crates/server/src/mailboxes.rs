@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use deputy_net::{Link, Roster};
-use deputy_proto::{Principal, Reply, ShardId, Stamp};
+use deputy_net::{Link, Roster, StoreNews};
+use deputy_proto::{Principal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::Poll;
 
@@ -63,8 +63,8 @@ impl Mailboxes {
         self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Roster(roster.clone())]));
     }
 
-    pub(crate) fn announce_stamp(&self, stamp: Stamp) {
-        self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Stamp(stamp)]));
+    pub(crate) fn announce_news(&self, news: StoreNews) {
+        self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Store(news)]));
     }
 
     pub(crate) fn on_room(&self, shard: ShardId) {

@@ -201,6 +201,7 @@ impl Marks {
         let _no_write = self.stored.lock().unwrap();
         // The next reading is then followed by a write, which makes a new stamp.
         if self.write_failure.note(self.stamps.check()).is_err() {
+            self.store.renew_endorsements();
             self.stamps.accept();
         }
     }
@@ -311,8 +312,9 @@ impl Marks {
         let mut stored = self.stored.lock().unwrap();
         let mut new = stored.clone();
         change(&mut new);
+        let write = || self.writer.lock().unwrap().write(encode(&new).into());
         let written =
-            self.stamps.check().and_then(|()| self.writer.lock().unwrap().write(encode(&new).into()));
+            self.stamps.check().and_then(|()| write().inspect_err(|_| self.stamps.on_failed_write()));
         self.stamps.on_written(self.write_failure.note(written)?);
         *stored = new;
         Ok(())

@@ -80,6 +80,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
+        PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::LookFor { token } => {
             let peers = shared.peers.clone();

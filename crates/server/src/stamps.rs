@@ -52,8 +52,9 @@ struct State {
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
     of_peers: BTreeMap<ServerId, (Instant, Stamp)>,
-    /// How many new ones each has had since the last check that passed.
+    /// How many new ones each has had since the last check that passed, or since this server's writes began to fail.
     ahead: BTreeMap<ServerId, u32>,
+    has_failed_to_write: bool,
     /// Those of peers that can't reach the store: to be looked for, and found.
     claimed: BTreeMap<ServerId, Stamp>,
     confirmed: BTreeMap<ServerId, Stamp>,
@@ -146,12 +147,22 @@ impl Stamps {
         if state.has_written {
             self.announce(proof.or(state.own), &mut state);
         }
-        proof.map_or(Ok(()), |_| Err(self.store.gone_back())).inspect(|()| state.ahead.clear())
+        if proof.is_none() && !state.has_failed_to_write {
+            state.ahead.clear();
+        }
+        proof.map_or(Ok(()), |_| Err(self.store.gone_back()))
+    }
+
+    pub(crate) fn on_failed_write(&self) {
+        self.state.lock().unwrap().has_failed_to_write = true;
     }
 
     pub(crate) fn on_written(&self, stamp: Stamp) {
         let mut state = self.state.lock().unwrap();
         (state.own, state.has_written) = (Some(stamp), true);
+        if std::mem::take(&mut state.has_failed_to_write) {
+            state.ahead.clear();
+        }
         self.store.expect_stamp(state.own);
         self.announce(state.own, &mut state);
     }
@@ -181,7 +192,7 @@ impl Stamps {
         }
     }
 
-    /// Whether a peer keeps writing to the store, while this server can't read it.
+    /// Whether a peer keeps writing to the store, while this server can't read it or write to it.
     pub(crate) fn is_left_behind(&self) -> bool {
         self.state.lock().unwrap().ahead.values().any(|&count| count >= MARKS_AHEAD)
     }

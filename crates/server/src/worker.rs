@@ -11,9 +11,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{LinkError, Roster, RouteWatch, Scratch, Sighting, TickSchedule, ToClient, Traffic};
-use deputy_packs::TokenFinder;
-use deputy_proto::{Refusal, Reply, ShardId, Stamp};
+use deputy_net::{
+    LinkError, Roster, RouteWatch, Scratch, Sighting, StoreNews, TickSchedule, ToClient, Traffic,
+};
+use deputy_packs::{Stage, TokenFinder};
+use deputy_proto::{Refusal, Reply, ShardId};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 use mio::{Events, Poll, Token};
@@ -135,9 +137,12 @@ impl Worker {
                 ));
                 self.list_to_read(slot);
                 self.announce(slot);
-                if let Some(stamp) = self.shared.marks.stamps().for_clients() {
-                    self.announce_stamp(slot, stamp);
-                }
+                let news = [
+                    self.shared.marks.stamps().for_clients().map(StoreNews::Stamp),
+                    (self.shared.store.endorsement_stage() != Stage::Open).then_some(StoreNews::Endorsed),
+                    self.shared.store.is_doubted().then_some(StoreNews::Doubted),
+                ];
+                news.into_iter().flatten().for_each(|news| self.tell(slot, news));
             }
             Mail::Reply { conn, shard, reply } => match (self.find(conn), reply) {
                 (Some(slot), Reply::Refused(refusal)) => self.refuse(slot, shard, refusal),
@@ -151,9 +156,7 @@ impl Worker {
                 (None, _) => {}
             },
             Mail::Room(shard) => self.feeds[usize::from(shard.0)].is_owed_a_turn = true,
-            Mail::Stamp(stamp) => {
-                (0..self.connections.capacity()).for_each(|slot| self.announce_stamp(slot, stamp))
-            }
+            Mail::Store(news) => (0..self.connections.capacity()).for_each(|slot| self.tell(slot, news)),
             Mail::Roster(roster) => {
                 self.roster = roster;
                 (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
@@ -187,9 +190,9 @@ impl Worker {
         }
     }
 
-    fn announce_stamp(&mut self, slot: usize, stamp: Stamp) {
+    fn tell(&mut self, slot: usize, news: StoreNews) {
         if self.connections.contains(slot) {
-            self.send(slot, &ToClient::Stamp(stamp));
+            self.send(slot, &ToClient::Store(news));
         }
     }
 

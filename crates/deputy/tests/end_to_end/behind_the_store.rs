@@ -9,12 +9,12 @@ use std::sync::mpsc::channel;
 use std::thread;
 use std::time::Duration;
 
-use deputy_local::Node::{Mount, Server};
+use deputy_local::Node::{self, Mount, Server};
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually};
+use crate::harness::{Cover, DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, succeed};
 use crate::kernel::is_waiting;
 use crate::loss::without_store;
 use crate::open_files::Mapping;
@@ -200,25 +200,32 @@ fn a_page_that_a_program_waits_for_holds_up_no_stat() {
     assert!(was_in_time, "known issue: a stat waits behind a read");
 }
 
-#[test]
-fn a_leader_that_has_lost_the_store_along_with_a_writer_makes_way_for_one_that_can_relay() {
-    let cluster = TestCluster::up_uploading_all(
-        "--mounts 2 --shards 1 --recall-timeout 60s --store-lease 1h --no-start",
-    );
+/// Starts a cluster in which these `nodes` reach the store through a mount of their own, which is returned.
+fn with_a_route_for(nodes: &[Node], options: &str) -> (TestCluster, Cover) {
+    let cluster = TestCluster::up_uploading_all(&format!(
+        "--shards 1 --recall-timeout 60s --store-lease 1h --no-start {options}"
+    ));
     let root = cluster.layout.root();
     bash(
         root,
         "mkdir -p nodes/store; ln -s ../credentials nodes; mount --bind --make-private store nodes/store",
     );
     let route = Cover(root.join("nodes/store"));
-    for node in [Server(0), Mount(1)] {
+    for &node in nodes {
         cluster.description().save(&cluster.layout.own_cluster_file(node)).unwrap();
     }
     cluster.revive();
+    (cluster, route)
+}
+
+/// Server 0 and mount 1 get the directory that `cut` puts over their store.
+fn assert_the_leader_makes_way(cut: impl FnOnce(&Path) -> Cover) {
+    let (cluster, route) = with_a_route_for(&[Server(0), Mount(1)], "--mounts 2");
+    let root = cluster.layout.root();
     let is_led_by_0 = || cluster.status()["shards"][0]["leader"] == 0;
     bash(root, "mkdir mnt0/{a,b}; sync -f mnt0");
     eventually("server 0 leads", is_led_by_0);
-    let cut = Cover::new(route.0.clone(), "ro");
+    let cut = cut(&route.0);
     bash(root, "echo data >mnt1/a/f");
     let file = cluster.mount(0).join("a/f");
     let reader = thread::spawn(|| fs::read_to_string(file));
@@ -230,4 +237,39 @@ fn a_leader_that_has_lost_the_store_along_with_a_writer_makes_way_for_one_that_c
     assert!(cluster.metric(Mount(1), "deputy_mount_store_retries_total") > 0.0);
     drop(cut);
     eventually("server 0 leads again", is_led_by_0);
+}
+
+#[test]
+fn a_leader_that_has_lost_the_store_along_with_a_writer_makes_way_for_one_that_can_relay() {
+    assert_the_leader_makes_way(|store| Cover::new(store.to_owned(), "ro"));
+}
+
+#[test]
+fn a_leader_that_can_only_read_the_store_makes_way_for_one_that_can_relay() {
+    assert_the_leader_makes_way(|store| {
+        succeed(Command::new("mount").args(["--bind", "-o", "ro"]).args([store, store]));
+        assert!(fs::read_dir(store).unwrap().next().is_some() && fs::create_dir(store.join("new")).is_err());
+        Cover(store.to_owned())
+    });
+}
+
+/// Whether a new job saves a file in ten seconds. It must do so after `heal`.
+pub(crate) fn does_a_new_job_save_before(cluster: &TestCluster, heal: impl FnOnce()) -> bool {
+    let (mut job, (done, ended)) = (Command::new(DEPUTY), channel());
+    job.arg("run").arg(cluster.mount(0)).args(["--", "sh", "-c", "echo saved >new && sync new"]);
+    thread::spawn(move || done.send(job.status().unwrap().success()));
+    let early = ended.recv_timeout(Duration::from_secs(10)).ok();
+    heal();
+    assert!(early.unwrap_or_else(|| ended.recv().unwrap()));
+    early.is_some()
+}
+
+#[test]
+#[should_panic(expected = "known issue: no server can find its token")]
+fn a_new_mount_saves_to_a_directory_that_only_the_servers_have_lost() {
+    let (cluster, route) = with_a_route_for(&[Server(0)], "--mounts 1 --servers 1 --replicas 1");
+    bash(&cluster.mount(0), "echo saved >early; sync -f .");
+    let cut = Cover::new(route.0.clone(), "ro");
+    bash(&cluster.mount(0), "echo saved >old; sync -f .");
+    assert!(does_a_new_job_save_before(&cluster, || drop(cut)), "known issue: no server can find its token");
 }

@@ -7,7 +7,9 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-use deputy_proto::ServerId;
+use deputy_packs::Key;
+use deputy_packs::format::{ChecksumSeed, Layout};
+use deputy_proto::{PackId, ServerId};
 use deputy_replica::{Role, checkpoint};
 use deputy_shard::Shard;
 
@@ -180,6 +182,65 @@ fn collects_its_packs(cluster: TestCluster) {
     succeed(&mut cluster.command("fsck"));
     bash(&cluster.mount(0), "rm -r ./*; sync -f .");
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
+}
+
+fn await_endorsements(cluster: &TestCluster) {
+    let stage = |server| fs::read(cluster.layout.disk(server).join("endorsed")).unwrap_or_default();
+    eventually("every disk knows of the endorsements", || {
+        (0..3).all(|server| stage(server) == b"required\n")
+    });
+}
+
+/// Gives the first shared pack other bytes, with good checksums.
+fn forge_a_shared_pack(cluster: &TestCluster) {
+    let (id, key) = (cluster.description().id.to_string(), Key::first(PackId::shared(1, 0)));
+    let path = cluster.layout.root().join(format!("store/{id}/{key}"));
+    let (seed, layout) =
+        (ChecksumSeed::new(&id, key), Layout::guess(path.metadata().unwrap().len()).unwrap());
+    let bytes = vec![b'!'; layout.content_bytes() as usize];
+    let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut &bytes[..]);
+    fs::write(path, [layout.header(seed), blocks].concat()).unwrap();
+}
+
+#[track_caller]
+fn assert_gives_errors_and_no_forged_byte(mount: &Path) {
+    let read =
+        bash(mount, "cat in-*/tree*/* 2>&1 | grep -ao -e '!!' -e 'Input/output error' | uniq | sort -u || :");
+    assert_eq!(read, "Input/output error\n");
+}
+
+#[test]
+fn no_mount_reads_a_forged_shared_pack_of_format_7_even_if_its_endorsement_is_deleted() {
+    let cluster = recorded("7.tar.xz");
+    start(&cluster);
+    await_endorsements(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(0), &[]);
+    forge_a_shared_pack(&cluster);
+    assert_gives_errors_and_no_forged_byte(&cluster.mount(1));
+
+    cluster.kill(&cluster.layout.started_nodes());
+    bash(cluster.layout.root(), "rm -r store/*/shared/0-* server-0/endorsed");
+    start(&cluster);
+    assert_gives_errors_and_no_forged_byte(&cluster.mount(0));
+    await_endorsements(&cluster);
+}
+
+#[test]
+fn a_copy_of_the_store_from_before_the_upgrade_gives_its_shared_files_once_it_is_accepted() {
+    let cluster = recorded("6.tar.xz");
+    bash(cluster.layout.root(), "cp -a store backup");
+    start(&cluster);
+    await_endorsements(&cluster);
+    crate::backups::await_new_stamps(&cluster);
+    cluster.kill(&[Node::Mount(0), Node::Mount(1)]);
+    bash(cluster.layout.root(), "mv store given-up; mv backup store");
+    crate::backups::await_the_news_that_the_store_has_gone_back(&cluster);
+    crate::backups::accept_the_store(&cluster);
+    let roll = format!("store/{}/{}.tries", cluster.description().id, PackId::shared(0, 1 << 61).signed());
+    eventually("it has a roll", || cluster.layout.root().join(&roll).exists());
+    await_endorsements(&cluster);
+    start(&cluster);
+    bash(&cluster.mount(0), "for tree in in-*/tree*; do cat $tree/* >/dev/null; done");
 }
 
 /// An empty cluster, one of whose disks has been given a recorded checkpoint. That names no cluster, and is ahead of every log.

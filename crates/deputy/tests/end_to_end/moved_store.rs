@@ -138,26 +138,36 @@ fn a_server_below_an_overlay_has_nothing_saved_into_that_and_status_names_it() {
     cluster.kill(&[Mount(1)]);
 }
 
+/// Runs `steps` on a cluster whose store is one overlay for all, once it has saved a file there.
+fn in_one_overlay(options: &str, steps: impl FnOnce(&TestCluster)) {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    let _changes = Cover::new(root.join("changes"), "rw");
+    bash(root, "mkdir changes/{lower,upper,work}");
+    let _overlay = Cover::of_type("overlay", root.join("store"), &layers(root, "changes/lower"));
+    succeed(cluster.up_command().args(format!("--mounts 2 --shards 1 {options}").split(' ')));
+    bash(root, "head -c 1M /dev/urandom >data; cp data mnt0/f; sync mnt0/f; cmp data mnt1/f");
+    steps(&cluster);
+}
+
 #[test]
 fn a_cluster_that_lives_in_one_overlay_saves_there() {
-    for servers in ["1", "3"] {
-        let cluster = TestCluster::empty();
-        let root = cluster.layout.root();
-        let _changes = Cover::new(root.join("changes"), "rw");
-        bash(root, "mkdir changes/{lower,upper,work}");
-        let _overlay = Cover::of_type("overlay", root.join("store"), &layers(root, "changes/lower"));
-        succeed(cluster.up_command().args([
-            "--mounts",
-            "2",
-            "--shards",
-            "1",
-            "--servers",
-            servers,
-            "--replicas",
-            servers,
-        ]));
-        bash(root, "head -c 1M /dev/urandom >data; cp data mnt0/f; sync mnt0/f; cmp data mnt1/f");
+    for servers in [1, 3] {
+        in_one_overlay(&format!("--servers {servers} --replicas {servers}"), |_| ());
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it has nobody to find its token")]
+fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_takes_new_uploads() {
+    in_one_overlay(&format!("--replicas 1 --small-write-bytes 0 {NO_TIMEOUTS}"), |cluster| {
+        assert_eq!(cluster.status()["shards"][0]["leader"], 0);
+        cluster.kill(&cluster.servers());
+        cluster.start(Server(0), crate::backups::server(cluster, 0, "cluster.toml", "server-"));
+        bash(&cluster.mount(0), "touch empty; sync -f .");
+        let has_saved = crate::behind_the_store::does_a_new_job_save_before(cluster, || cluster.revive());
+        assert!(has_saved, "known issue: it has nobody to find its token");
+    });
 }
 
 #[test]

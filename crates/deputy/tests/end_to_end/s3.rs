@@ -1,14 +1,18 @@
 //! The job with its contents in a real S3 service.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use deputy_check::Disk;
 use deputy_garage::{ACCESS_KEY_ID, BUCKET, Garage, REGION, SECRET_ACCESS_KEY};
 use deputy_local::Node;
+use deputy_net::{StoreNews, ToClient, ToServer};
 use deputy_packs::Store;
+use deputy_proto::{Request, ServerId, ShardId};
 
 use crate::harness::{DEPUTY, TestCluster, eventually, fail, succeed, syncfs};
 use crate::jobs::{Job, job_arguments};
@@ -229,4 +233,59 @@ fn saves_through_a_server(its_store: fn(TcpListener)) {
     assert!(fs::read(theirs).unwrap() == bytes);
     syncfs(&cluster.mount(1)).unwrap();
     succeed(&mut cluster.command("fsck"));
+}
+
+/// It takes nothing beyond that from the `stream`.
+fn read_line(stream: &TcpStream) -> String {
+    let mut line = String::new();
+    _ = BufReader::with_capacity(1, stream).read_line(&mut line);
+    line
+}
+
+/// Passes all on to `service`, but for the first look for the marker. Each request gets a connection of its own, so that all are seen.
+fn gateway_that_misses_the_marker_once(service: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, mut has_missed) = (listener.local_addr().unwrap(), false);
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let line = read_line(&near);
+            if line.contains("/deputy-store") && !std::mem::replace(&mut has_missed, true) {
+                while read_line(&near).len() > 2 {}
+                _ = near
+                    .write_all(b"HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+            } else if let Ok(mut far) = TcpStream::connect(service.trim_start_matches("http://")) {
+                _ = far.write_all(format!("{line}connection: close\r\n").as_bytes());
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                    thread::spawn(move || {
+                        (io::copy(&mut from, &mut to).ok(), to.shutdown(Shutdown::Both).ok())
+                    });
+                }
+            }
+        }
+    });
+    format!("http://{address}")
+}
+
+#[test]
+fn a_server_that_has_met_another_bucket_warns_a_client_ahead_of_its_first_reply() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 0 --shards 1 --servers 1 --replicas 1");
+    let is_warned = || {
+        let mut link = crate::servers::connect(&cluster.description(), ServerId(0));
+        link.send(&ToServer { shard: ShardId(0), request: Request::Ping }).unwrap();
+        let all = std::iter::repeat_with(|| link.receive(1024, Duration::from_secs(60)).unwrap());
+        all.take_while(|it| !matches!(it, ToClient::Reply(..)))
+            .any(|it| it == ToClient::Store(StoreNews::Doubted))
+    };
+    assert!(!is_warned());
+    cluster.kill(&[Node::Server(0)]);
+    // `status` looks for the marker too, and so must not go through the gateway.
+    let gateway = gateway_that_misses_the_marker_once(garage.endpoint());
+    let text =
+        fs::read_to_string(cluster.layout.cluster_file()).unwrap().replace(&garage.endpoint(), &gateway);
+    fs::write(cluster.layout.root().join("gated.toml"), text).unwrap();
+    cluster.start(Node::Server(0), crate::backups::server(&cluster, 0, "gated.toml", "server-"));
+    eventually("it serves", || cluster.status()["shards"][0]["leader"] == 0);
+    assert!(is_warned());
 }

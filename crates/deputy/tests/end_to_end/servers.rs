@@ -33,7 +33,7 @@ fn under_load(cluster: &TestCluster, trouble: impl FnOnce() + Send) {
     trees.iter().for_each(|tree| tree.check_in(&cluster.mount(1)));
 }
 
-fn connect(cluster: &Cluster, server: ServerId) -> BlockingLink {
+pub(crate) fn connect(cluster: &Cluster, server: ServerId) -> BlockingLink {
     let credentials = Credentials::load(&cluster.client_credentials(), cluster.identity()).unwrap();
     let address = cluster.server(server).unwrap().address.to_string();
     BlockingLink::dial(&credentials, server, &address, Purpose::Sessions, PATIENCE).unwrap()

@@ -3,15 +3,18 @@
 use std::fs;
 use std::sync::mpsc::channel;
 
-use deputy_net::{Authority, Role};
-use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_packs::{Depth, Fault, Key, MarksWriter, ReadError, Sharer, Store, Sweeper};
+use deputy_net::{Authority, Role, StoreNews};
+use deputy_packs::format::{ChecksumSeed, Damage, Layout};
+use deputy_packs::{Depth, Fault, Key, MarksWriter, Packs, ReadError, Sharer, Stage, Store, Sweeper};
 use deputy_proto::{Chunk, ChunkHash, Extent, PackId, Retired, ServerId, ShardId};
 
 use crate::sharing::chunk;
 use crate::site::{SERVER, Shard, Site, pack, wait};
 
-crate::on_each_store!(scrubbing_finds_bytes_that_do_not_have_their_hash);
+crate::on_each_store!(
+    scrubbing_finds_bytes_that_do_not_have_their_hash,
+    a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7
+);
 
 /// The list of two chunks, and their ten bytes each.
 const LEN: usize = 4 + 2 * 36 + 20;
@@ -33,7 +36,18 @@ fn share(store: Store, to: PackId, offset: u32) -> Vec<Chunk> {
 
 /// Whether a client gets the true bytes.
 fn read(site: &Site, pack: PackId, chunk: Chunk) -> Result<bool, ReadError> {
-    let ((done, bytes), client) = (channel(), site.client());
+    read_through(&site.client(), pack, chunk)
+}
+
+/// The same of the pack of format 7, for a client that has heard that it is endorsed.
+fn read_endorsed(site: &Site, chunk: Chunk) -> Result<bool, ReadError> {
+    let client = site.client();
+    client.hear(StoreNews::Endorsed);
+    read_through(&client, of_format_7(), chunk)
+}
+
+fn read_through(client: &Packs, pack: PackId, chunk: Chunk) -> Result<bool, ReadError> {
+    let (done, bytes) = channel();
     client.read(pack, chunk.offset, chunk.len, move |bytes| done.send(bytes).unwrap());
     wait(bytes).map(|bytes| ChunkHash::of([&bytes[..]]) == chunk.hash)
 }
@@ -42,6 +56,11 @@ fn read(site: &Site, pack: PackId, chunk: Chunk) -> Result<bool, ReadError> {
 fn share_and_change(site: &Site, to: PackId) -> Vec<Chunk> {
     site.write(pack(1), 100);
     let list = share(site.store(), to, 10);
+    change(site, to, &list);
+    list
+}
+
+fn change(site: &Site, to: PackId, list: &[Chunk]) {
     assert_eq!(read(site, to, list[1]), Ok(true));
     site.tamper(to, |object| {
         let seed = ChecksumSeed::new(&site.cluster.id.to_string(), Key::first(to));
@@ -51,7 +70,35 @@ fn share_and_change(site: &Site, to: PackId) -> Vec<Chunk> {
         slot[list[1].offset as usize] ^= 1;
         object.extend(encode(&slot));
     });
-    list
+}
+
+/// Has a server with this `store` do all that it does for the packs of format 7.
+fn endorse(store: &Store) {
+    let mut sweeper = Sweeper::new(store.clone(), ShardId(0), 1);
+    sweeper.sweep(&mut Shard::new(1, &[])).unwrap();
+    assert_eq!((sweeper.endorse(), store.endorsement_stage()), (Ok(false), Stage::Required));
+}
+
+/// Returns the pack's list, and the store of the server that has endorsed it.
+fn share_and_endorse(site: &Site) -> (Vec<Chunk>, Store) {
+    site.write(pack(1), 100);
+    let (list, store) = (share(site.store(), of_format_7(), 10), site.store());
+    endorse(&store);
+    (list, store)
+}
+
+fn roll() -> PackId {
+    PackId::shared(0, 1 << 61).signed()
+}
+
+fn endorsement() -> PackId {
+    PackId::shared(0, 1 << 61 | 1 << 29).signed()
+}
+
+fn drop_all_tries(site: &Site, pack: PackId) {
+    let tries = site.tries(pack);
+    assert!(!tries.is_empty());
+    tries.iter().for_each(|name| site.drop_object(name));
 }
 
 /// The store, as it is opened by those who have its keys and are none of this cluster's servers.
@@ -68,12 +115,65 @@ fn a_reader_gets_no_bytes_that_another_client_has_put_into_a_shared_pack() {
     assert_eq!(read(&site, shared(), list[1]), Err(ReadError::Damaged));
 }
 
+fn a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7(site: Site) {
+    let (list, store) = share_and_endorse(&site);
+    assert_eq!(read_endorsed(&site, list[1]), Ok(true));
+    change(&site, of_format_7(), &list);
+    assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
+    for object in [endorsement(), roll()] {
+        drop_all_tries(&site, object);
+        endorse(&store);
+        assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: nobody has signed it")]
-fn a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7() {
+fn an_endorsement_that_anybody_but_a_server_has_signed_counts_for_nothing() {
     let site = Site::directory();
-    let list = share_and_change(&site, of_format_7());
-    assert!(read(&site, of_format_7(), list[1]) != Ok(false), "known issue: nobody has signed it");
+    let (list, _) = share_and_endorse(&site);
+    site.drop_object(&site.name(of_format_7()));
+    share(site.store(), of_format_7(), 11);
+    for outsider in outsiders(&site) {
+        [endorsement(), roll()].into_iter().for_each(|object| drop_all_tries(&site, object));
+        endorse(&outsider);
+        assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
+    }
+}
+
+#[test]
+fn a_pack_of_format_7_that_was_missing_or_wrong_at_the_upgrade_can_be_put_back() {
+    for is_missing in [false, true] {
+        let site = Site::directory();
+        let (list, path) = (share_and_change(&site, of_format_7()), site.name(of_format_7()));
+        share(site.store(), PackId::shared(1, 1), 10);
+        is_missing.then(|| site.drop_object(&path));
+        endorse(&site.store());
+        (!is_missing).then(|| site.drop_object(&path));
+        share(site.store(), of_format_7(), 10);
+        assert_eq!(read_endorsed(&site, list[1]), Ok(true));
+    }
+}
+
+#[test]
+fn scrubbing_finds_that_an_endorsement_is_lost_and_an_accepted_copy_of_the_store_gets_it_again() {
+    let site = Site::directory();
+    let (list, store) = share_and_endorse(&site);
+    drop_all_tries(&site, endorsement());
+    let condition = &site.store().scrub([of_format_7()], Depth::Contents).unwrap()[&of_format_7()];
+    assert_eq!(condition.fault(list[1].offset, 10), Some(Fault::Damaged(Damage::Unsigned)));
+    store.renew_endorsements();
+    endorse(&store);
+    assert_eq!(read_endorsed(&site, list[1]), Ok(true));
+}
+
+#[test]
+fn an_endorsement_goes_with_its_pack() {
+    let site = Site::directory();
+    let ((list, store), mut index) = (share_and_endorse(&site), Shard::new(1, &[]));
+    index.retired = Retired::all_before(PackId::shared(2, 0), []);
+    assert_eq!(site.tries(endorsement()).len(), 1);
+    Sweeper::new(store, ShardId(0), 1).sweep(&mut index).unwrap();
+    assert_eq!((site.tries(endorsement()).len(), read_endorsed(&site, list[1])), (0, Err(ReadError::Gone)));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::SystemTime;
 
+use deputy_net::StoreNews;
 use deputy_packs::{Lookers, Packs, TokenFinder};
 use deputy_proto::TokenVerdict;
 
@@ -71,24 +72,38 @@ fn a_token_that_a_mount_has_left_in_a_directory_is_deleted_by_a_later_mount() {
     assert_eq!([old.exists(), recent.exists()], [false, true]);
 }
 
+/// How many proofs a new mount writes for its first upload, after `warn`.
+fn proofs_of_a_first_upload(site: &Site, warn: impl FnOnce(&Packs)) -> u32 {
+    let proofs = Arc::new(AtomicU32::new(0));
+    let count = proofs.clone();
+    let mounts = behind(site, move |request, service| {
+        count.fetch_add((request.starts_with("PUT") && request.contains(".proof")).into(), SeqCst);
+        service()
+    });
+    let writer = Packs::new(mounts, 0);
+    warn(&writer);
+    wait(start_upload(&writer, pack(1), 10));
+    proofs.load(SeqCst)
+}
+
 #[test]
 fn a_new_mount_proves_the_bucket_of_its_uploads_once_it_hears_that_a_server_has_met_another() {
-    let (site, looks, proofs) = (Site::garage(), AtomicU32::new(0), Arc::new(AtomicU32::new(0)));
+    let (site, looks) = (Site::garage(), AtomicU32::new(0));
     let servers = behind(&site, move |_, service| match looks.fetch_add(1, SeqCst) {
         0 => reply("404 Not Found", ""),
         _ => service(),
     });
     assert!(servers.probe().is_err());
-    let count = proofs.clone();
-    let mounts = behind(&site, move |request, service| {
-        count.fetch_add((request.starts_with("PUT") && request.contains(".proof")).into(), SeqCst);
-        service()
+    let proofs = proofs_of_a_first_upload(&site, |writer| {
+        let asked = questions_of(writer);
+        writer.show_a_token();
+        let (token, _) = wait(asked);
+        writer.on_looked_for(token, look_for(&TokenFinder::new(servers), token).unwrap());
     });
-    let writer = Packs::new(mounts, 0);
-    let asked = questions_of(&writer);
-    writer.show_a_token();
-    let (token, _) = wait(asked);
-    writer.on_looked_for(token, look_for(&TokenFinder::new(servers), token).unwrap());
-    wait(start_upload(&writer, pack(1), 10));
-    assert_ne!(proofs.load(SeqCst), 0);
+    assert_ne!(proofs, 0);
+}
+
+#[test]
+fn a_mount_that_is_warned_as_it_connects_proves_its_bucket_before_any_token_is_found() {
+    assert_ne!(proofs_of_a_first_upload(&Site::garage(), |writer| writer.hear(StoreNews::Doubted)), 0);
 }

@@ -3,8 +3,8 @@
 use std::sync::Mutex;
 use std::{io, mem};
 
-use deputy_net::{Link, Roster};
-use deputy_proto::{Principal, Reply, ShardId, Stamp};
+use deputy_net::{Link, Roster, StoreNews};
+use deputy_proto::{Principal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
@@ -27,7 +27,7 @@ pub(crate) enum Mail {
     /// The shard was full, and no longer is.
     Room(ShardId),
     Roster(Roster),
-    Stamp(Stamp),
+    Store(StoreNews),
 }
 
 pub(crate) struct Mailbox {

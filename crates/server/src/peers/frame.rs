@@ -22,6 +22,7 @@ pub(crate) enum PeerFrame {
     Vouch,
     LookFor { token: u64 },
     LookedFor { token: u64, verdict: TokenVerdict },
+    Endorsed,
 }
 
 /// What a server says of its disk. See `vouching.rs`.
@@ -58,6 +59,7 @@ impl PeerFrame {
                 | PeerFrame::Claims(_)
                 | PeerFrame::LookFor { .. }
                 | PeerFrame::LookedFor { .. }
+                | PeerFrame::Endorsed
                 | PeerFrame::Vouch => 0,
             }
     }

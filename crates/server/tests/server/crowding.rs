@@ -209,7 +209,7 @@ fn a_crowd_that_calls_at_once_gets_its_own_replies() {
     eventually("each has saved a batch", || {
         dialer.turn(None).unwrap();
         while let Some(event) = dialer.poll_event() {
-            if let DialEvent::Stamp(_) = event {
+            if let DialEvent::Store(_) = event {
                 continue;
             }
             let DialEvent::Reply { client, reply, .. } = event else { panic!("{event:?}") };

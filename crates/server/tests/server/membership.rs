@@ -86,7 +86,7 @@ fn write(
             heard = time::Instant::now();
             match event {
                 DialEvent::Servers(now) => servers = now,
-                DialEvent::Stamp(_) => {}
+                DialEvent::Store(_) => {}
                 DialEvent::Reply { reply: Reply::Try { server: successor }, .. } => {
                     dialer.send(ClientKey(0), successor, shard, &Request::Ping)
                 }

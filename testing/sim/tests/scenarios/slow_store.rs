@@ -364,6 +364,10 @@ fn a_mount_whose_requests_to_the_store_hang_saves_through_its_leader_though_that
 /// The first client's requests to the store hang, with a backlog of so many `packs`, of which the store takes each from the leader in 0.2 s.
 /// Returns for how long a listing waits, and whether it has every file.
 fn list_behind_a_backlog(packs: usize) -> (Duration, bool) {
+    list_behind_a_backlog_after(packs, |_| ())
+}
+
+fn list_behind_a_backlog_after(packs: usize, fault: impl FnOnce(&mut World)) -> (Duration, bool) {
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.min_shared_bytes = usize::MAX);
     world.set_unanswered_by_store(a, true);
     for number in 0..packs {
@@ -371,6 +375,7 @@ fn list_behind_a_backlog(packs: usize) -> (Duration, bool) {
         world.run_for(secs(4));
     }
     world.script_store([millis(200); 2000]);
+    fault(&mut world);
     let began = world.now();
     let names = ls(&mut world, b, "d");
     (world.now() - began, names.len() == packs + 1)
@@ -390,6 +395,16 @@ fn a_mount_whose_backlog_takes_over_five_seconds_by_any_way_is_not_evicted() {
         panic.downcast_ref::<String>().is_some_and(|it| it.contains("was healthy, and shard 0 evicted it"));
     assert!(!is_evicted, "known issue: the backlog outlasts a reader's wait");
     resume_unwind(panic);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backlog goes at a slow server's pace")]
+fn a_reader_waits_under_five_seconds_for_a_backlog_that_goes_through_a_slow_server() {
+    let slow_down =
+        |world: &mut World| world.servers().into_iter().for_each(|it| world.set_disk_lag(it, millis(200)));
+    let [(short, _), (long, has_all)] = [1, 22].map(|packs| list_behind_a_backlog_after(packs, slow_down));
+    assert!(short < secs(5) && has_all, "{short:?}");
+    assert!(long < secs(5), "known issue: the backlog goes at a slow server's pace");
 }
 
 /// A store may never answer the upload that found it full, and the request takes a minute to time out. Later ones get through.
