@@ -32,6 +32,7 @@ pub(crate) fn without_store<T>(cluster: &TestCluster, body: impl FnOnce() -> T) 
 }
 
 /// Runs `script` in mount `k` while the store is away, and has that mount evicted before the store is back.
+/// A new name needs no store, so it is sure to be lost only if a write has come before it.
 pub(crate) fn lose(cluster: &TestCluster, k: u32, script: &str) {
     without_store(cluster, || {
         bash(&cluster.mount(k), script);
@@ -93,7 +94,7 @@ fn a_job_that_lost_a_part_has_no_way_to_say_that_it_is_done() {
     }
     let tree = || bash(&cluster.mount(1), "find . -printf '%p %m %s\\n' | sort");
     let before = tree();
-    lose(&cluster, 0, "echo 1 >p/sub/part1; echo 1 >shared/part");
+    lose(&cluster, 0, "echo halfway 1<>p/state; echo 1 >p/sub/part1; echo 1 >shared/part");
     let signals = [
         "mkdir p/DONE",
         "echo >p/status/DONE",
@@ -199,13 +200,13 @@ fn a_user_with_silent_connections_does_not_keep_root_from_accepting() {
 
 #[test]
 fn a_loss_outlives_its_mount_until_it_is_accepted() {
-    let cluster = cluster_with("mkdir p q");
+    let cluster = cluster_with("mkdir p q; touch dam");
     let mount = cluster.mount(0);
     let restart = |signal| {
         cluster.signal(&[Node::Mount(0)], signal, Condition::Dead);
         cluster.up_command().output().map(|up| String::from_utf8(up.stderr).unwrap()).unwrap()
     };
-    lose(&cluster, 0, "echo 1 >p/part1");
+    lose(&cluster, 0, "echo 1 1<>dam; echo 1 >p/part1");
     for signal in [Signal::KILL, Signal::TERM, Signal::KILL] {
         let said = restart(signal);
         assert_refused(&mount, "echo >p/DONE");
@@ -295,7 +296,7 @@ impl Drop for Cgroup {
 
 #[test]
 fn the_recipe_for_on_loss_kills_a_job_that_sleeps_through_the_loss_and_then_accepts() {
-    let cluster = cluster_with("mkdir p");
+    let cluster = cluster_with("mkdir p; touch dam");
     let (mount, node, jobs) = (cluster.mount(0), Node::Mount(0), Cgroup::new());
     let agent = cluster.scratch().join("stop-jobs");
     fs::write(&agent, recipe()).unwrap();
@@ -328,7 +329,7 @@ fn the_recipe_for_on_loss_kills_a_job_that_sleeps_through_the_loss_and_then_acce
         // It wakes as soon as the mount takes changes again, and has seen no error.
         let p = mount.join("p").display().to_string();
         let script = format!(
-            "echo 1 >{p}/part1; echo started
+            "echo 1 1<>{p}/../dam; echo 1 >{p}/part1; echo started
              while '{DEPUTY}' loss {p} &>/dev/null; do :; done
              until '{DEPUTY}' loss {p} &>/dev/null; do :; done
              touch {p}/DONE; sync -f {p}"

@@ -60,6 +60,13 @@ impl Job {
 
 const BEFORE: &str = "p/result 4\np/status 8\n";
 
+/// The name of `new_file` needs no store, and comes before its contents. `later_change` comes after them.
+#[track_caller]
+fn assert_only_its_name_may_be_saved(new_file: &str, later_change: &str) {
+    let seen = Job::crash_after(&format!("echo new >{new_file}; {later_change}"));
+    assert_eq!(seen.replace(&format!("{new_file} 0\n"), ""), BEFORE);
+}
+
 #[test]
 fn done_is_not_saved_without_a_result_that_was_moved_in_from_another_shard() {
     assert_eq!(Job::crash_after("echo newer 1<>p/result; touch p/DONE"), BEFORE);
@@ -67,12 +74,12 @@ fn done_is_not_saved_without_a_result_that_was_moved_in_from_another_shard() {
 
 #[test]
 fn a_directory_is_not_renamed_without_an_earlier_file_below_it_on_another_shard() {
-    assert_eq!(Job::crash_after("echo x >p/out/x; mv p final"), BEFORE);
+    assert_only_its_name_may_be_saved("p/out/x", "mv p final");
 }
 
 #[test]
 fn a_file_from_another_shard_is_not_changed_without_the_earlier_files_beside_it() {
-    assert_eq!(Job::crash_after("echo part >p/part; truncate -s 0 p/result"), BEFORE);
+    assert_only_its_name_may_be_saved("p/part", "truncate -s 0 p/result");
 }
 
 #[test]
