@@ -214,6 +214,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A handback passed batches that were sent again](bug-handback-passes-a-repeated-batch.md)
 - [A hang-up ended a mount under `nohup`](bug-hang-up-ends-a-mount-under-nohup.md)
 - [An override just after a restart ended all sessions](bug-hasty-override-ends-sessions.md)
+- [The look for a write lease missed one, and held up every `msync`](bug-held-pages-look-for-leases.md)
 - [A hidden append landed in another mount's hole](bug-hidden-append-lands-in-a-hole.md)
 - [After an override, newly synced files gave EIO (L7)](bug-holes-are-shared-after-an-override.md)
 - [A directory of millions of names has its shard change leader again and again](bug-huge-directory-changes-leaders.md)
@@ -334,6 +335,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A mapping showed old bytes after another mount's `fsync`](bug-purge-gives-up.md)
+- [A server that logs only warnings ends as soon as it has started](bug-quiet-server-ends-at-once.md)
 - [A lookup beside a rename or a `chmod` unmounted what was below](bug-raced-lookup-unmounts.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
@@ -412,13 +414,13 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bug-sync-rests-on-a-lost-shared-pack.md)
 - [L1: a synced rename across shards lost the file](bug-synced-rename-loses-the-file.md)
 - [`syncfs` broke a write lease, and waited 45 s for it](bug-syncfs-breaks-a-lease.md)
-- [The look for a write lease missed one, and held up every `msync`](bug-held-pages-look-for-leases.md)
 - [L10: syncfs confirms mapped stores that it never saw](bug-syncfs-misses-mapped-stores.md)
 - [`syncfs` saved nothing for a process that had entered a job](bug-syncfs-saves-nothing-after-nsenter.md)
 - [`syncfs` succeeded over stores that had not been written back](bug-syncfs-skips-mapped-pages.md)
 - [L9: syncfs succeeds after a whole mount is killed](bug-syncfs-succeeds-after-a-kill.md)
 - [`syncfs` took minutes beside many open files](bug-syncfs-visits-every-open-file.md)
 - [Tests stalled each other's disk](bug-tests-stall-each-others-disk.md)
+- [Tests took a create to be lost with its write](bug-tests-took-a-create-to-be-lost-with-its-write.md)
 - [A thawed server voted without what its stand-in had saved (L12)](bug-thawed-server-votes.md)
 - [The test of sudden distance fails now and then on a starved machine](bug-the-check-fails-on-a-starved-machine.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)

@@ -109,7 +109,8 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
         warn!(%error, "cannot tell the service manager that this server is ready");
     }
 
-    info!(signal = signals.forever().next(), "stopping");
+    let signal = signals.forever().next();
+    info!(signal, "stopping");
     drop(server);
     info!("stopped");
     Ok(())

@@ -34,6 +34,16 @@ fn the_version_names_the_commit() {
 }
 
 #[test]
+fn nodes_that_log_only_errors_serve_until_they_are_stopped() {
+    let cluster = TestCluster::empty();
+    succeed(cluster.up_command().args(["--mounts", "2"]).env("DEPUTY_LOG", "error"));
+    bash(&cluster.mount(0), "echo saved >f; sync -f .");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("f")).unwrap(), "saved\n");
+    assert!(!cluster.log(Node::Server(0)).contains("INFO"));
+    down(&cluster);
+}
+
+#[test]
 fn down_saves_what_is_pending_and_up_brings_it_back_with_the_same_settings() {
     let cluster = TestCluster::up("--servers 5 --shards 3 --mounts 2 --rtt-us 300");
     let description = fs::read(cluster.layout.cluster_file()).unwrap();
