@@ -140,7 +140,7 @@ impl Health {
         if has_store_gone_back {
             let advice = "Mount the right store, and check that server's cluster.toml. If it is from after a restore of all \
                           the others, give it an empty disk. If the newer store is lost, or that server has \
-                          written to a copy: deputy accept-store";
+                          written to a copy, or its log says that its stamps are damaged: deputy accept-store";
             self.report(format!("the store of server {id} has gone back: it is an old copy"), None, advice);
         }
         match twin {

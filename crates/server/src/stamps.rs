@@ -6,21 +6,26 @@
 //!
 //! A server that finds only its own stamp has been writing to a copy. If it has left nothing but marks there, it *disowns* those.
 //!
-//! One that can't reach the store gets no stamp of its own while its disk goes on. So it *borrows* its peers', which its next start looks for.
+//! A disk goes on though its server writes no marks, as when the store is away for it. So it *borrows* every new stamp of a peer until it
+//! has written, or has missed that one in a good store. Its next start looks for those too.
+
+pub(crate) mod files;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use deputy_packs::{Store, StoreError};
-use deputy_proto::{ServerId, Stamp, decode_next, encode, stable_hash};
+use deputy_proto::{ServerId, Stamp};
 use tracing::{error, warn};
 
-const FILE_NAME: &str = "stamp";
+use self::files::Stored;
+
+/// What a disk borrows whose stamps are lost. It may be from any time, and no store has this.
+const UNKNOWN: Stamp = Stamp::Spent(u64::MAX);
+const MAX_BORROWED: usize = 8;
 /// Peers repeat theirs many times within this.
 const PEER_SILENCE: Duration = Duration::from_secs(1);
 /// Each costs a request before every write of marks.
@@ -41,13 +46,12 @@ pub(crate) struct Stamps {
 #[derive(Default)]
 struct State {
     own: Option<Stamp>,
-    borrowed: Option<Stamp>,
-    /// What the disk has.
-    saved: Stored,
-    /// What it had at the start, of its own and borrowed. The second counts only until the store has shown it.
+    borrowed: BTreeMap<ServerId, Stamp>,
+    /// What the disk has, if this process has put that there.
+    saved: Option<Stored>,
+    /// What it had at the start, of its own and borrowed.
     inherited: Option<Stamp>,
-    inherited_loan: Option<Stamp>,
-    is_store_away: bool,
+    inherited_loans: Vec<Stamp>,
     has_written: bool,
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
@@ -56,8 +60,8 @@ struct State {
     ahead: BTreeMap<ServerId, u32>,
     has_failed_to_write: bool,
     /// Those of peers that can't reach the store: to be looked for, and found.
-    claimed: BTreeMap<ServerId, Stamp>,
-    confirmed: BTreeMap<ServerId, Stamp>,
+    claimed: BTreeMap<ServerId, Vec<Stamp>>,
+    confirmed: BTreeMap<ServerId, Vec<Stamp>>,
     for_clients: Option<Stamp>,
     /// Another server has said that the disk is from its history.
     is_vouched_for: bool,
@@ -66,13 +70,17 @@ struct State {
     has_gone_back: bool,
 }
 
-/// This server's own, and one that it has borrowed.
-type Stored = [Option<Stamp>; 2];
-
 impl State {
-    /// The latest that the disk has to show.
-    fn of_disk(&self) -> Option<Stamp> {
-        self.inherited_loan.or(self.own)
+    /// Those that the store must have.
+    fn of_disk(&self) -> Vec<Stamp> {
+        let loans = self.inherited_loans.iter().filter(|_| !self.is_disk_vetted);
+        self.own.iter().chain(loans).copied().collect()
+    }
+
+    fn to_save(&self) -> Stored {
+        let new = self.borrowed.values().filter(|it| !self.inherited_loans.contains(it));
+        let (new, old) = (new.take(MAX_BORROWED / 2), self.inherited_loans.iter());
+        (self.own, new.chain(old).take(MAX_BORROWED).copied().collect())
     }
 }
 
@@ -81,34 +89,24 @@ impl Stamps {
         Stamps { store, tell_clients: Box::new(tell_clients), state: Mutex::default() }
     }
 
-    /// A disk may be blank or damaged, and then only the peers' stamps count.
+    /// After an error, every store has gone back for this disk.
     pub(crate) fn load(&self, disk: &Path) -> io::Result<()> {
-        let bytes = match fs::read(disk.join(FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            bytes => bytes?,
-        };
-        let stored = decode_next::<(Stored, u64)>(&mut &bytes[..]).ok();
-        let (saved @ [stamp, borrowed], _) =
-            stored.filter(|(stamps, sum)| *sum == checksum(*stamps)).ok_or(io::ErrorKind::InvalidData)?;
-        let mut state = self.state.lock().unwrap();
-        (state.own, state.saved, state.inherited) = (stamp, saved, stamp);
-        (state.borrowed, state.inherited_loan) = (borrowed, borrowed);
-        self.store.expect_stamp(stamp);
-        Ok(())
+        let (stored, mut state) = (files::load(disk), self.state.lock().unwrap());
+        (state.own, state.inherited_loans) = stored.as_ref().map_or((None, vec![UNKNOWN]), Clone::clone);
+        state.inherited = state.own;
+        self.store.expect_stamp(state.own);
+        stored.map(drop)
     }
 
-    /// It writes in place, and syncs only a new file: an older stamp is still true.
     pub(crate) fn save(&self, disk: &Path) -> io::Result<()> {
-        let State { own, borrowed, saved, .. } = *self.state.lock().unwrap();
-        let stamps = [own, borrowed];
-        if stamps != saved {
-            let file = File::options().write(true).create(true).truncate(false).open(disk.join(FILE_NAME))?;
-            file.write_all_at(&encode(&(stamps, checksum(stamps))), 0)?;
-            if saved == [None; 2] {
-                file.sync_all().and_then(|()| File::open(disk)?.sync_all())?;
-            }
-            self.state.lock().unwrap().saved = stamps;
+        let mut state = self.state.lock().unwrap();
+        let (stamps, saved) = (state.to_save(), state.saved.take());
+        drop(state);
+        if saved.as_ref() != Some(&stamps) {
+            // The first stamp is synced.
+            files::save(disk, &stamps, saved.is_none_or(|it| it == Stored::default()))?;
         }
+        self.state.lock().unwrap().saved = Some(stamps);
         Ok(())
     }
 
@@ -118,18 +116,15 @@ impl Stamps {
         state.unchecked_since = None;
         let heard = state.of_peers.values().filter(|(at, _)| at.elapsed() < PEER_SILENCE);
         let of_peers = Vec::from_iter(heard.map(|&(_, stamp)| stamp).take(MAX_PEERS_CHECKED));
-        let all = [&of_peers, state.own.as_slice(), state.inherited_loan.as_slice()].concat();
+        let of_disk = state.of_disk();
         drop(state);
-        let (found, has_looked) = (self.store.has_stamps(&all), !all.is_empty());
+        let all = [&of_peers[..], &of_disk].concat();
+        let found = self.store.has_stamps(&all)?;
 
         let mut state = self.state.lock().unwrap();
-        state.is_store_away = found.is_err();
         let missing =
-            Vec::from_iter(all.into_iter().zip(found?).filter(|(_, is_found)| !is_found).map(|it| it.0));
-        let lacks_own = [state.own, state.inherited_loan].iter().flatten().any(|it| missing.contains(it));
-        if !lacks_own && has_looked {
-            (state.borrowed, state.inherited_loan) = (None, None);
-        }
+            Vec::from_iter(all.into_iter().zip(found).filter(|(_, is_found)| !is_found).map(|it| it.0));
+        let lacks_own = of_disk.iter().any(|it| missing.contains(it));
         let proof = missing.last().copied().filter(|_| lacks_own || 2 * missing.len() > of_peers.len());
         if proof.is_some() && !state.has_gone_back {
             error!("the object store has gone back, and counts as away; `deputy status` says what to do");
@@ -140,6 +135,10 @@ impl Stamps {
             && !self.store.has_stored_contents()
         {
             state.own = state.inherited;
+            state.borrowed.retain(|_, it| missing.contains(it));
+        }
+        if proof.is_none() {
+            state.borrowed.retain(|_, it| !missing.contains(it));
         }
         state.has_gone_back = proof.is_some();
         state.is_disk_vetted |= !lacks_own;
@@ -163,6 +162,7 @@ impl Stamps {
         if std::mem::take(&mut state.has_failed_to_write) {
             state.ahead.clear();
         }
+        (state.borrowed, state.inherited_loans) = Default::default();
         self.store.expect_stamp(state.own);
         self.announce(state.own, &mut state);
     }
@@ -183,10 +183,8 @@ impl Stamps {
 
     pub(crate) fn on_peers(&self, peer: ServerId, stamp: Stamp) {
         let mut state = self.state.lock().unwrap();
-        if state.is_store_away {
-            state.borrowed = Some(stamp);
-        }
         if state.of_peers.insert(peer, (Instant::now(), stamp)).is_none_or(|(_, old)| old != stamp) {
+            state.borrowed.insert(peer, stamp);
             state.unchecked_since.get_or_insert_with(Instant::now);
             *state.ahead.entry(peer).or_default() += 1;
         }
@@ -197,32 +195,27 @@ impl Stamps {
         self.state.lock().unwrap().ahead.values().any(|&count| count >= MARKS_AHEAD)
     }
 
-    /// Whether the store has been seen to have that stamp. Otherwise it will be looked for.
-    pub(crate) fn on_claimed(&self, peer: ServerId, stamp: Stamp) -> bool {
+    /// Whether the store has been seen to have those stamps. Otherwise they will be looked for.
+    pub(crate) fn on_claimed(&self, peer: ServerId, stamps: &[Stamp]) -> bool {
         let mut state = self.state.lock().unwrap();
-        let is_confirmed = state.confirmed.get(&peer) == Some(&stamp);
-        if !is_confirmed {
-            state.claimed.insert(peer, stamp);
+        let is_confirmed = stamps.is_empty() || state.confirmed.get(&peer).is_some_and(|it| it == stamps);
+        if !is_confirmed && stamps.len() <= MAX_BORROWED + 1 {
+            state.claimed.insert(peer, stamps.to_vec());
         }
         is_confirmed
     }
 
-    /// It blocks if there are any. A peer goes on claiming one that is not found.
+    /// It blocks if there are any. A peer goes on claiming those that are not found.
     pub(crate) fn look_for_claimed(&self) {
-        let claimed = std::mem::take(&mut self.state.lock().unwrap().claimed);
-        if !claimed.is_empty()
-            && let Ok(found) = self.store.has_stamps(&Vec::from_iter(claimed.values().copied()))
-        {
-            let confirmed =
-                claimed.into_iter().zip(found).filter_map(|(it, is_found)| is_found.then_some(it));
-            self.state.lock().unwrap().confirmed.extend(confirmed);
-        }
+        let mut claimed = std::mem::take(&mut self.state.lock().unwrap().claimed);
+        claimed.retain(|_, stamps| self.store.has_stamps(stamps).is_ok_and(|found| !found.contains(&false)));
+        self.state.lock().unwrap().confirmed.extend(claimed);
     }
 
-    /// The disk's stamp, while the store has said nothing of it.
-    pub(crate) fn unchecked(&self) -> Option<Stamp> {
+    /// The disk's stamps, while the store has said nothing of them.
+    pub(crate) fn unchecked(&self) -> Vec<Stamp> {
         let state = self.state.lock().unwrap();
-        state.of_disk().filter(|_| !state.is_disk_vetted && !state.has_gone_back)
+        if state.is_disk_vetted || state.has_gone_back { Vec::new() } else { state.of_disk() }
     }
 
     pub(crate) fn is_check_due(&self) -> bool {
@@ -234,7 +227,7 @@ impl Stamps {
         let mut state = self.state.lock().unwrap();
         if state.has_gone_back {
             warn!("an operator has accepted a store that has gone back");
-            (state.own, state.inherited, state.borrowed, state.inherited_loan) = Default::default();
+            (state.own, state.inherited, state.borrowed, state.inherited_loans) = Default::default();
         }
     }
 
@@ -263,18 +256,14 @@ impl Stamps {
     /// Whether the store or another server has shown that the disk is from this history.
     pub(crate) fn is_disk_known(&self) -> bool {
         let state = self.state.lock().unwrap();
-        state.is_disk_vetted || state.of_disk().is_none() || state.is_vouched_for
+        state.is_disk_vetted || state.of_disk().is_empty() || state.is_vouched_for
     }
 
     /// A disk that is ahead of the store keeps to itself. So does one that can't find out, until another server vouches for it.
     pub(crate) fn may_hear_peers(&self) -> bool {
         let state = self.state.lock().unwrap();
-        state.is_disk_vetted || (state.of_disk().is_none() || state.is_vouched_for) && !state.has_gone_back
+        state.is_disk_vetted || (state.of_disk().is_empty() || state.is_vouched_for) && !state.has_gone_back
     }
-}
-
-fn checksum(stamps: Stored) -> u64 {
-    stable_hash(&encode(&stamps))
 }
 
 #[cfg(test)]
@@ -305,6 +294,7 @@ mod tests {
             stamps.check().map(|()| stamps.on_written(write_marks(&stamps.store, 0))).map(|()| stamps)
         };
         open("right").create().unwrap();
+        std::fs::create_dir(dir.path().join("log")).unwrap();
         run("right").unwrap().save(dir.path()).unwrap();
         assert!(
             Command::new("cp").args(["-a", "right", "copy"]).current_dir(&dir).status().unwrap().success()
@@ -320,6 +310,25 @@ mod tests {
         assert_eq!(astray.check().is_ok(), peers == 0);
         astray.save(dir.path()).unwrap();
         run("right").is_ok()
+    }
+
+    /// It never looks at the store, as if that hung. The last stamp that it hears is from before the backup.
+    #[test]
+    fn a_disk_has_all_its_peers_stamps_without_any_word_from_the_store() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("log")).unwrap();
+        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
+        store.create().unwrap();
+        let (old, lost) = (write_marks(&store, 1), Stamp::Spent(7));
+        let start = || {
+            let stamps = Stamps::new(store.clone(), drop);
+            stamps.load(dir.path()).map(|()| stamps).unwrap()
+        };
+        let stamps = start();
+        stamps.on_peers(ServerId(2), lost);
+        stamps.on_peers(ServerId(1), old);
+        stamps.save(dir.path()).unwrap();
+        assert_eq!(start().check(), Err(store.gone_back()));
     }
 
     #[test]

@@ -55,13 +55,12 @@ fn own_claims(shared: &Shared) -> Option<Claims> {
     let holds_any = all.iter().any(|&(.., holds)| holds);
     let held = all.into_iter().filter(|&(.., holds)| holds == holds_any);
     let shards = held.map(|(shard, claim, _)| (shard, claim)).collect();
-    Some(Claims { shards, unchecked_stamp: shared.marks.stamps().unchecked() })
+    Some(Claims { shards, unchecked_stamps: shared.marks.stamps().unchecked() })
 }
 
 /// Whether this server holds some of those shards, and has been through what is claimed for each.
 fn are_ours(shared: &Shared, peer: ServerId, claims: &Claims) -> bool {
-    let is_stamp_found =
-        || claims.unchecked_stamp.is_none_or(|it| shared.marks.stamps().on_claimed(peer, it));
+    let is_stamp_found = || shared.marks.stamps().on_claimed(peer, &claims.unchecked_stamps);
     let finding = |(&shard, &Claim { term, era, name })| {
         let compare = move |replica: &mut Replica<Shard>| {
             let status = replica.status();

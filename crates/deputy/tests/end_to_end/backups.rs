@@ -8,7 +8,7 @@ use deputy_cluster::Cluster;
 use deputy_local::Node::{Mount, Server};
 use deputy_local::reserve_ports;
 use deputy_packs::Store;
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, Stamp, decode_next};
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, loss, succeed, syncfs};
 use crate::overrides::{admit, start};
@@ -53,13 +53,14 @@ pub(crate) fn await_new_stamps(cluster: &TestCluster) {
             .servers
             .into_iter()
             .map(|it| fs::read(cluster.layout.disk(it.id.0).join("stamp")).ok())
+            .map(|bytes| decode_next::<Option<Stamp>>(&mut &bytes?[..]).ok()?)
     };
     // The first two may have been under way.
     for _ in 0..3 {
         let before = Vec::from_iter(stamps());
         eventually("every stamp has changed", || {
             bash(&cluster.mount(0), "touch prod; sync -f .");
-            stamps().zip(&before).all(|(now, before)| now != *before)
+            stamps().zip(&before).all(|(now, before)| now.is_some() && now != *before)
         });
     }
 }

@@ -29,8 +29,8 @@ pub(crate) enum PeerFrame {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claims {
     pub(crate) shards: BTreeMap<ShardId, Claim>,
-    /// The disk's, unless the server has been able to look for it.
-    pub(crate) unchecked_stamp: Option<Stamp>,
+    /// The disk's, unless the server has been able to look for them.
+    pub(crate) unchecked_stamps: Vec<Stamp>,
 }
 
 /// How far one replica's history has got.

@@ -1,12 +1,14 @@
 //! A disk whose server can't reach the store takes part only if it is from the history that the others have.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use deputy_admin::LeaderCall;
 use deputy_admin::commands::store::{self, AcceptArgs};
 use deputy_cluster::{Cluster, Store};
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, Stamp, decode_next};
 use deputy_replica::{Status, Waiting, era_start};
 use deputy_server::Server;
 
@@ -29,14 +31,20 @@ fn await_all(cluster: &TestCluster) {
     eventually("all take part", || ALL.iter().all(|id| is_well(replica(cluster, *id))).then_some(()));
 }
 
+/// The server's own, and those that it has borrowed.
+fn stamps_on_disk(cluster: &TestCluster, id: ServerId) -> (Option<Stamp>, Vec<Stamp>) {
+    let bytes = fs::read(cluster.settings(id).data.join("stamp")).unwrap_or_default();
+    decode_next(&mut &bytes[..]).unwrap_or_default()
+}
+
 /// Has audits add to the log until every disk has a new stamp.
 fn work(cluster: &TestCluster) {
     await_all(cluster);
-    let stamps = || ALL.map(|id| std::fs::read(cluster.settings(id).data.join("stamp")).ok());
+    let stamps = || ALL.map(|id| stamps_on_disk(cluster, id).0);
     let before = stamps();
     eventually("every stamp has changed", || {
         cluster.admin().audit(false, PATIENCE).unwrap();
-        stamps().iter().zip(&before).all(|(now, before)| now != before).then_some(())
+        stamps().iter().zip(&before).all(|(now, before)| now.is_some() && now != before).then_some(())
     });
 }
 
@@ -215,13 +223,94 @@ fn a_disk_that_caught_up_without_the_store_takes_no_part_after_a_restore_has_mis
     shell(&cluster, "rm -r server-2");
     start_without_the_store(&mut cluster, LAST);
     await_all(&cluster);
-    eventually("it has borrowed a stamp", || {
-        cluster.settings(LAST).data.join("stamp").exists().then_some(())
-    });
+    eventually("it has borrowed a stamp", || stamps_on_disk(&cluster, LAST).1.pop());
     ALL.into_iter().for_each(|id| cluster.stop(id));
 
     shell(&cluster, "rm -r server-[01]; mv backup/* .");
     cluster.description.store = Store::Directory { path: "restored".into() };
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    eventually("it objects to the store", || cluster.status(LAST).has_store_gone_back.then_some(()));
+    assert_the_others_go_on(&mut cluster);
+}
+
+#[test]
+fn a_disk_that_a_restore_missed_takes_no_part_though_its_stamps_are_damaged_or_one_is_missing() {
+    for harm in [
+        "rm stamp",
+        "echo rot >stamp",
+        "rm -f log/stamp",
+        "echo rot >log/stamp",
+        "rm stamp; echo rot >log/stamp",
+        "echo rot | tee stamp >log/stamp",
+    ] {
+        let mut cluster = after_a_restore_from_snapshots_that_missed_a_disk();
+        shell(&cluster, &format!("cd server-2; {harm}"));
+        cluster.restart(LAST);
+        eventually("it objects to the store", || {
+            assert_eq!(replica(&cluster, LAST).leader, None, "it has joined after `{harm}`");
+            cluster.status(LAST).has_store_gone_back.then_some(())
+        });
+        assert_the_others_go_on(&mut cluster);
+    }
+}
+
+#[test]
+fn a_right_disk_mends_one_damaged_stamp_by_itself_and_two_once_the_store_is_accepted() {
+    for servers in [1, 3] {
+        let (mut cluster, id) = (TestCluster::start(servers, 1), ALL[0]);
+        let await_service = |cluster: &TestCluster| {
+            eventually("it takes part", || replica(cluster, id).leader);
+            eventually("it has both stamps", || {
+                let read = |name| fs::read(cluster.settings(id).data.join(name)).ok();
+                cluster.admin().audit(false, PATIENCE).unwrap();
+                stamps_on_disk(cluster, id).0.filter(|_| read("stamp") == read("log/stamp"))
+            });
+        };
+        for harm in ["rm stamp", "echo rot >log/stamp", "echo rot | tee stamp >log/stamp"] {
+            await_service(&cluster);
+            cluster.stop(id);
+            shell(&cluster, &format!("cd server-0; {harm}"));
+            cluster.restart(id);
+        }
+        eventually("it objects to the store", || cluster.status(id).has_store_gone_back.then_some(()));
+        store::accept(AcceptArgs { cluster: cluster.option.clone(), accept_data_loss: true }).unwrap();
+        await_service(&cluster);
+    }
+}
+
+/// It reads the store through a view of it that takes no writes.
+#[test]
+fn a_disk_whose_server_could_only_read_the_store_takes_no_part_after_a_restore_has_missed_it() {
+    struct View(PathBuf);
+    impl Drop for View {
+        fn drop(&mut self) {
+            _ = Command::new("umount").arg("-l").arg(&self.0).status();
+        }
+    }
+
+    let mut cluster = TestCluster::start(3, 1);
+    work_and_stop(&mut cluster);
+    shell(&cluster, "mkdir backup view; cp -a server-[01] backup; until cp -aT store restored; do :; done");
+    let (old_stamp, _) = stamps_on_disk(&cluster, LAST);
+    let view = View(cluster.description.base.join("view"));
+    shell(&cluster, "mount --bind -o ro store view");
+    ALL[..2].iter().for_each(|id| cluster.restart(*id));
+    let description =
+        Cluster { store: Store::Directory { path: "view".into() }, ..cluster.description.clone() };
+    cluster.running.insert(LAST, Server::start(&description, cluster.settings(LAST)).unwrap());
+    await_all(&cluster);
+    let restored = Cluster { store: Store::Directory { path: "restored".into() }, ..description };
+    let old_store = deputy_packs::Store::open(&restored).unwrap();
+    eventually("it has borrowed a stamp of the lost time", || {
+        cluster.admin().audit(false, PATIENCE).unwrap();
+        old_store.has_stamps(&stamps_on_disk(&cluster, LAST).1).unwrap().contains(&false).then_some(())
+    });
+    ALL.into_iter().for_each(|id| cluster.stop(id));
+    assert_eq!(stamps_on_disk(&cluster, LAST).0, old_stamp);
+    drop(view);
+
+    shell(&cluster, "rm -r server-[01]; mv backup/* .");
+    cluster.description = restored;
     ALL.into_iter().for_each(|id| cluster.restart(id));
     eventually("it objects to the store", || cluster.status(LAST).has_store_gone_back.then_some(()));
     assert_the_others_go_on(&mut cluster);

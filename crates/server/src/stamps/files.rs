@@ -1,0 +1,81 @@
+//! The stamps on a server's disk. Nothing else shows which history that is from, so it has them twice.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use deputy_proto::{Stamp, decode_next, encode, stable_hash};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tracing::warn;
+
+/// The first goes wherever the log does.
+const NAMES: [&str; 2] = ["log/stamp", "stamp"];
+
+/// This server's own, and those that it has borrowed.
+pub(super) type Stored = (Option<Stamp>, Vec<Stamp>);
+
+/// A disk that is blank, or of format 6 or 7, has none. It fails if there is a copy, but no sound one.
+pub(super) fn load(disk: &Path) -> io::Result<Stored> {
+    let mut outcome = Ok(Stored::default());
+    for path in NAMES.map(|name| disk.join(name)) {
+        match fs::read(&path).and_then(|bytes| parse(&bytes).ok_or(io::ErrorKind::InvalidData.into())) {
+            Ok(stored) => return Ok(stored),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => {
+                warn!(?path, %error, "a copy of the stamp is damaged");
+                outcome = Err(error);
+            }
+        }
+    }
+    outcome
+}
+
+/// Earlier builds of format 8 borrowed none.
+fn parse(bytes: &[u8]) -> Option<Stored> {
+    checked(bytes).or_else(|| Some((checked(bytes)?, Vec::new())))
+}
+
+fn checked<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> Option<T> {
+    let (value, sum) = decode_next::<(T, u64)>(&mut bytes).ok()?;
+    (sum == stable_hash(&encode(&value))).then_some(value)
+}
+
+/// Unless it writes them `anew`, it syncs nothing: an older stamp is still true, and all fit in one sector.
+pub(super) fn save(disk: &Path, stored: &Stored, anew: bool) -> io::Result<()> {
+    let bytes = encode(&(stored, stable_hash(&encode(stored))));
+    let write = |name| {
+        let path = disk.join(name);
+        let in_place = || File::options().write(true).open(&path)?.write_all_at(&bytes, 0);
+        // A full disk may have no room for a new file.
+        if anew { replace(&path, &bytes).inspect_err(|_| _ = in_place()) } else { in_place() }
+    };
+    NAMES.map(write).into_iter().collect()
+}
+
+/// A crash leaves the old file or the new one.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let new = path.with_extension("new");
+    let file = File::create(&new)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync_all()?;
+    fs::rename(new, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_files_of_earlier_builds_are_read() {
+        let [own, loan] = [1, 2].map(Stamp::Spent);
+        fn file(value: impl Serialize) -> Vec<u8> {
+            encode(&(&value, stable_hash(&encode(&value))))
+        }
+        assert_eq!(parse(&file(Some(own))), Some((Some(own), vec![])));
+        assert_eq!(parse(&file([Some(own), None])), Some((Some(own), vec![])));
+        assert_eq!(parse(&file([None, Some(loan)])), Some((None, vec![loan])));
+    }
+}
