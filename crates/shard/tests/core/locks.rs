@@ -108,3 +108,27 @@ fn a_holders_word_refuses_the_call_that_it_was_asked_about_and_no_later_one() {
         assert_eq!(has(&rig, |answer| matches!(answer, Answer::Conflict(Some(_)))), call == 0);
     }
 }
+
+/// The holder lets go when `crowd` calls of one mount wait for another byte, and one more for its own. A younger call then asks for that.
+fn is_the_last_waiter_passed_over(crowd: u64) -> bool {
+    let mut rig = Rig::new();
+    let (holder, crowded, younger) = (rig.join(), rig.join(), rig.join());
+    let wait = |rig: &mut Rig, client, call, at| {
+        let lock = Lock { owner: LockOwner { token: call, ..OWNER }, ..lock(Mode::Write, (at, at)) };
+        let Query::Lock(wants) = query(lock, LockPurpose::Poll) else { unreachable!() };
+        let wants = LockQuery { call, ..wants };
+        rig.send(client, Request::Query { id: QueryId(call), query: Query::Lock(wants) });
+    };
+    ask(&mut rig, holder, lock(Mode::Write, (0, 1)), LockPurpose::Try);
+    (0..=crowd).for_each(|call| wait(&mut rig, crowded, call, u64::from(call == crowd)));
+    rig.stream(holder, vec![Record::Unlock { ino: Ino::ROOT, owner: OWNER, first: 1, last: 1 }]);
+    wait(&mut rig, younger, 0, 1);
+    rig.shard.leftovers().locks == 2
+}
+
+#[test]
+#[should_panic(expected = "known issue: a mount has only 1,024 places")]
+fn a_waiter_for_a_lock_keeps_its_place_behind_a_thousand_of_its_mounts() {
+    assert!(!is_the_last_waiter_passed_over(1023));
+    assert!(!is_the_last_waiter_passed_over(1024), "known issue: a mount has only 1,024 places");
+}

@@ -8,6 +8,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use deputy_proto::ShardId;
+use deputy_replica::LogWrite;
 use raft_engine::Engine;
 use tempfile::TempDir;
 
@@ -18,6 +19,7 @@ use crate::disk::error::DiskError;
 use crate::disk::files::drop_from_cache;
 use crate::disk::layout::Queue;
 use crate::disk::log::Log;
+use crate::disk::log::tests::{append, entry};
 use crate::disk::log_files::LogFiles;
 use crate::disk::steps::WATCHER;
 use crate::disk::tmpfs::Tmpfs;
@@ -182,5 +184,68 @@ fn a_purge_gets_past_an_idle_shards_entry_that_has_rotted_once_that_is_trimmed()
             assert!(!path.exists());
         });
         assert_usable(disk.path(), workload);
+    }
+}
+
+/// The idle shard's entries and state are only there.
+#[test]
+fn no_flipped_bit_in_what_a_purge_has_moved_leaves_a_shard_intact_with_less_than_it_had() {
+    let (disk, workload) = disk_after(28);
+    let (disk, image, mut harmed) = (disk.path(), Image::of(disk.path()), 0);
+    for file in files(disk, Queue::Rewrite) {
+        let bytes = fs::read(&file.path).unwrap();
+        for (place, byte) in bytes.iter().enumerate().step_by(13) {
+            image.restore(disk);
+            writable(&file.path).write_all_at(&[byte ^ 1 << (place % 8)], place as u64).unwrap();
+            apart(|| {
+                let log = open(disk).unwrap();
+                for (shard, expected) in workload.confirmed.iter().enumerate() {
+                    let found = load(&log, shard, expected);
+                    assert!(found == *expected || !found.0.is_intact, "byte {place} of {file:?}");
+                    harmed += usize::from(shard == IDLE && found != *expected);
+                }
+            });
+        }
+    }
+    assert!(harmed > 50, "{harmed}");
+}
+
+/// The engine moves those in several batches that count only together, and gives up in the middle.
+#[test]
+fn rot_among_entries_that_are_moved_a_second_time_costs_no_others() {
+    for restarts in [false, true] {
+        let (disk, shard) = (tempfile::tempdir().unwrap(), ShardId(0));
+        let open = || Log::open(disk.path(), File::open(&disk).unwrap(), 7 << 19).unwrap();
+        let write = |log: &Log, writes| log.writer(shard).write(writes).unwrap();
+        let trim = |log: &Log, index| write(log, vec![LogWrite { trim: Some(index), ..LogWrite::default() }]);
+        let assert_has = |log: &Log, first, last| {
+            assert!(log.reader(shard).read(first, last).unwrap() == Vec::from_iter((first..=last).map(entry)))
+        };
+        apart(|| {
+            let mut log = open();
+            (1..=20).for_each(|index| write(&log, append(index)));
+            log.compact().unwrap();
+            let moved = files(disk.path(), Queue::Rewrite);
+            // Each has four entries.
+            let mut full = moved.iter().filter(|it| it.path.metadata().unwrap().len() > 1 << 20);
+            writable(&full.nth(4).unwrap().path).write_all_at(b"rot", 3 << 19).unwrap();
+            trim(&log, 14);
+            for _ in 0..2 {
+                assert!(matches!(log.purge(), Err(DiskError::Rotten(_))));
+                assert_eq!(log.rotten_shards(), [shard]);
+            }
+            assert!(files(disk.path(), Queue::Rewrite).len() > moved.len() + 1, "nothing was moved again");
+            if restarts {
+                drop(log);
+                log = open();
+            }
+            assert_has(&log, 15, 17);
+            assert_has(&log, 19, 20);
+            trim(&log, 18);
+            write(&log, append(21));
+            log.purge().and_then(|()| log.compact()).unwrap();
+        });
+        apart(|| assert_has(&open(), 19, 21));
+        assert!(!disk.path().join("log.damaged").exists());
     }
 }
