@@ -11,7 +11,7 @@ More slots would only have moved the limit, and crowded out the queries for righ
 
 **Test.** `sim: custody::a_waiter_keeps_its_place_though_hundreds…`.
 
-**Cost.** A new value in the protocol, and none in the log. A lock can stay free for 0.5 s if its poller has been killed. A mount has 1,024 places on each shard.
+**Cost.** A new value in the protocol, and none in the log. A lock can stay free for 0.5 s if its poller has been killed. A mount has 1,024 places on each shard, so `shard: locks::a_waiter_for_a_lock_keeps_its_place_…` is expected to fail.
 
 ## That slowed other locks
 

@@ -23,6 +23,9 @@ The rewrite queue is kept only if the damage is in the newest appended file. A p
 Each result must open intact with all that was confirmed, take more work, and open twice more. A failed sync ends the process, and leaves one of the torn states.
 Its first failures were its own: it staged a new file behind one that was not closed, and it could not see the engine's syncs of the directory.
 
+**Rot in the rewrite queue** was tried later, and lost nothing silently (`damage::no_flipped_bit_…` and `rot_among_entries_…`). A move that meets it stops in the middle of batches that count only together, and the old files stay.
+Rot in a footer, or in a file's last batch, sets the log aside. All that was moved must then come from another server, also for the shards that the rot did not touch.
+
 **Cost.** Not measured. A start reads every batch's footer once more. Without reuse each sync also commits the file system's journal, as it always did for a server's first 160 MiB. Reading an entry reads its whole merged batch. A purge syncs every 128 KiB.
 
 **What is left.** Damage to the very last batches, with nothing valid behind, looks like a torn write. The disk then counts as an older copy of itself, which peers and the store's marks cover.

@@ -193,6 +193,17 @@ mod tests {
         }
     }
 
+    /// The original can't reach the store, and so gives no answer.
+    #[test]
+    #[should_panic(expected = "known issue: a clone passes for a reboot")]
+    fn a_clone_that_looks_like_a_reboot_outwaits_the_store_lease_of_its_original() {
+        let (_dir, store) = store();
+        store.add_beacon(ServerId(0), boot(1)).unwrap();
+        let mut clone = Process(Twins::new(store, ServerId(0), boot(2)), Watch::default(), Instant::now());
+        assert_eq!(clone.look_after(Duration::ZERO), (false, Some(Twin::MayRun)));
+        assert!(!clone.look_after(LEASE - PATIENCE).0, "known issue: a clone passes for a reboot");
+    }
+
     #[test]
     fn a_server_whose_disk_is_replaced_in_place_waits_for_nothing_and_renames_its_beacons() {
         let (_dir, store) = store();
