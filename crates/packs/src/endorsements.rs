@@ -27,14 +27,12 @@ impl Objects {
         id: SegmentId,
         mut segment: Segment,
     ) -> Result<Segment, Failure> {
-        let is_required = *self.verdicts.stage.lock() != Stage::Open;
-        let Some(name) = endorsement_of(key.pack).filter(|_| is_required) else { return Ok(segment) };
+        let Some(name) = endorsement_of(key.pack) else { return Ok(segment) };
         let known = self.verdicts.endorsements.lock().get(&name).cloned();
         let hashes = match known {
             Some(known) => known,
-            None => Arc::new(self.find_endorsement(key, name).await?),
+            None => self.fetch_endorsement(key).await?,
         };
-        self.verdicts.endorsements.lock().put(name, hashes.clone());
         for (block, hash) in segment.blocks.iter_mut().zip(hashes.iter().skip(id.blocks().start as usize)) {
             if matches!((&*block, hash), (Block::Intact(bytes), Some(hash)) if ChunkHash::of([&bytes[..]]) != *hash)
             {
@@ -44,7 +42,15 @@ impl Objects {
         Ok(segment)
     }
 
-    /// It is empty if the pack never had one.
+    /// From the store. It is empty if the pack needs none.
+    pub(crate) async fn fetch_endorsement(&self, key: Key) -> Result<Arc<Endorsement>, Failure> {
+        let is_required = *self.verdicts.stage.lock() != Stage::Open;
+        let Some(name) = endorsement_of(key.pack).filter(|_| is_required) else { return Ok(Arc::default()) };
+        let found = Arc::new(self.find_endorsement(key, name).await?);
+        self.verdicts.endorsements.lock().put(name, found.clone());
+        Ok(found)
+    }
+
     async fn find_endorsement(&self, key: Key, name: PackId) -> Result<Endorsement, Failure> {
         // Only a miss between two good probes counts.
         for _ in 0..2 {
@@ -61,7 +67,7 @@ impl Objects {
         Err(pack.map_or(Failure::NotFound, |_| Failure::Damaged(Damage::Unsigned)))
     }
 
-    pub(crate) async fn roll(&self) -> Result<Option<BTreeSet<PackId>>, Failure> {
+    async fn roll(&self) -> Result<Option<BTreeSet<PackId>>, Failure> {
         self.read_posted(ROLL).await
     }
 }
@@ -87,7 +93,7 @@ impl Store {
         }
     }
 
-    /// Requires them, and renews none, if the store has a roll. Blocks.
+    /// Ends a renewal if the store has a roll. Blocks.
     pub(crate) fn look_for_roll(&self) {
         if let Ok(Ok(Some(_))) = self.runtime().block_on(self.objects.in_time(self.objects.roll())) {
             *self.objects.verdicts.stage.lock() = Stage::Required;

@@ -5,7 +5,6 @@ use deputy_proto::{Chunk, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use crate::backend::endorsement_of;
 use crate::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::key::{Key, TryId};
@@ -13,7 +12,7 @@ use crate::sharer::{confirm, list_in};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
 use crate::whole::Contents;
-use crate::{Stage, Store, StoreError, shared};
+use crate::{Store, StoreError, shared};
 
 const CONCURRENT_PACKS: usize = 32;
 
@@ -111,11 +110,6 @@ impl Store {
             Err(Failure::Store(error)) => Err(error),
         };
         self.probe()?;
-        let packs = Vec::from_iter(packs);
-        // No server tells a tool.
-        if self.endorsement_stage() == Stage::Open && packs.iter().any(|&it| endorsement_of(it).is_some()) {
-            self.look_for_roll();
-        }
         self.runtime()
             .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
     }
@@ -135,6 +129,7 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Re
 
 async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readable, Failure> {
     let ((layout, object_bytes), pack) = (fetch::layout(objects, key).await?, key.pack);
+    objects.fetch_endorsement(key).await?;
     let (mut damaged, mut is_readable) = (Vec::new(), true);
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
     if depth != Depth::Headers || object_bytes != layout.object_bytes() {

@@ -158,9 +158,11 @@ fn a_pack_of_format_7_that_was_missing_or_wrong_at_the_upgrade_can_be_put_back()
 fn scrubbing_finds_that_an_endorsement_is_lost_and_an_accepted_copy_of_the_store_gets_it_again() {
     let site = Site::directory();
     let (list, store) = share_and_endorse(&site);
+    let fault =
+        |depth| store.scrub([of_format_7()], depth).unwrap()[&of_format_7()].fault(list[1].offset, 10);
+    assert_eq!(fault(Depth::Contents), None);
     drop_all_tries(&site, endorsement());
-    let condition = &site.store().scrub([of_format_7()], Depth::Contents).unwrap()[&of_format_7()];
-    assert_eq!(condition.fault(list[1].offset, 10), Some(Fault::Damaged(Damage::Unsigned)));
+    assert_eq!([Depth::Headers, Depth::Contents].map(fault), [Some(Fault::Damaged(Damage::Unsigned)); 2]);
     store.renew_endorsements();
     endorse(&store);
     assert_eq!(read_endorsed(&site, list[1]), Ok(true));
