@@ -29,8 +29,10 @@ Readers check from then on. A client could delete all of that, so each server re
 
 `deputy accept-store` has the missing ones written again, since the copy may be from before them. The disks remember that too, until the store has a roll.
 That costs one reading of every old shared pack, 0.8% of their size, and three more requests for a mount's first read of each. A lost endorsement spoils its pack, as a lost header does. None of that was timed.
+Upgrades from both releases were run on Garage, with a reader and a killed leader during the signing. That showed that `fsck` passed a pack whose lost endorsement its server still had in memory, so it now fetches each.
 
-**What is left.** Nothing outside the store has ever held the old packs' hashes, so what is forged before the roll is written is signed too, if its list of hashes was forged with it. A full store puts that moment off.
+**What is left.** By reading, a server that stays frozen through a restore from before the upgrade could tell the others that all is signed. Old shared files then give `EIO` until the guide's steps for a lost endorsement are taken.
+Nothing outside the store has ever held the old packs' hashes, so what is forged before the roll is written is signed too, if its list of hashes was forged with it. A full store puts that moment off.
 Whoever has the store's keys can still delete or spoil objects, add tickets and beacons, which are only names, and replace a private pack. Its certificate lets it overwrite those files anyway.
 
 **Tests.** `packs: forgery::`, `server: marks::marks_that_a_client_has_written_stop_no_shard`, `formats::no_mount_reads_a_forged_shared_pack…` and `formats::a_copy_of_the_store_from_before_the_upgrade…`.

@@ -28,6 +28,7 @@ So they no longer wait, and those that come before a token's verdict are unprove
 It costs a cluster that lives in one container a second server at each one's first pack. Other stores are spared that, since a shard with one replica must serve alone. The test is `a_server_below_an_overlay…`.
 
 **What is left,** by reading. Servers below one overlay find each other's tokens, just as those of a cluster in one container do, and an only server has nobody to ask. A bucket is proved only once.
+A server could refuse an overlay unless its own disk is in it, or `init` had seen one. That was not built: it would stop clusters that were copied into a container, or have their disks in volumes, and those lose nothing while the container lives.
 An overlay may remember that a pack was missing, and its mount then gets `EIO` for that.
 
 **The waits that remain** are shown by `behind_the_store::a_new_mount_saves_to_a_directory…` and `moved_store::a_sole_replica_on_overlayfs…`, which are expected to fail.
