@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
-use deputy_net::{Addresses, BlockingLink, CredentialError, Credentials, LinkError, Purpose};
+use deputy_net::{Addresses, BlockingLink, CredentialError, Credentials, LinkError, Purpose, Roster};
 use deputy_proto::{ServerId, SessionId, ShardId};
 use deputy_shard::SessionStatus;
 use serde::de::DeserializeOwned;
@@ -66,6 +66,21 @@ impl Admin {
         let leader = |shard| Some((shard, statuses.leader(shard)?.0));
         self.leaders = (0..self.shards).map(ShardId).filter_map(leader).collect();
         statuses
+    }
+
+    /// Signs a roster of format 6 or 7, if it has the servers that the operator's `cluster` has. Until then, a server that knows
+    /// none of them does not believe it. Any that gets this passes it on.
+    pub fn sign_old_roster(&mut self, cluster: &Cluster, statuses: &ClusterStatus) {
+        let has_the_same = |roster: &Roster| {
+            roster.addresses.len() == cluster.servers.len()
+                && roster.addresses.keys().all(|&id| cluster.server(id).is_some())
+        };
+        if let Some(roster) = statuses.roster().filter(|it| it.signature.is_empty() && has_the_same(it)) {
+            let call = Call::Adopt(roster.clone().signed(&self.credentials));
+            self.call_each::<()>(&call, |id| {
+                statuses.answers().any(|it| it.id == id && it.roster == *roster)
+            });
+        }
     }
 
     /// Those of the servers that it asks.

@@ -37,6 +37,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let mut admin = Admin::new(&cluster)?.with_timeout(args.timeout);
     let statuses = admin.cluster_status();
+    admin.sign_old_roster(&cluster, &statuses);
     let mut health = Health::assess(&cluster, &statuses);
     let mut failures =
         BTreeMap::from_iter(statuses.answers().filter_map(|it| Some((it.id, it.store_failure.clone()?))));

@@ -254,6 +254,26 @@ fn a_server_that_is_newer_than_the_roster_can_bring_only_one_that_an_operator_ha
 }
 
 #[test]
+fn an_operator_signs_an_old_roster_only_if_it_has_the_servers_of_the_description() {
+    let cluster = TestCluster::start(3, 1);
+    let (mut admin, own) = (cluster.admin().with_timeout(PATIENCE), cluster.description.clone());
+    let old = Roster { generation: 5, ..cluster.status(FIRST).roster };
+    admin.call::<()>(FIRST, &Call::Adopt(old.clone())).unwrap();
+    let statuses = admin.cluster_status();
+    let mut other = own.clone();
+    other.servers[2].id = ServerId(9);
+    admin.sign_old_roster(&other, &statuses);
+    assert_eq!(cluster.status(FIRST).roster, old);
+
+    admin.sign_old_roster(&own, &statuses);
+    for id in own.server_ids() {
+        eventually("it has a signed one", || {
+            cluster.status(id).roster.is_an_operators(&cluster.client).then_some(())
+        });
+    }
+}
+
+#[test]
 fn a_roster_with_a_flipped_bit_is_not_believed() {
     let mut cluster = TestCluster::start(3, 1);
     let file = cluster.settings(FIRST).data.join("roster.json");
