@@ -335,7 +335,7 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
         }
         Waiting::StoreLease => {
             "Bring the object store back; it may be full. If the server's log names an object in marks/ that \
-             can't be read, mend or delete that. Calls wait meanwhile, and lose nothing"
+             can't be read, mend that, or put an empty one in its place. Calls wait meanwhile, and lose nothing"
         }
         Waiting::Election => "Bring the other servers back, or restore the network between them",
         Waiting::Peers { .. } | Waiting::Voter { .. } => {

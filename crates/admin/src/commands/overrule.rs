@@ -73,6 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match asked.plan(&survey) {
             Err(Refusal::NotWaiting) => continue,
             Err(refusal) => refusals.push(format!("Shard {shard}: {refusal}")),
+            Ok(Choice { from, .. }) if statuses.answers().any(|it| it.id == from && it.has_store_gone_back) => {
+                refusals.push(format!(
+                    "Shard {shard}: the store lacks what server {from} has seen there, so its disk may have missed a \
+                     restore. See `deputy status`, or choose another copy with --from"
+                ))
+            }
             Ok(_) => waiting.push(shard),
         }
         describe(shard, &survey);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use deputy_admin::LeaderCall;
+use deputy_admin::commands::overrule;
 use deputy_admin::commands::store::{self, AcceptArgs};
 use deputy_cluster::{Cluster, Store};
 use deputy_proto::{ServerId, Stamp, decode_next};
@@ -145,6 +146,22 @@ fn accepting_the_store_lets_in_no_disk_from_a_lost_time_while_the_others_wait_fo
 #[test]
 fn accepting_the_store_lets_in_no_disk_that_a_restore_from_snapshots_missed() {
     assert_accepting_keeps_it_out(after_a_restore_from_snapshots_that_missed_a_disk());
+}
+
+#[test]
+fn no_override_goes_on_with_a_disk_that_a_restore_has_missed() {
+    let mut cluster = after_a_restore_from_snapshots_that_missed_a_disk();
+    cluster.restart(LAST);
+    eventually("it objects to the store, and has the longest log", || {
+        let [first, second, last] = ALL.map(|id| replica(&cluster, id).last_index);
+        (cluster.status(LAST).has_store_gone_back && first.min(second) > 0 && last > first.max(second))
+            .then_some(())
+    });
+    let (option, stopped) = (cluster.option.clone(), Vec::new());
+    let args = overrule::Args { cluster: option, shard: None, from: None, stopped, accept_data_loss: true };
+    let complaint = overrule::run(args).unwrap_err().to_string();
+    assert!(complaint.contains("may have missed a restore"), "{complaint}");
+    assert_the_others_go_on(&mut cluster);
 }
 
 fn assert_accepting_keeps_it_out(mut cluster: TestCluster) {
