@@ -315,6 +315,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [The oracle refused a load of a store that a write then covered](bug-oracle-forgets-a-covered-store.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bug-outer-job-kills-an-inner-daemon.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
+- [An override chose a disk that a restore had missed](bug-override-chooses-a-lost-disk.md)
 - [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)
 - [`deputy override` gave up on a slow store](bug-override-gives-up-on-a-slow-store.md)
 - [After an override, the new garbage of every mount that stayed was kept too](bug-override-keeps-new-garbage.md)

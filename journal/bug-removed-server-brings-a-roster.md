@@ -10,8 +10,6 @@
 
 **Test.** `server: membership::a_server_that_is_newer_than_the_roster_can_bring_only…`
 
-**Cost.** A roster is 768 bytes longer. Those of formats 6 and 7 have no signature, so until the next change of servers, peers still trust each other's. If a server's disk is then older than all its peers, its `cluster.toml` must list one of them.
+**Cost.** A roster is 768 bytes longer. Those of formats 6 and 7 have no signature, so peers still trust each other's, and a server that knows none of them waits. `deputy status` signs such a roster if it has the servers of the operator's file (`membership::an_operator_signs_an_old_roster_…`). That is the one change that `status` makes to a cluster.
 
 **What is left.** No key can be revoked. A node whose own disk or description still lists a removed server talks to it, until it hears of the removal.
-
-**Built, and left out.** `deputy status` signed an old roster that had the servers of the operator's file. That makes `status` change the cluster, and no tester had tried it.
