@@ -6,6 +6,7 @@
 
 **Fix.** Once all is stopped, it reads the records that the next mount would read. If a mount that it has stopped had work or locks at stake, it names that and exits with 1.
 At first an earlier crash or loss counted too. Those have been loud already, and every script that kills mounts would have failed in cleaning up.
+A tester of the promises then showed that this went too far: a running mount with an unaccepted loss was stopped with status 0, against the help's words. Its mount point became bare, so its syncs began to succeed. Now only a mount that was dead already is passed over, and the comparison of times is gone.
 
 **Test.** `lifecycle::down_stops_everything_and_fails…`
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use deputy_cluster::Cluster;
@@ -33,8 +33,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let pids: Vec<_> = nodes.iter().map(|&node| layout.process(node).pid()).collect::<Result<_>>()?;
     let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| matches!(node, Node::Mount(_)));
-    let stopping =
-        Vec::from_iter(mounts.iter().filter_map(|&mount| Some((mount, note_stop(&layout, mount)?))));
+    let stopping = Vec::from_iter(mounts.iter().copied().filter(|&mount| note_stop(&layout, mount)));
     let mut can_save = false;
     for &server in &servers {
         let process = layout.process(server);
@@ -62,9 +61,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     verdict
 }
 
-/// When `mount` was told to stop, by this run or by one that was interrupted. `None` if it had died before, which was loud.
-fn note_stop(layout: &Layout, mount: Node) -> Option<SystemTime> {
-    let (file, now) = (layout.stop_file(mount), SystemTime::now());
+/// Whether `mount` is told to stop, by this run or by one that was interrupted. Otherwise it had died before, which was loud.
+fn note_stop(layout: &Layout, mount: Node) -> bool {
+    let file = layout.stop_file(mount);
     let is_alive = matches!(layout.process(mount).condition(), Ok(Condition::Running | Condition::Paused));
     if is_alive
         && let Err(error) = File::create_new(&file)
@@ -72,19 +71,15 @@ fn note_stop(layout: &Layout, mount: Node) -> Option<SystemTime> {
     {
         eprintln!("deputy: {}: {error}; if this is interrupted, a loss may go unmentioned", file.display());
     }
-    fs::metadata(&file).and_then(|it| it.modified()).ok().or(is_alive.then_some(now))
+    is_alive || file.exists()
 }
 
 /// The mount points are bare now, and a sync there succeeds. So this is the last chance to tell.
-fn ensure_nothing_is_lost(layout: &Layout, mounts: &[(Node, SystemTime)]) -> Result<()> {
+fn ensure_nothing_is_lost(layout: &Layout, mounts: &[Node]) -> Result<()> {
     let mut losers = Vec::new();
-    for &(node, began) in mounts {
+    for &node in mounts {
         if let Node::Mount(k) = node
-            && deputy_mount::has_left_work(
-                Cluster::load(&layout.cluster_file())?.id,
-                &layout.mountpoint(k),
-                began,
-            )?
+            && deputy_mount::has_left_work(Cluster::load(&layout.cluster_file())?.id, &layout.mountpoint(k))?
         {
             losers.push(node.to_string());
         }

@@ -124,9 +124,10 @@ fn down_stops_everything_and_fails_if_a_mount_gives_up_on_its_work() {
     assert!(said.contains("were lost on mount-0"), "{said}");
     assert!(cluster.layout.started_nodes().is_empty() && !mountpoint::is_mounted(&cluster.mount(0)).unwrap());
 
-    // That loss has been told of, though not accepted.
+    // The next mount leaves that loss behind too, until it is accepted.
     cluster.revive();
-    down(&cluster);
+    let said = fail(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+    assert!(said.contains("were lost on mount-0"), "{said}");
     cluster.revive();
     accept_loss(&cluster.mount(0));
     down(&cluster);

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use deputy_client::{Losses, Stakes};
@@ -52,17 +52,15 @@ struct Own {
     inherited: LossReport,
 }
 
-/// Whether a mount on `mountpoint`, which must be bare, has ended with work or locks at stake, by the records here.
-/// A loss counts only if it has been declared `since` then.
-pub fn has_left_work(cluster: ClusterId, mountpoint: &Path, since: SystemTime) -> Result<bool> {
+/// Whether a mount on `mountpoint`, which must be bare, has ended with a loss, or with work or locks at stake, by the records here.
+pub fn has_left_work(cluster: ClusterId, mountpoint: &Path) -> Result<bool> {
     let place = Ledger::new(cluster, View::new(mountpoint, None)?)?.place;
     let records = unless_gone(fs::read_dir(DIR)).with_context(|| format!("cannot read {DIR}"))?;
     let own =
         records.into_iter().flatten().flatten().filter(|it| place.matches(&it.file_name().to_string_lossy()));
     let counts = |record: fs::DirEntry| {
         let word = u32::from_ne_bytes(*fs::read(record.path()).ok()?.first_chunk()?);
-        let is_new = record.metadata().ok()?.modified().ok()? >= since;
-        Some(word & (UNSAVED | CLAIMS) != 0 || word & LOSS != 0 && is_new)
+        Some(word & (UNSAVED | CLAIMS | LOSS) != 0)
     };
     Ok(own.filter_map(counts).any(|it| it))
 }
