@@ -199,6 +199,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`fsync` of a directory did not save other mounts' names](bug-fsync-of-a-directory-skips-other-mounts.md)
 - [`fsync` of a lost directory succeeded once the loss was accepted](bug-fsync-of-a-lost-directory.md)
 - [`fsync` passed over another mount's changes](bug-fsync-passes-over-another-mount.md)
+- [An `fsync` waits for unrelated work on a shard that is away (open)](bug-fsync-waits-for-every-shard.md)
 - [Entries that a full disk never wrote kept the others from electing](bug-full-disk-raises-the-floor.md)
 - [A server with a full disk won an election, and the shard stood still (H4)](bug-full-disk-wins-election.md)
 - [A full Garage 2.2 confirmed what it lost](bug-full-garage-confirms-what-it-loses.md)
@@ -361,6 +362,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a restore from snapshots, one missed disk stopped every shard for good](bug-restored-servers-vouch-for-a-missed-disk.md)
 - [A returning server took more than its memory](bug-returning-server-overruns-its-memory.md)
 - [A server took the right store for an old copy](bug-right-store-passes-for-a-copy.md)
+- [A removed file keeps its room for up to 20 s after its last close (open)](bug-room-comes-back-late.md)
 - [Root's `fallocate` took a setuid bit](bug-roots-fallocate-drops-setuid.md)
 - [Mounts kept a newer roster after a restore, and hung](bug-roster-outlives-a-restore.md)
 - [A roster shut out the servers that an override needed](bug-rosters-ignore-overrides.md)

@@ -439,3 +439,17 @@ fn a_lookup_does_not_show_a_directory_as_it_was_before_it_left_for_a_shard_that_
         world.audit();
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: fsync waits for every shard")]
+fn fsync_of_a_file_does_not_wait_for_unrelated_work_on_a_shard_that_is_away() {
+    let (mut world, a, _) = job();
+    let file = must(&mut world, a, async |fs| fs.open(fs.stat("d/q/native").await?.ino).await);
+    pause_far_shard(&mut world);
+    must(&mut world, a, async move |fs| fs.fsync(file).await.and(append(&fs, "d/p/moved").await));
+    let sync = world.spawn(a, async move |fs| fs.fsync(file).await);
+    let is_in_time = world.run_until(secs(5), |_| sync.is_done());
+    world.heal();
+    world.join(sync).unwrap();
+    assert!(is_in_time, "known issue: fsync waits for every shard");
+}

@@ -93,3 +93,26 @@ fn statfs_shows_what_its_own_client_has_saved_at_once_and_the_rest_within_a_seco
     world.run_for(secs(1));
     assert_eq!(world.run(b, count), 4);
 }
+
+/// How many seconds a removed file keeps its room after another client's last close, which comes `held` after the removal.
+fn seconds_until_its_room_is_back(held: Duration) -> u32 {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.has_kernel = true);
+    let count = async |fs: Fs| fs.call(deputy_client::op::StatFs {}).await.unwrap().used.inodes;
+    let file = must(&mut world, b, async |fs| fs.open(fs.stat("d/old").await?.ino).await);
+    must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.syncfs().await));
+    world.run_for(held);
+    assert_eq!(world.run(a, count), 3);
+    must(&mut world, b, async move |fs| fs.close(file).await);
+    let is_back = |_: &u32| {
+        world.run_for(secs(1));
+        world.run(a, count) == 2
+    };
+    (1..=22).find(is_back).expect("it comes back")
+}
+
+#[test]
+#[should_panic(expected = "known issue: room comes back late")]
+fn a_removed_file_gives_its_room_back_ten_seconds_after_another_mounts_last_close() {
+    let seconds = [1, 4, 8, 11, 15].map(|held| seconds_until_its_room_is_back(secs(held)));
+    assert!(seconds.iter().all(|&it| it <= 12), "known issue: room comes back late: {seconds:?}");
+}
