@@ -236,6 +236,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bug-job-succeeds-in-unusual-places.md)
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bug-job-succeeds-over-work-elsewhere.md)
+- [A job succeeded though another mount had lost its lock](bug-job-succeeds-over-a-lost-lock.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bug-job-types-into-roots-terminal.md)
 - [A job that was started below an overlay uploaded into that](bug-job-uploads-into-an-overlay.md)
 - [A job's `ulimit` killed its daemon](bug-jobs-limit-kills-its-daemon.md)

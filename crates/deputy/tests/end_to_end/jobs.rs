@@ -176,12 +176,13 @@ fn a_signal_ends_the_wait_for_a_save_with_failure() {
 
 #[test]
 fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
-    let cluster = cluster_with("mkdir loser other");
+    let cluster = cluster_with("mkdir loser other; echo 0 >loser/dam");
     let [dir, others] = ["loser", "other"].map(|name| cluster.mount(0).join(name));
     let mut other = Job::start(&mut job(&others, "echo; read; echo data >out"));
     other.line();
     let mut loser = without_store(&cluster, || {
-        let mut loser = Job::start(&mut job(&dir, &format!("echo 1 >part; {STUBBORN}; wait")));
+        // Behind a write that can't be saved, the new name can't be either.
+        let mut loser = Job::start(&mut job(&dir, &format!("echo 1 1<>dam; echo 1 >part; {STUBBORN}; wait")));
         let processes = loser.processes();
         evict_job(&cluster, &dir);
         eventually("the job is ended", || !processes.iter().copied().any(is_running));
@@ -700,6 +701,35 @@ fn work_on_another_mount_fails_the_job_after_a_loss_or_a_crash_there_but_reading
     assert_eq!(statuses_after(&|| restart(Signal::TERM)), [Some(0), Some(0)]);
     assert_eq!(statuses_after(&accept_a_loss), [LOST, Some(0)]);
     assert_eq!(statuses_after(&|| restart(Signal::KILL)), [LOST, Some(0)]);
+}
+
+#[test]
+fn a_job_fails_if_another_mount_loses_its_lock_on_a_file_that_it_only_reads() {
+    let cluster = cluster_with("touch lock");
+    let other = cluster.mount(1);
+    let statuses_after = |event: &dyn Fn()| {
+        let fcntl =
+            "exec python3 -c 'import fcntl; fcntl.lockf(9, fcntl.LOCK_SH); print(flush=True); input()'";
+        let mut jobs = ["flock 9; echo; read", fcntl].map(|script| {
+            let script = format!("exec 9<$OTHER/lock; {script}");
+            let mut job = Job::start(job(&cluster.mount(0), &script).env("OTHER", &other));
+            job.line();
+            job
+        });
+        event();
+        jobs.each_mut().map(|job| (job.go_on(), job.end().0).1)
+    };
+    let evict = || {
+        succeed(&mut cluster.command("evict --label mount-1"));
+        eventually("it is lost", || !loss(&other).output().unwrap().status.success());
+        accept_loss(&other);
+    };
+    assert_eq!(statuses_after(&|| {}), [Some(0); 2]);
+    assert_eq!(statuses_after(&evict), [LOST; 2]);
+    assert_eq!(
+        statuses_after(&|| cluster.signal(&[Node::Mount(1)], Signal::TERM, Condition::Dead)),
+        [LOST; 2]
+    );
 }
 
 #[test]

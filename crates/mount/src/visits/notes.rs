@@ -1,4 +1,4 @@
-//! A note says that a job has changed something on a mount that is not its own. It is a file, so that it outlives that mount.
+//! A note says that a job has changed or locked something on a mount that is not its own. It is a file, so that it outlives that mount.
 //!
 //! It is named for the job and the mount's tag, and is empty unless the mount has lost work since.
 
