@@ -91,9 +91,10 @@ impl Health {
     pub(crate) fn assess(cluster: &Cluster, statuses: &ClusterStatus) -> Health {
         let mut health = Health::without_problems(cluster.id);
         for (&id, answer) in &statuses.servers {
-            let listed = statuses.roster().and_then(|roster| roster.addresses.get(&id).cloned());
+            // The one that was dialled: a restored roster has the addresses of the cluster that it came from.
+            let described = cluster.server(id).map(|it| it.address.to_string());
             let address =
-                listed.or_else(|| Some(cluster.server(id)?.address.to_string())).unwrap_or_default();
+                described.or_else(|| statuses.roster()?.addresses.get(&id).cloned()).unwrap_or_default();
             let process = answer.as_ref().ok().map(Process::of);
             health.servers.push(ServerHealth { id, address, up: answer.is_ok(), process });
             if let Err(error) = answer {

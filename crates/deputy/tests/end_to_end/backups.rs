@@ -317,6 +317,18 @@ fn a_mount_that_outlives_a_restore_of_disks_and_store_fails_until_it_is_mounted_
 }
 
 #[test]
+fn status_shows_the_address_that_it_has_dialled_though_the_roster_has_another() {
+    let cluster = TestCluster::up("--shards 1");
+    admit(&cluster, "replace-server 2", 3);
+    let listed = cluster.description().servers[0].address.to_string();
+    let dialled = listed.replace("127.0.0.1", "localhost");
+    assert_ne!(dialled, listed);
+    bash(cluster.layout.root(), &format!("sed 's/{listed}/{dialled}/' cluster.toml >trial.toml"));
+    let said = status_of(&cluster, "trial.toml");
+    assert!(said.contains(&dialled) && !said.contains("no answer"), "{said}");
+}
+
+#[test]
 fn a_server_that_outlives_a_restore_of_the_others_and_the_store_takes_no_part() {
     let cluster = backed_up();
     let root = cluster.layout.root();
