@@ -235,8 +235,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Another user's job can hand root's terminal to a process outside the job (open)](bug-job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bug-job-succeeds-in-unusual-places.md)
-- [`deputy run` succeeded over work that was on another mount, and unsaved](bug-job-succeeds-over-work-elsewhere.md)
 - [A job succeeded though another mount had lost its lock](bug-job-succeeds-over-a-lost-lock.md)
+- [`deputy run` succeeded over work that was on another mount, and unsaved](bug-job-succeeds-over-work-elsewhere.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bug-job-types-into-roots-terminal.md)
 - [A job that was started below an overlay uploaded into that](bug-job-uploads-into-an-overlay.md)
 - [A job's `ulimit` killed its daemon](bug-jobs-limit-kills-its-daemon.md)
@@ -406,6 +406,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`status` called a cluster healthy whose store took no writes](bug-status-misses-a-full-store.md)
 - [`status` was healthy while the servers refused a mount of an older release](bug-status-misses-a-refused-release.md)
 - [`status` said "healthy" while a mount could save nothing](bug-status-misses-a-stuck-mount.md)
+- [A create fails with `ENOTCONN` at `SIGTERM`, though it has made its file (open)](bug-stopped-create-has-made-its-file.md)
 - [P9: a mount that is stopped gives `EINTR`](bug-stopping-mount-gives-eintr.md)
 - [A mount that the store refused took writes, and was evicted](bug-store-refuses-a-healthy-mount.md)
 - [A store to a page that a reader had filled was lost with no fault](bug-store-to-a-readers-page-is-lost.md)
@@ -431,6 +432,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A store that throttled kept rebooted servers down](bug-throttling-keeps-rebooted-servers-down.md)
 - [A crash at a new log file made a later start discard the whole log](bug-torn-header-spoils-a-log.md)
 - [An override on a trial of a backup stopped a live shard](bug-trial-reaches-a-live-server.md)
+- [`status` of a backup's trial showed the live cluster's addresses](bug-trial-shows-live-addresses.md)
 - [`sendfile` and cached reads gave zeros beside their own mount's truncation](bug-truncation-shows-zeros.md)
 - [An address that leads to two buckets takes uploads into the wrong one (narrowed)](bug-two-buckets-at-one-address.md)
 - [Two `replace-server` commands fought, and put shards on a removed server](bug-two-changes-of-servers-fight.md)

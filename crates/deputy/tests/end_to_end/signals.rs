@@ -55,6 +55,24 @@ fn a_synchronous_append_that_its_stopping_mount_saves_does_not_fail() {
     assert_eq!((outcome, fs::read(cluster.mount(1).join("log")).unwrap()), (Ok(1), b"12".into()));
 }
 
+#[test]
+#[should_panic(expected = "known issue: a failed open has made its file")]
+fn an_exclusive_create_that_its_stopping_mount_saves_does_not_fail() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 --sync {NO_TIMEOUTS}"));
+    fs::write(cluster.mount(0).join("earlier"), "").unwrap();
+    let (probe, path) = (File::open(cluster.mount(0)).unwrap(), cluster.mount(0).join("new"));
+    cluster.pause(&cluster.servers());
+    let create = thread::spawn(move || File::create_new(path).map_err(|it| Errno::from_io_error(&it)));
+    eventually("it is made", || cluster.metric(Node::Mount(0), "deputy_mount_unsaved_records") > 0.0);
+    await_waiting_calls(&cluster, 1.0);
+    cluster.layout.process(Node::Mount(0)).signal(Signal::TERM).unwrap();
+    eventually("the mount refuses calls", || rustix::fs::fstatfs(&probe).is_err());
+    cluster.resume(&cluster.servers());
+    let error = create.join().unwrap().err();
+    assert!(cluster.mount(1).join("new").exists());
+    assert_ne!(error, Some(Some(Errno::NOTCONN)), "known issue: a failed open has made its file");
+}
+
 /// `dd` catches `SIGUSR1`, and writes again after `EINTR`. Its name is not UTF-8 here, which once made it pass for dying.
 #[test]
 fn a_caught_signal_does_not_repeat_a_synchronous_append() {
