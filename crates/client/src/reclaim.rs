@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe;
-use deputy_proto::{Ino, Instant};
+use deputy_proto::{Ino, Instant, Mode};
 
 use crate::cache::{NameRight, Node};
 use crate::predict::Prefixes;
@@ -50,6 +50,7 @@ impl Reclaimer {
             for dir in wb.cache.split_dirs_due(now, now + NAMES_IDLE / 2) {
                 release_idle_names(wb, prefixes, dir);
             }
+            release_ignored_names(wb);
             wb.cache.forget_finished(now);
             release_idle_orphans(wb);
             shrink_cache(wb, &mut self.spared);
@@ -121,6 +122,21 @@ fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
     wb.flush_if_full(shard);
 }
 
+/// Until then, other clients would show the present as such a directory's times.
+fn release_ignored_names(wb: &mut Writeback<'_>) {
+    for dir in wb.cache.with_ignored_names(wb.rt.now(), NAMES_IDLE / 2) {
+        match wb.cache.get(dir) {
+            None => wb.cache.forget_ignored_names(dir),
+            Some(node) if node.holds(Mode::Write) || node.writes_names() || !may_release(wb, dir) => {}
+            Some(node) => {
+                let shard = node.home();
+                wb.release(dir);
+                wb.flush_if_full(shard);
+            }
+        }
+    }
+}
+
 fn release_idle_orphans(wb: &mut Writeback<'_>) {
     let is_idle =
         |&ino: &Ino| wb.rt.now().since(wb.cache[ino].used_at()) >= ORPHAN_IDLE && may_release(wb, ino);
@@ -156,7 +172,7 @@ fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Option<Ino>) {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Grant, Mode, Seq, Span};
+    use deputy_proto::{EarlyGrantId, Grant, Seq, Span};
 
     use super::*;
     use crate::fixtures::*;
@@ -176,6 +192,29 @@ mod tests {
         assert_eq!([held_at(wb, 1000), held_at(wb, 2000)], [Some(2), Some(1)]);
         wb.rt.waiters_mut().remove(Ticket::default());
         assert_eq!(held_at(wb, 3000), None);
+    }
+
+    /// Seed 151000842 at bdf1f425.
+    #[test]
+    fn a_name_whose_grant_was_ignored_goes_back_though_its_directory_is_still_read() {
+        for is_early in [false, true] {
+            let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &[]));
+            let (wb, mut reclaimer) = (&mut rig.writeback(), Reclaimer::default());
+            assert!(wb.install_grants(SHARD, vec![dir_grant(Mode::Write, Span::Names(only("a")), &[])]));
+            wb.release_names(DIR, |_, _| true);
+            assert!(!match is_early {
+                true => wb.install_early_grant(
+                    SHARD,
+                    (EarlyGrantId(2), EarlyGrantId(1)),
+                    dir_grant(Mode::Write, Span::Names(prefix("b")), &[])
+                ),
+                false =>
+                    wb.install_grants(SHARD, vec![dir_grant(Mode::Write, Span::Names(prefix("a")), &[])]),
+            });
+            wb.rt.set_now(at(3000));
+            reclaimer.on_timer(wb, &mut Prefixes::default());
+            assert!(wb.stream(SHARD).is_releasing(DIR, &Span::Names(only("ab"))));
+        }
     }
 
     #[test]

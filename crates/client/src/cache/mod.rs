@@ -55,6 +55,8 @@ pub(crate) struct Cache {
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
     unfinished: FxHashMap<Ino, (Instant, u64)>,
+    /// Those of them in which it has ignored a grant to write names. The shard counts it as a writer until it releases the whole.
+    ignored_names: FxHashSet<Ino>,
     /// Numbers those events, since several can come at one instant.
     name_writings: u64,
     /// When the latest `syncfs` began that has saved its work.

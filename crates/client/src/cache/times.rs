@@ -41,9 +41,28 @@ impl Cache {
     }
 
     /// This client holds names in `dir` for writing, or has until `now`.
-    pub(super) fn note_writing_names(&mut self, dir: Ino, now: Instant) {
+    pub(crate) fn note_writing_names(&mut self, dir: Ino, now: Instant) {
         self.name_writings += 1;
         self.unfinished.insert(dir, (now, self.name_writings));
+    }
+
+    pub(crate) fn note_ignored_names(&mut self, dir: Ino, now: Instant) {
+        self.note_writing_names(dir, now);
+        self.ignored_names.insert(dir);
+    }
+
+    pub(crate) fn has_ignored_names(&self, dir: Ino) -> bool {
+        self.ignored_names.contains(&dir)
+    }
+
+    pub(crate) fn forget_ignored_names(&mut self, dir: Ino) {
+        self.ignored_names.remove(&dir);
+    }
+
+    /// The directories with ignored names in which this client has neither got nor given up a name to write for so `long`.
+    pub(crate) fn with_ignored_names(&self, now: Instant, long: Duration) -> Vec<Ino> {
+        let is_quiet = |dir: &Ino| self.unfinished.get(dir).is_none_or(|&(at, _)| now.since(at) >= long);
+        self.ignored_names.iter().copied().filter(is_quiet).collect()
     }
 
     pub(crate) fn name_writings(&self) -> u64 {
@@ -77,7 +96,9 @@ impl Cache {
 
     pub(crate) fn forget_finished(&mut self, now: Instant) {
         self.unfinished.retain(|dir, (at, _)| {
-            now.since(*at) < FINISHED_AFTER || self.nodes.get(dir).is_some_and(|node| node.writes_names())
+            now.since(*at) < FINISHED_AFTER
+                || self.ignored_names.contains(dir)
+                || self.nodes.get(dir).is_some_and(|node| node.writes_names())
         });
     }
 

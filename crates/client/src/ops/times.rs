@@ -76,7 +76,7 @@ fn stop_writing(at: &mut Attempt<'_>, dir: Ino) -> bool {
         if node.name_rights().iter().any(|right| right.last_batch() > saved) {
             return false;
         }
-        if node.whole().is_none() {
+        if node.whole().is_none() || wb.cache.has_ignored_names(dir) {
             // That covers any grant that it has ignored.
             wb.release(dir);
         } else {

@@ -32,6 +32,9 @@ impl Writeback<'_> {
             }
         } else {
             probe::reached("ignored a grant that crossed a release");
+            if first.mode == Mode::Write && first.span != Span::Whole {
+                self.cache.note_ignored_names(first.ino, self.rt.now());
+            }
         }
         for grant in grants {
             let has_crossed =
@@ -59,6 +62,9 @@ impl Writeback<'_> {
         let is_installed = will_be_logged && self.install_grants(shard, vec![grant]);
         if is_installed {
             self.sessions[shard].on_early_grant(EarlyGrant { id, dir, range }, logged);
+        } else {
+            // It may be logged ahead of that release.
+            self.cache.note_ignored_names(dir, self.rt.now());
         }
         is_installed
     }

@@ -66,6 +66,10 @@ impl Writeback<'_> {
 
     /// Returns the batch that the release had to go in, if any.
     fn record_release(&mut self, shard: ShardId, ino: Ino, span: Span, last_batch: Seq) -> Option<Seq> {
+        if span == Span::Whole && self.cache.has_ignored_names(ino) {
+            self.cache.forget_ignored_names(ino);
+            self.cache.note_writing_names(ino, self.rt.now());
+        }
         let (stream, record) = (self.append(shard), Record::Release { ino, span });
         if stream.is_ready(last_batch) {
             stream.hand_back(record);
