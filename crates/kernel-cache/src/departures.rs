@@ -42,6 +42,8 @@ pub(crate) struct Departures {
 struct Departure {
     from: Dentry,
     dir: (NodeId, Ino),
+    /// Where the kernel may have it instead, and then does not move it.
+    elsewhere: Vec<Dentry>,
     stage: Stage,
 }
 
@@ -81,7 +83,9 @@ impl Departures {
     pub(crate) fn begin(&mut self, nodes: &Nodes, rename: CallId, source: &Occupants, from: &Dentry) {
         let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
-            let departure = Departure { from: from.clone(), dir: (node, ino), stage: Stage::Asked(rename) };
+            let elsewhere = nodes.possible_places(node).filter(|&at| at != from).cloned().collect();
+            let departure =
+                Departure { from: from.clone(), dir: (node, ino), elsewhere, stage: Stage::Asked(rename) };
             self.latest.insert(from.parent, departure);
         }
     }
@@ -97,7 +101,8 @@ impl Departures {
             departure.stage = Stage::Answered;
             self.answered.insert((from.clone(), now), departure.dir);
             let names = [from.clone(), Dentry { parent: from.parent, name: to.name.clone() }];
-            self.left.extend(names.into_iter().filter(|it| it != to).map(|it| (it, (departure.dir, now))));
+            let names = names.into_iter().filter(|it| it != to && !departure.elsewhere.contains(it));
+            self.left.extend(names.map(|it| (it, (departure.dir, now))));
         }
     }
 

@@ -21,5 +21,5 @@ pub use host::{
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use server::{
-    DirEntry, LAST_BYTE, LockRequest, Opening, Origin, Server, SetAttrRequest, StatFs, WriteRequest,
+    DirEntry, LAST_BYTE, LockRequest, Opening, Origin, Server, SetAttrRequest, StatFs, Unsent, WriteRequest,
 };

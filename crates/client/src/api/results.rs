@@ -41,8 +41,8 @@ pub enum LookupResult {
 pub enum Departure {
     /// It waits, and has had no effect.
     NotYet,
-    /// It is made. This client has held the old name since, and left it free.
-    Unseen,
+    /// It has moved this directory. This client has held the old name since, and left it free.
+    Unseen(Ino),
     /// Other clients may have used the old name since, or the call has failed, or has yet to come.
     Unknown,
 }

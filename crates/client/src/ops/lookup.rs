@@ -66,9 +66,9 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
 
 pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Departure {
     let is_valid = || at.wb.sessions[at.wb.cache.home_of(place.dir)].ensure_lease(at.now()).is_ok();
-    match at.wb.cache.has_departed(place) {
+    match at.wb.cache.departed(place) {
         _ if at.other_calls.is_without_effect(rename) => Departure::NotYet,
-        true if is_valid() => Departure::Unseen,
+        Some(dir) if is_valid() => Departure::Unseen(dir),
         _ => Departure::Unknown,
     }
 }

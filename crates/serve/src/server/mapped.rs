@@ -18,6 +18,7 @@ use deputy_kernel_cache::{NodeId, Recipient, Tid};
 use deputy_proto::probe::{self, Defence};
 use deputy_proto::{Ino, Instant};
 
+use super::cached_reads::Unsent;
 use super::pieces::total_length;
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
@@ -38,7 +39,13 @@ const MAX_DROPS: u32 = 16;
 
 impl<H: Host> Server<H> {
     /// A read into the page cache. `reserves` says that its descriptor is open for writing.
-    pub async fn fill(&self, origin: Origin, ino: Ino, call: op::Read, reserves: bool) -> Result<Vec<Piece>> {
+    pub async fn fill(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        call: op::Read,
+        reserves: bool,
+    ) -> Result<(Vec<Piece>, Unsent)> {
         let op::Read { handle, offset, len, .. } = call;
         self.with(|cache| cache.begin_read(ino)).await;
         self.storers.fill(ino);
@@ -47,14 +54,15 @@ impl<H: Host> Server<H> {
             self.await_copy(origin, ino).await?;
             self.save_landed_for_fill(origin, ino, self.pages(offset, len.into())).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
-            self.read_for_pages(origin, ino, op::Read { handle, ..call }).await
+            let pieces = self.read_for_pages(origin, ino, op::Read { handle, ..call }).await?;
+            Ok((pieces, self.cached_reads.filled(ino)))
         };
-        let pieces = self.between_purges(origin, (ino, pages), reserves, read).await?;
+        let (pieces, unsent) = self.between_purges(origin, (ino, pages), reserves, read).await?;
         let got = total_length(&pieces);
         if got < len.into() {
             self.with(|cache| cache.read_short(ino, offset + got)).await;
         }
-        Ok(pieces)
+        Ok((pieces, unsent))
     }
 
     /// A truncation of this mount's own gives the kernel its size only when it is answered, and keeps any other away till then. It may be
@@ -191,6 +199,7 @@ impl<H: Host> Server<H> {
     pub(super) async fn bring_size_for_pages(&self, node: NodeId, larger: Option<NonZeroU64>) {
         if let Some(size) = larger {
             let ino = self.ino(node);
+            self.let_readers_pass(ino).await;
             self.before_raising_size(ino, size.get()).await;
             // Behind a truncation it would show zeros.
             if !self.sizes.is_truncating(ino) && self.inspect_cache(|cache| cache.size(ino)) >= size.get() {
@@ -214,6 +223,8 @@ impl<H: Host> Server<H> {
             return Some(known);
         };
         self.raise_size(node, size).await;
+        // That has waited for the last page, and the answer may bring a later size than its reader's.
+        self.let_readers_pass(ino).await;
         self.host.cached_size(node).await.ok()
     }
 

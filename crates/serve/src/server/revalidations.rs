@@ -96,8 +96,9 @@ impl<H: Host> Server<H> {
                 OldName::Of(node, ino) => break (node, ino),
                 OldName::Unknown { rename, node, ino } => {
                     match self.call(origin, op::Departed { rename, place: self.place(dentry) }).await? {
-                        Departure::NotYet => return Ok(None),
-                        Departure::Unseen => break (node, ino),
+                        Departure::Unseen(moved) if moved == ino => break (node, ino),
+                        // Another mount may have put another directory there while the rename waited.
+                        Departure::NotYet | Departure::Unseen(_) => return Ok(None),
                         Departure::Unknown => self.host.sleep(LOOK_INTERVAL).await,
                     }
                 }

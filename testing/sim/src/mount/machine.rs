@@ -76,6 +76,8 @@ pub(super) struct Request {
     pub has_failed: bool,
     /// How long the daemon's thread is held up after the client core has answered.
     pub stall: Duration,
+    /// The same, just before it sends the reply.
+    pub last_stall: Duration,
 }
 
 /// The server's host.

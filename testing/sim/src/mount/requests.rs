@@ -12,7 +12,7 @@ use deputy_kernel_cache::{Dentry, NodeId};
 use deputy_proto::{Ino, Name, Target, probe};
 use deputy_serve::{
     AttrReply, Cacheable, DirEntry, EntryReply, Errno, LookupReply, OpenReply, Opening, Origin, Receipt,
-    Result, Server, SetAttrRequest, WriteRequest,
+    Result, Server, SetAttrRequest, Unsent, WriteRequest,
 };
 use futures_channel::oneshot;
 
@@ -24,16 +24,16 @@ const CALLER: [u32; 2] = [1000, 100];
 /// So few that a listing takes several requests.
 const ENTRIES_PER_READDIR: usize = 4;
 
-/// A reply, and the receipt for it if the kernel files it.
-type Answer<T> = (Result<T>, Option<Receipt>);
+/// A reply, the receipt for it if the kernel files it, and what a fill keeps until it is sent.
+type Answer<T> = (Result<T>, Option<Receipt>, Option<Unsent>);
 
 fn plain<T>(outcome: Result<T>) -> Answer<T> {
-    (outcome, None)
+    (outcome, None, None)
 }
 
 fn cacheable<T>(outcome: impl Into<Cacheable<Result<T>>>) -> Answer<T> {
     let Cacheable { reply, receipt } = outcome.into();
-    (reply, Some(receipt))
+    (reply, Some(receipt), None)
 }
 
 fn joined(pieces: Vec<Piece>) -> Bytes {
@@ -106,8 +106,12 @@ impl Thread {
 
     pub(super) async fn fuse_fill(&mut self, ino: Ino, handle: Handle, can_write: bool) -> Result<Bytes> {
         let call = op::Read { handle, offset: 0, len: 1 << 20, fills_pages: true };
-        let fill = async move |server: &Server<Daemon>, origin| {
-            plain(server.fill(origin, ino, call, can_write).await)
+        let fill = async move |server: &Server<Daemon>, origin| match server
+            .fill(origin, ino, call, can_write)
+            .await
+        {
+            Ok((pieces, unsent)) => (Ok(pieces), None, Some(unsent)),
+            Err(errno) => plain(Err(errno)),
         };
         self.request(fill).await.map(joined)
     }
@@ -161,21 +165,24 @@ impl Thread {
         &mut self,
         serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Answer<T> + 'static,
     ) -> Result<T> {
-        let (machine, thread, stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
+        let (machine, thread, last_stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
         let (id, (sender, receiver)) = (CallId(machine.next_number().into()), oneshot::channel());
         machine
             .requests
             .borrow_mut()
-            .insert(id, Request { thread, has_failed: false, stall: self.any_stall() });
+            .insert(id, Request { thread, has_failed: false, stall: self.any_stall(), last_stall });
         if self.happens(self.odds.killed) {
             self.kill_soon(id);
         }
         self.machine.spawn_daemon(async move |machine| {
-            let (reply, receipt) = serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
+            let (reply, receipt, unsent) =
+                serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
+            let stall = machine.requests.borrow()[&id].last_stall;
             machine.scheduler.sleep(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));
             machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_asleep = false);
             drop(sender.send((reply, machine.requests.borrow_mut().remove(&id))));
+            drop(unsent);
             if let Some(receipt) = receipt {
                 machine.may_preempt().await;
                 machine.server.sent(receipt).await;

@@ -1,20 +1,21 @@
 //! Scripted races between a mount's kernel and another client. The oracle judges these too.
 
 mod old_pages;
+mod starved_readers;
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use deputy_client::SetAttr;
+use deputy_client::{CallId, NewInode, SetAttr, op};
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Name};
-use deputy_serve::{Errno, Opening, Result};
+use deputy_serve::{Errno, LookupReply, Opening, Result};
 
-use super::machine::{Machine, Output};
+use super::machine::{Machine, Output, Request};
 use super::scheduler::Side;
 use super::thread::{Odds, Thread};
 use super::vfs::Dentry;
@@ -293,6 +294,15 @@ async fn starved<T>(machine: &Machine, call: impl Future<Output = T>, is_cue: im
     call.await
 }
 
+/// Has `call` send its request, which must be the only one, and then does something to that.
+async fn send(machine: &Machine, call: &mut Pin<Box<impl Future>>, hinder: fn(&mut Request)) -> CallId {
+    assert!(poll_fn(|context| Poll::Ready(call.as_mut().poll(context))).await.is_pending());
+    let mut requests = machine.requests.borrow_mut();
+    assert_eq!(requests.len(), 1);
+    requests.values_mut().for_each(hinder);
+    *requests.keys().next().unwrap()
+}
+
 /// A second thread makes a rename at that time, and is starved once it has locked `starve_at`. Returns its result.
 fn rename_beside(
     machine: &Rc<Machine>,
@@ -446,6 +456,112 @@ fn a_moving_dentry_is_kept_though_another_client_has_used_its_old_name() {
 #[test]
 fn a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent() {
     keeps_the_moving_dentry(async |fs| fs.chmod("x", 0o775).await.map(drop));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a starved renamer shuts its old parent")]
+fn a_path_through_the_old_parent_does_not_wait_for_a_starved_thread_that_renames_a_directory() {
+    let set_up =
+        async |fs: Fs| fs.mkdir("x").await.and(fs.mkdir("x/p").await).and(fs.touch("x/f").await).map(drop);
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        let p = thread.resolve(&path(&x, "p")).await?;
+        let began = machine.scheduler.now();
+        let renamed = rename_beside(&machine, began + millis(1), [path(&x, "p"), path(&root, "p")], Some(p));
+        machine.scheduler.sleep(secs(1)).await;
+        next_call(thread);
+        thread.check_permission(x.inode()).await?;
+        assert!(
+            machine.scheduler.now() < began + secs(4),
+            "known issue: a starved renamer shuts its old parent"
+        );
+        renamed.await
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
+    assert_eq!(races.find(|race| race.machine.linux.drops_names_at_once()).unwrap().end().0, Ok(()));
+}
+
+/// Its thread gets no processor for two seconds after each reply. Meanwhile another client makes or removes a symbolic link there.
+#[test]
+#[should_panic(expected = "known issue: a starved open loses twice")]
+fn an_open_that_is_starved_between_its_passes_does_not_lose_the_race_for_its_name_twice() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let (machine, key) = (Rc::clone(&thread.machine), root.child_key(&name("f")));
+        let mut created = Ok(());
+        for _pass in 0..2 {
+            assert!(matches!(thread.fuse_lookup(key.clone()).await?, LookupReply::Absent));
+            machine.scheduler.sleep(secs(2)).await;
+            created = thread.fuse_create(key.clone(), Opening(libc::O_CREAT)).await.map(drop);
+            machine.scheduler.sleep(secs(2)).await;
+        }
+        created
+    };
+    let mut race = Race::new(async |_| Ok(()), program);
+    let rival = async |fs: Fs| {
+        for _pass in 0..2 {
+            fs.sleep(secs(1)).await;
+            let (place, inode) = (crate::place(Ino::ROOT, "f"), NewInode::Symlink("target".into()));
+            fs.call(op::Make { place, perm: 0o777, inode }).await?;
+            fs.sleep(secs(2)).await;
+            fs.unlink("f").await?;
+            fs.sleep(secs(1)).await;
+        }
+        FsResult::Ok(())
+    };
+    race.world.run(race.other, rival).unwrap();
+    assert_ne!(race.end().0, Err(Errno::STALE), "known issue: a starved open loses twice");
+}
+
+/// Seed 181021283 at fbff7540. The kernel has the directory at `e`, and stays with that when a revalidation finds it at `d`. This
+/// mount then renames `d` to `x/e`, and a late revalidation of `d` could come with the name `e`.
+#[test]
+fn an_old_name_is_not_found_though_this_mount_has_given_its_directory_that_name_in_another_parent() {
+    let set_up =
+        async |fs: Fs| fs.mkdir("x").await.and(fs.mkdir("d").await).and(fs.mkdir("e").await).map(drop);
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        let _held = (thread.resolve(&path(&root, "d")).await?, thread.resolve(&path(&root, "e")).await?);
+        machine.scheduler.sleep(secs(2)).await;
+        next_call(thread);
+        thread.check_permission(root.inode()).await?;
+        thread.fuse_lookup(root.child_key(&name("d"))).await?;
+        thread.fuse_rename(root.child_key(&name("d")), x.child_key(&name("e"))).await?;
+        next_call(thread);
+        thread.resolve(&path(&root, "e")).await.map(drop)
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
+    let mut race = races.find(|race| race.machine.linux.drops_names_at_once()).unwrap();
+    race.change_at("e", async |fs| fs.rename("e", "d").await);
+    assert_eq!(race.end(), (Err(Errno::NOENT), vec!["x".into()]));
+}
+
+/// Seed 1171000147. The kernel has looked the source up before another client replaces it, and the daemon is slow to answer.
+#[test]
+fn a_lookup_beside_a_rename_is_not_given_a_source_that_another_client_had_moved_away() {
+    let set_up = async |fs: Fs| fs.mkdir("x").await.and(fs.mkdir("x/p").await).map(drop);
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        let _old = thread.resolve(&path(&x, "p")).await?;
+        machine.scheduler.sleep(secs(2)).await;
+        let mut renamer = Thread::new(Rc::clone(&machine), Odds::default());
+        next_call(&mut renamer);
+        let mut rename = Box::pin(renamer.fuse_rename(x.child_key(&name("p")), x.child_key(&name("new"))));
+        let request = send(&machine, &mut rename, |it| it.stall = secs(3)).await;
+        machine.scheduler.sleep(secs(1)).await;
+        assert!(!machine.requests.borrow()[&request].has_failed, "the client core has made the rename");
+        next_call(thread);
+        let found = thread.resolve(&path(&x, "p")).await.map(drop);
+        rename.await.unwrap();
+        machine.output(Output::Leave(renamer.id));
+        found
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
+    let mut race = races.find(|race| race.machine.linux.drops_names_at_once()).unwrap();
+    race.change_at("x/p", async |fs| fs.rename("x/p", "old").await.and(fs.mkdir("x/p").await).map(drop));
+    assert_eq!(race.end(), (Err(Errno::NOENT), vec!["old".into(), "x".into()]));
 }
 
 /// On an old kernel, this mount renames `x/old` along a route to `x/new`, and another client takes it from there. They share `x`.

@@ -284,6 +284,20 @@ fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye(
     assert_eq!(attr(&mut world, b).nlink, 8, "known issue: a writer that has left unheard hides the times");
 }
 
+/// Seed 151030426 at bdf1f425. The worker changes nothing in `d`, but gets the next name to write, as part of a handover.
+#[test]
+#[should_panic(expected = "known issue: a handover hides the times")]
+fn true_times_are_shown_beside_a_worker_that_only_fills_the_subdirectories() {
+    let (mut world, scheduler, other) = cluster();
+    let worker = world.add_client();
+    share(&mut world, [scheduler, other]);
+    for slot in 0..3 {
+        must(&mut world, worker, async move |fs| fs.touch(&format!("d/{slot}/f")).await);
+    }
+    syncfs(&mut world, scheduler).and(syncfs(&mut world, other)).unwrap();
+    assert_eq!(attr(&mut world, scheduler).nlink, 8, "known issue: a handover hides the times");
+}
+
 /// Each sync also finishes the directories that its neighbours are still filling.
 #[test]
 fn a_directory_is_finished_by_its_writers_sync_though_other_programs_there_sync_too() {

@@ -331,6 +331,19 @@ fn a_mount_that_has_lost_a_transaction_finds_saved_names_while_the_store_is_away
     assert!(is_in_time);
 }
 
+/// Seed 7614. The cache has the times that the lost change gave, and the shard can't be asked before the session ends.
+#[test]
+#[should_panic(expected = "known issue: a lost transaction hides the times")]
+fn true_times_are_shown_beside_a_lost_transaction_while_the_store_is_away() {
+    let (mut world, a, _) = two_trees(Settings::default().latency);
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/stuck", "bytes").await.and(fs.rename("d/n0", "far/n0").await));
+    world.evict(a, ShardId(1));
+    world.await_that("it had heard", |world| world.counters(a).evictions > 0);
+    let links = must(&mut world, a, async |fs| fs.stat("d").await).attr.nlink;
+    assert_ne!(links, 1, "known issue: a lost transaction hides the times");
+}
+
 /// The oracle objects if any of these answers shows what was lost, or lacks what the other mount has done since.
 #[test]
 fn nothing_that_follows_a_lost_transaction_shows_while_the_store_is_away() {
