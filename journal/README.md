@@ -226,6 +226,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [One follower's hung disk gave everybody ENOSPC](bug-hung-disk-fills-memory.md)
 - [A leader whose disk hangs keeps the lead, after one slow sync elsewhere](bug-hung-leader-stays-after-a-slow-sync.md)
 - [Idle threads kept so much memory that an empty file system was full](bug-idle-threads-keep-memory.md)
+- [A grant that a client had ignored hid a directory's times](bug-ignored-grant-hides-the-times.md)
 - [`init` overwrote a live cluster's keys](bug-init-overwrites-keys.md)
 - [A job inside a job outlived the outer one, and notes were left behind](bug-inner-job-outlives-the-outer.md)
 - [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
@@ -270,6 +271,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A lock refused another mount just after its last `close`](bug-lock-refused-after-its-close.md)
 - [W10: a lock was refused after its holder had let go](bug-lock-refused-after-its-unlock.md)
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
+- [A lookup beside a rename got a directory that another mount had moved away](bug-lookup-gets-a-replaced-source.md)
 - [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
 - [Mounts that had lost the race for a name waited their turn to fail](bug-losers-of-a-rename-take-turns.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)

@@ -8,5 +8,16 @@
 
 **Test.** `sim: the_mounts_own_stat_brings_no_larger_size…`. It was not seen on a real mount.
 
-**What is left.** In seed 1161008295 it was a thread of the daemon that starved, before it sent a fill. A `chmod` brought the size, and the reader passed for one that has no page.
-Seeds 1161028183 and 1161028407 also give zeros after a purge has given up. What brings the size there is not traced.
+## Three more ways to that size
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1161028183, 1161028407 | Another thread's fault had the mount raise the size by a notification, which waited for no reader | It waits too |
+| 1161008295 | A thread of the daemon starved before it sent a fill. A `chmod` brought the size, and the sleeping reader passed for one that has no page | A fill is `Unsent` until the kernel has it, and the wait for readers begins with those |
+| 1181010871 at fbff7540 | A `utimes` had let the readers pass, then waited for the last page, and was answered with a later size | It lets them pass again after that page |
+
+**Cost.** A fault at a file's new end waits for a starved reader of that file on the same mount.
+
+**Tests.** `sim: starved_readers`. None was seen on a real mount.
+
+**What is left,** by reading. The wait and the reply are two steps. A thread of the daemon that starves between them, while a purge gives up on a new reader, could still bring a later size.

@@ -98,18 +98,15 @@ These replay at bdf1f425. Those that have a file of their own are left out.
 |---|---|---|---|
 | 151003337, 1161010839 | One mtime for two states of a directory | Narrowing raises the ctime, and the shard gives that to each older change. The client showed it for all its unsaved changes, and only the first was saved | Mended: it shows the present until they are. `a_narrowed_directory_shows_no_mtime…` |
 | 1000005004 | A missed wake-up | An `exec` went by an old refusal, though a later grant showed the file closed | Mended: `a_program_that_was_found_busy…` |
-| 151000842, 151030426 | A synced directory shows the present | In the first, a client never released a granted range, which it seems to have ignored. Its sync came over 5 s after its last names had gone, and so finished nothing | Open |
-| 7614 | A lone client's directory shows the present | Its change across shards is lost | Open |
-| 1161006719 | A kernel has a size that the file never had | Its write overlaps another mount's, which has not returned | Open |
+| 151030426 | A synced directory shows the present | A client that only fills its subdirectories is handed the next name for writing, and has no reason to sync | Open: "a handover hides the times". The name goes back after 2 s. To hand over only the inode would cost each removal a recall |
+| 7614 | A lone client's directory shows the present | Its change across shards is lost | Open: "a lost transaction hides the times". The true ones would have to wait for the store |
+| 1161006719 | A kernel has a size that the file never had | It is the end of its own write. Another mount's write beyond that has landed first, and has not returned, since it waits for this kernel | Open, as a change of size that overlaps another mount's |
 | 1151000082 | A `stat` waits out the store's outage | Its directory's relocation seems to wait behind an upload | Open |
 | 1000006047 | An `open` takes over 6 s | Twelve mounts fight over a file that comes in many parts, beside pauses and a death | Open |
-| 1151028907 | A kernel takes a directory for removed, after an eviction | Not traced | Open |
+| 1151028907 | A kernel takes a directory for removed, after an eviction | Its own `rmdir` was lost. The oracle knows that issue, but remembers only who last removed a directory, and another client has since removed it and lost that too | Open: "dead directory". The oracle is as it was |
 | 3068, 4047 | Nothing any more | | Not traced |
 
 **After those fixes,** 9 of 10,400 fresh seeds had a slow call, against 6 of 18,000 before. That rise is not explained.
-
-In seed 1171000147, a rename waited while other mounts replaced its source, and so moved another directory than the kernel had there. A lookup beside it was given the kernel's old one, as the name's last state before the rename.
-`op::Departed` does not seem to ask which inode has left. That is open, and no cure was tried.
 
 ## What faults in turn cost
 
