@@ -19,14 +19,14 @@ pub struct Cycle {
 impl KernelCache {
     /// For a lookup that has found `dir` at `dentry`. Only a rename looks a name up where it has not just been checked: see `pairs.rs`.
     pub fn cycles(&self, thread: Tid, dentry: &Dentry, dir: Ino) -> Vec<Cycle> {
-        let other_parents = match (self.pairs.source(thread, dentry), self.gates.latest(thread)) {
-            (Some(source), _) => vec![source.dentry.parent],
-            (None, Some(checked)) if checked != self.ino(dentry.parent) => self.nodes.of(checked).collect(),
+        let other_parent = match (self.pairs.source(thread, dentry), self.gates.latest(thread)) {
+            (Some(source), _) => source.dentry.parent,
+            (None, Some(checked)) if self.ino(checked) != self.ino(dentry.parent) => checked,
             (None, _) => return Vec::new(),
         };
         let cycle = |above| {
-            let steps = other_parents.iter().flat_map(|&below| self.nodes.steps_between(above, below));
-            Some(Cycle { above, steps: steps.collect() }).filter(|cycle| !cycle.steps.is_empty())
+            let steps = self.nodes.steps_between(above, other_parent);
+            Some(Cycle { above, steps }).filter(|cycle| !cycle.steps.is_empty())
         };
         // The reply may bring a node from another name, with all that is below it.
         let occupants = self.nodes.occupants(dentry).nodes;

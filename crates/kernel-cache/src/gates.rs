@@ -8,7 +8,7 @@ use deputy_client::{Call, Gate, Stat};
 use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
-use crate::request::{Request, SILENCE, Tid};
+use crate::request::{NodeId, Request, SILENCE, Tid};
 
 /// A rename is checked at both parents, and then at a directory that it moves.
 const MAX_GATES: usize = 3;
@@ -20,28 +20,56 @@ pub(crate) struct Gates(FxHashMap<Tid, Checks>);
 struct Checks {
     /// The latest first.
     gates: Vec<(Ino, Gate)>,
+    /// Through which the latest was asked for.
+    node: Option<NodeId>,
     asked: Instant,
+    /// Those of the latest inode at that time, unless the thread has made a change since, and so ended its checks.
+    revisions: Option<Revisions>,
+}
+
+/// How often each part of an inode's [`Gate`] has been seen to change. They wrap.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Revisions {
+    pub(crate) modes: u16,
+    pub(crate) owners: u16,
+    pub(crate) acls: u16,
+}
+
+impl Revisions {
+    pub(crate) fn count(&mut self, old: Gate, new: Gate) {
+        self.modes = self.modes.wrapping_add((old.perm != new.perm).into());
+        self.owners = self.owners.wrapping_add(((old.uid, old.gid) != (new.uid, new.gid)).into());
+        self.acls = self.acls.wrapping_add((old.acl != new.acl).into());
+    }
 }
 
 impl Gates {
     /// Callers without an id can't be told apart, so one could vouch for another.
-    pub(crate) fn told(&mut self, request: Request, stat: &Stat) {
+    pub(crate) fn told(&mut self, request: Request, about: NodeId, stat: &Stat, counted: Revisions) {
         if request.thread.is_visible() {
-            let Checks { gates, asked } = self.0.entry(request.thread).or_default();
+            let Checks { gates, node, asked, revisions } = self.0.entry(request.thread).or_default();
             gates.retain(|&(ino, _)| ino != stat.ino);
             gates.truncate(MAX_GATES - 1);
             gates.insert(0, (stat.ino, Gate::new(&stat.attr, stat.acl)));
-            *asked = request.began;
+            (*node, *asked, *revisions) = (Some(about), request.began, Some(counted));
         }
+    }
+
+    pub(crate) fn revisions(&self, thread: Tid, ino: Ino) -> Option<Revisions> {
+        self.passed(thread, ino).and(self.0.get(&thread)?.revisions)
+    }
+
+    pub(crate) fn has_changed(&mut self, thread: Tid) {
+        self.0.entry(thread).and_modify(|it| it.revisions = None);
     }
 
     pub(crate) fn passed(&self, thread: Tid, ino: Ino) -> Option<Gate> {
         self.of(thread).first().filter(|&&(told, _)| told == ino).map(|&(_, gate)| gate)
     }
 
-    /// The inode at which the thread has been checked last.
-    pub(crate) fn latest(&self, thread: Tid) -> Option<Ino> {
-        self.of(thread).first().map(|&(ino, _)| ino)
+    /// The node at which the thread has been checked last.
+    pub(crate) fn latest(&self, thread: Tid) -> Option<NodeId> {
+        self.0.get(&thread)?.node
     }
 
     /// A call does not name the directory that it moves, but that is the last to be checked.

@@ -2,11 +2,12 @@
 
 use std::ops::BitOrAssign;
 
-use deputy_client::Stat;
+use deputy_client::{Gate, Stat};
 use deputy_proto::{AclDigest, Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
 use crate::ends::{Ends, NO_VERSION};
+use crate::gates::Revisions;
 use crate::recipients::Serial;
 use crate::request::{NodeId, Tid};
 
@@ -71,6 +72,7 @@ struct Inode {
     essentials: Essentials,
     /// The kernel has no other access ACL cached, unless the essentials are in doubt. Settling those drops it.
     acl: AclDigest,
+    revisions: Revisions,
     version: u64,
     /// When a later version last replaced that.
     version_since: Option<Instant>,
@@ -95,6 +97,12 @@ struct Inode {
 }
 
 impl Inode {
+    fn describe(&mut self, attr: &Attr, acl: AclDigest) {
+        let Essentials { perm, uid, gid, .. } = self.essentials;
+        self.revisions.count(Gate { perm, uid, gid, acl: self.acl }, Gate::new(attr, acl));
+        (self.essentials, self.acl) = (attr.into(), acl);
+    }
+
     fn descriptors(&mut self, writes: bool) -> &mut u32 {
         if writes { &mut self.writers } else { &mut self.readers }
     }
@@ -151,13 +159,22 @@ impl Inodes {
             inode.version_since = Some(now);
         }
         if stat.version >= inode.version {
-            (inode.essentials, inode.acl, inode.version) = (essentials, stat.acl, stat.version);
+            inode.describe(&stat.attr, stat.acl);
+            inode.version = stat.version;
         }
         doubts
     }
 
     pub(crate) fn acl_told(&self, node: NodeId, acl: AclDigest) -> Doubts {
         Doubts { essentials: self.0.get(&node).is_some_and(|inode| inode.acl != acl), pages: false }
+    }
+
+    pub(crate) fn revisions(&self, node: NodeId) -> Revisions {
+        self.0.get(&node).map(|inode| inode.revisions).unwrap_or_default()
+    }
+
+    pub(crate) fn owners(&self, node: NodeId) -> Option<[u32; 2]> {
+        self.0.get(&node).map(|inode| [inode.essentials.uid, inode.essentials.gid])
     }
 
     pub(crate) fn has_news(&self, node: NodeId) -> bool {
@@ -221,7 +238,7 @@ impl Inodes {
     /// This mount has changed the attributes to `stat`, in a reply that the kernel can't discard.
     pub(crate) fn set(&mut self, node: NodeId, stat: &Stat) {
         if let Some(inode) = self.0.get_mut(&node).filter(|inode| inode.version == stat.version) {
-            inode.essentials = (&stat.attr).into();
+            inode.describe(&stat.attr, inode.acl);
         }
     }
 

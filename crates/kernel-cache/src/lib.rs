@@ -17,8 +17,10 @@
 //!
 //! The kernel also counts links by itself, and can count a removal twice (`links.rs`). And it decides some renames by itself (`pairs.rs`, `cycles.rs`).
 //! Old ones must not be told too soon that a directory has left its name (`departures.rs`).
+//! And a check of access joins an ACL with whatever owners the kernel has by then (`checks.rs`).
 
 mod cache;
+mod checks;
 mod cycles;
 mod departures;
 mod ends;
@@ -35,6 +37,7 @@ mod settle;
 mod sizes;
 
 pub use cache::{KernelCache, Rename, Rmdir};
+pub use checks::Check;
 pub use departures::{Admission, OldName};
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;

@@ -268,7 +268,7 @@ fn the_owning_group_gets_no_access_while_an_acl_that_gave_it_none_is_taken_away(
 
 /// Root takes a directory through the `steps` again and again, while users in the group 1234 try it on another mount.
 /// Returns how many of their tries were allowed, and how many refused. Each of their threads may bring the kernel new owners.
-fn try_during(steps: [&str; 4]) -> [usize; 2] {
+fn try_during(up: fn(&str) -> TestCluster, steps: [&str; 4]) -> [usize; 2] {
     const CYCLE: &str = "
 import os, struct, sys, time
 NAME = 'system.posix_acl_access'
@@ -280,7 +280,7 @@ def group(gid): os.chown('x', 0, gid)
 for number, step in enumerate(sys.argv[2:] * int(sys.argv[1])):
     exec(step)
     time.sleep(number % 3 / 2000)";
-    let cluster = TestCluster::up(&format!("--mounts 2 --servers 1 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = up(&format!("--mounts 2 --servers 1 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "mkdir -m 755 d; mkdir -m 700 d/x");
     let cycle = |rounds| {
         succeed(
@@ -313,19 +313,37 @@ for number, step in enumerate(sys.argv[2:] * int(sys.argv[1])):
 #[test]
 fn a_group_gets_no_access_by_an_acl_that_was_set_after_it_lost_the_inode() {
     for last in ["acl(7)", "plain()"] {
-        assert_eq!(try_during(["acl(0)", "group(1234)", "group(3000)", last])[0], 0, "{last}");
+        assert_eq!(
+            try_during(TestCluster::up, ["acl(0)", "group(1234)", "group(3000)", last])[0],
+            0,
+            "{last}"
+        );
     }
 }
 
 #[test]
 fn a_user_keeps_its_access_while_that_passes_from_its_group_to_its_name() {
-    assert_eq!(try_during(["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"])[1], 0);
+    assert_eq!(try_during(TestCluster::up, ["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"])[1], 0);
+}
+
+#[test]
+fn a_hidden_caller_gets_no_access_by_an_acl_that_was_set_after_its_group_lost_the_inode() {
+    for last in ["acl(7)", "plain()"] {
+        let steps = ["acl(0)", "group(1234)", "group(3000)", last];
+        assert_eq!(try_during(TestCluster::up_with_hidden_calls, steps)[0], 0, "{last}");
+    }
+}
+
+#[test]
+fn a_hidden_caller_keeps_its_access_while_that_passes_from_its_group_to_its_name() {
+    let steps = ["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"];
+    assert_eq!(try_during(TestCluster::up_with_hidden_calls, steps)[1], 0);
 }
 
 #[test]
 fn a_program_reads_back_the_acl_that_it_has_set_beside_a_chown_though_it_is_hidden_or_gets_signals() {
     const SCRIPT: &str = "
-import os, signal, struct
+import errno, os, signal, struct
 NAME, file = 'system.posix_acl_access', os.open('f', os.O_CREAT)
 signal.signal(signal.SIGALRM, lambda *_: 0)
 signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
@@ -334,6 +352,9 @@ for user in range(1, 2000):
     acl = struct.pack('I', 2) + b''.join(struct.pack('HHi', *it) for it in entries)
     os.fstat(file); os.fchown(file, user, user); os.setxattr(file, NAME, acl)
     assert os.getxattr(file, NAME) == acl
+    os.fstat(file); os.removexattr(file, NAME)
+    try: assert not os.getxattr(file, NAME)
+    except OSError as error: assert error.errno == errno.ENODATA
 signal.setitimer(signal.ITIMER_REAL, 0)";
     for up in [TestCluster::up, TestCluster::up_with_hidden_calls] {
         let cluster = up("--servers 1 --shards 1");

@@ -140,7 +140,7 @@ impl<H: Host> Server<H> {
             }
             attr_reply(&stat)
         };
-        Ok(self.reply(origin, say).await)
+        Ok(self.reply_behind_checks(origin, (node, stat), say).await)
     }
 
     /// After a direct write beyond the end has failed, the kernel cuts the file to the size that it has, and ignores the outcome.

@@ -190,7 +190,7 @@ impl<H: Host> Server<H> {
             is_setattr.then(|| cache.may_zero(known));
             stat
         };
-        let reply = self.reply(origin, say).await;
+        let reply = self.reply_behind_checks(origin, (node, stat), say).await;
         if self.would_feign_end(&reply.reply).await {
             self.host.invalidate_attributes(node).await;
         }

@@ -1,6 +1,7 @@
 //! Drives the [`KernelCache`], which keeps the kernel's caches from giving stale answers.
 
-use deputy_kernel_cache::{KernelCache, Reply};
+use deputy_client::Stat;
+use deputy_kernel_cache::{KernelCache, NodeId, Reply};
 use deputy_proto::Ino;
 
 use super::{Origin, Server};
@@ -59,6 +60,26 @@ impl<H: Host> Server<H> {
             Cacheable { reply: say(&mut reply), receipt: Receipt(reply.finish()) }
         })
         .await
+    }
+
+    /// The same, if the kernel is to take `stat` from that reply: see `checks.rs` in `deputy_kernel_cache`.
+    pub(super) async fn reply_behind_checks<T>(
+        &self,
+        origin: Origin,
+        (node, stat): (NodeId, Stat),
+        say: impl Fn(&mut Reply<'_>) -> T,
+    ) -> Cacheable<T> {
+        loop {
+            let mut checkers = Vec::new();
+            let say = |cache: &mut Reply<'_>| {
+                checkers = cache.checkers(node, &cache.up_to_date(node, stat));
+                checkers.is_empty().then(|| say(cache))
+            };
+            match self.try_reply(origin, say).await {
+                Some(reply) => return reply,
+                None => Box::pin(self.await_recipients(&checkers)).await,
+            }
+        }
     }
 
     /// The same, if `say` may find that there is nothing to send yet.

@@ -1,9 +1,9 @@
 //! Extended attributes. The kernel would cache none but ACLs.
 
 use bytes::Bytes;
-use deputy_client::{Gate, XattrChange, op};
-use deputy_kernel_cache::NodeId;
-use deputy_proto::{Acl, AclDigest, Xattrs};
+use deputy_client::{Gate, Stat, XattrChange, op};
+use deputy_kernel_cache::{NodeId, Reply};
+use deputy_proto::{Acl, Xattrs};
 
 use super::{Origin, Server};
 use crate::errno::Result;
@@ -29,13 +29,16 @@ impl<H: Host> Server<H> {
         }
         let mut value = xattrs.get(&name).cloned();
         if name == Xattrs::ACCESS_ACL {
-            value = Box::pin(self.acl_for_check(origin, node, xattrs)).await?.or(value);
+            let thread = origin.request.thread;
+            match Box::pin(self.host.is_checking_access(thread)).await {
+                Some(true) => value = Some(Box::pin(self.acl_for_check(origin, node, xattrs)).await?),
+                None if self.inspect_cache(|cache| cache.may_be_checking(thread, node)) => {
+                    return Box::pin(self.acl_for_either(origin, node, xattrs)).await;
+                }
+                _ => {}
+            }
         }
-        // Whoever does not own a directory asks for this between its getattr and its lookup.
-        if name == Xattrs::ACCESS_ACL
-            && self.host.drops_names_at_once()
-            && self.inspect_cache(|cache| cache.is_dir(node))
-        {
+        if name == Xattrs::ACCESS_ACL && self.must_guard_search(node) {
             let admitted =
                 Box::pin(self.reply_when_open(origin, node, |cache| cache.lets_search(node))).await?;
             return Ok(admitted.map(|()| value));
@@ -43,34 +46,64 @@ impl<H: Host> Server<H> {
         Ok(Cacheable { reply: value, receipt: Receipt::default() })
     }
 
+    /// Whoever does not own a directory asks for its ACL between its getattr and its lookup.
+    fn must_guard_search(&self, node: NodeId) -> bool {
+        self.host.drops_names_at_once() && self.inspect_cache(|cache| cache.is_dir(node))
+    }
+
     /// The kernel joins an ACL with the mode from the caller's getattr, and with whatever owners it has
     /// when the caller next runs. So for a check of access it gets one that decides alone, and is of one moment.
-    async fn acl_for_check(&self, origin: Origin, node: NodeId, mut xattrs: Xattrs) -> Result<Option<Bytes>> {
-        let is_check = self.host.is_checking_access(origin.request.thread).await;
+    async fn acl_for_check(&self, origin: Origin, node: NodeId, mut xattrs: Xattrs) -> Result<Bytes> {
         let gate = self.inspect_cache(|it| it.gate_passed(origin.request.thread, it.ino(node)));
-        if !is_check.unwrap_or(gate.is_some()) {
-            return Ok(None);
-        }
-        let mut whole = gate.filter(|it| it.acl == xattrs.acl_digest());
-        let Gate { perm, uid, gid, acl: digest } = loop {
-            if let Some(whole) = whole {
-                break whole;
-            }
-            let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
-            if stat.acl != xattrs.acl_digest() {
-                xattrs = self.xattrs(origin, node).await?;
-            }
-            whole = (stat.acl == xattrs.acl_digest()).then(|| Gate::new(&stat.attr, stat.acl));
+        let Gate { perm, uid, gid, .. } = match gate.filter(|it| it.acl == xattrs.acl_digest()) {
+            Some(gate) => gate,
+            None => self.stat_with(origin, node, &mut xattrs).await.map(|it| Gate::new(&it.attr, it.acl))?,
         };
         // Linux ignores one whose mask is empty.
         let stored = xattrs.get(Xattrs::ACCESS_ACL).filter(|_| perm & 0o070 != 0);
         let acl = stored.and_then(|it| Acl::parse(it)).unwrap_or_else(|| Acl::of_perm(perm));
-        if is_check == Some(true) {
-            return Ok(Some(acl.to_bytes_naming_owners(uid, gid)));
+        Ok(acl.to_bytes_naming_owners(uid, gid))
+    }
+
+    /// For a caller that may be in a check, or be a program that reads the ACL: see `checks.rs` in `deputy_kernel_cache`.
+    async fn acl_for_either(
+        &self,
+        mut origin: Origin,
+        node: NodeId,
+        mut xattrs: Xattrs,
+    ) -> Result<Cacheable<Option<Bytes>>> {
+        let searches = self.must_guard_search(node);
+        loop {
+            let stat = self.stat_with(origin, node, &mut xattrs).await?;
+            let check = self.with(|it| it.begin_check(self.host.now(), origin.request, node, &stat)).await;
+            if let Some(ticket) = check.ticket {
+                self.hold(origin.request.thread, ticket).await?;
+            }
+            let say = |cache: &mut Reply<'_>| {
+                let fits = cache.end_check(check);
+                (fits && searches).then(|| cache.lets_search(node));
+                fits
+            };
+            let reply = self.reply_when_open(origin, node, say).await?;
+            if reply.reply {
+                let mode = || (!check.mode_fits).then(|| Acl::of_perm(stat.attr.perm).to_bytes());
+                return Ok(reply.map(|_| xattrs.get(Xattrs::ACCESS_ACL).cloned().or_else(mode)));
+            }
+            origin.request.began = self.host.now();
         }
-        // A program may be asking. But told of none, the kernel would grant the owning group the mask of one that has gone.
-        let has_gone = digest == AclDigest::default() && gate.is_some_and(|it| it.acl != digest);
-        Ok(has_gone.then(|| acl.to_bytes()))
+    }
+
+    /// Brings `xattrs` up to date until their ACL is that of the attributes.
+    async fn stat_with(&self, origin: Origin, node: NodeId, xattrs: &mut Xattrs) -> Result<Stat> {
+        loop {
+            let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
+            if stat.acl != xattrs.acl_digest() {
+                *xattrs = self.xattrs(origin, node).await?;
+            }
+            if stat.acl == xattrs.acl_digest() {
+                return Ok(stat);
+            }
+        }
     }
 
     /// The names, each with a zero byte after it.

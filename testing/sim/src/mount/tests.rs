@@ -267,6 +267,35 @@ fn a_directory_can_be_renamed_into_a_former_child_by_a_name_that_another_mount_h
     assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into()]));
 }
 
+/// `out` gets a second node, and its first goes below `work` with its former parent. The rename uses only the second.
+#[test]
+fn a_renamed_directory_keeps_its_dentry_though_an_unused_node_of_its_new_parent_is_below_it() {
+    let set_up = async |fs: Fs| {
+        fs.mkdir("work").await.and(fs.mkdir("box").await).and(fs.mkdir("box/out").await).map(drop)
+    };
+    let mut race = Race::new(set_up, async |thread, root| {
+        let machine = Rc::clone(&thread.machine);
+        let work = thread.resolve(&path(&root, "work")).await?;
+        let first = thread.resolve(&Path { dirs: vec![name("box")], ..path(&root, "out") }).await?;
+        machine.scheduler.sleep(secs(2)).await;
+        next_call(thread);
+        let out = thread.resolve(&path(&root, "out")).await?;
+        assert_ne!(out.inode().node, first.inode().node);
+        machine.scheduler.sleep(secs(2)).await;
+        next_call(thread);
+        thread.set(|status| status.is_making_name = false);
+        let moved = thread.resolve(&path(&work, "box")).await?;
+        assert!(machine.vfs.dentry(&moved.child_key(&name("out"))).is_some_and(|it| Rc::ptr_eq(&it, &first)));
+        next_call(thread);
+        thread.rename(&path(&root, "work"), &path(&out, "work")).await?;
+        assert!(!work.was_dropped.get(), "whatever is mounted below it is detached");
+        Ok(())
+    });
+    race.change_at("box/out", async |fs| fs.rename("box/out", "out").await);
+    race.change_at("out", async |fs| fs.rename("box", "work/box").await);
+    assert_eq!(race.end(), (Ok(()), vec!["out".into()]));
+}
+
 /// As from io_uring. The kernel would fail to move the directory, and `mkdir` does not start over.
 #[test]
 fn a_mkdir_whose_system_call_cannot_be_read_finds_a_moved_directory() {
