@@ -456,6 +456,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [One bad byte on an S3 service's disk hung readers for good](bug-unreadable-object-hangs-readers.md)
 - [A caller that could not be read got the bold answer](bug-unseen-callers-get-the-bold-answer.md)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
+- [A rename unmounted what was below, for a cycle through a node that nobody used](bug-unused-node-feigns-a-cycle.md)
 - [`deputy up` gave up on an S3 service that was starting](bug-up-gives-up-on-a-starting-store.md)
 - [`deputy up` succeeded over a bare mount point](bug-up-succeeds-over-a-bare-mount-point.md)
 - [A valid rename was taken for a cycle](bug-valid-rename-taken-for-a-cycle.md)

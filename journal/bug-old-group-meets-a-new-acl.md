@@ -22,4 +22,19 @@ An inode without an ACL gets one too, since the kernel would join the old mode w
 **A bug that the fix brought,** found by a tester. A caller whose stack could not be read got that ACL if its owners had changed, even from `fgetxattr`. A signal was enough to spoil the look.
 Now the mount looks again, and only a check that it has seen gets one. The test is `xattrs::a_program_reads_back_the_acl…`.
 
-**What is left.** A mount that can't read stacks can't tell a check from `getfacl`, so it still has the mix.
+## Hidden callers
+
+A mount that can't read stacks can't tell a check from `getfacl`: both ask for a page's worth, and `fstat` then `fgetxattr` sends just what a check sends. So it still had the mix, in 2 to 4 tries of each run of the tests below.
+
+**Fix.** Such a caller gets the stored ACL, and the kernel's owners are made to fit it (`kernel-cache/src/checks.rs`). The reply is held until the kernel has the owners of that ACL's moment.
+Until its thread has run, a reply with other owners waits, or is discarded. An inode without an ACL gets its mode as one, if the ACL has gone or both mode and owners have changed since that thread's getattr.
+A change by the thread itself shows that its checks are over. That also mends `fstat`, `fremovexattr`, `fgetxattr`, which gave such an ACL in place of `ENODATA`.
+
+| Not built | Why |
+|---|---|
+| `ESTALE` if anything has changed | `fgetxattr` does not start over, and the change can come after the reply |
+| Refuse ACLs on such mounts | A mode and a group can be mixed too, and other mounts' ACLs must still be enforced |
+
+**Tests.** `xattrs::a_hidden_caller_gets_no_access…` and `a_hidden_caller_keeps_its_access…`. The wait for the thread is in `checks::tests`; no real thread was starved for it.
+
+**Cost,** on those mounts only. A `GetAttr` of the client core's for each check by a non-owner. A starved checker holds up `stat`s of that inode after a change of its owners, and a check waits while those keep changing.

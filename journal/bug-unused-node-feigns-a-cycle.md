@@ -1,0 +1,10 @@
+# A rename unmounted what was below, for a cycle through a node that nobody used
+
+**Found by** the tester of every promise, with no fault and no race.
+
+**Cause.** A directory had got a second node, and its first had stayed below its former parent. Another mount moved that parent into `work`. A rename of `work` into the directory then [looked for cycles](moved-directories.md#cycles-that-are-no-longer-there)
+through every node of its new parent, found the first one, and gave `work` a new node. That detached the mounts below it, and left programs inside with an old `..`.
+
+**Fix.** Only the node at which the thread has just been checked counts. The kernel goes by no other. It costs nothing.
+
+**Test.** `sim: a_renamed_directory_keeps_its_dentry…`
