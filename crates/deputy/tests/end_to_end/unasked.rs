@@ -108,13 +108,13 @@ fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
 fn a_directory_whose_removal_is_lost_works_again_for_those_inside() {
     let cluster = TestCluster::up_uploading_all("--mounts 2");
     let [here, there] = shared_directory(&cluster);
-    bash(&here, "mkdir removed; sync -f .");
+    bash(&here, "mkdir removed; touch dam; sync -f .");
     let inside = File::open(here.join("removed")).unwrap();
     let cover = Cover::new(cluster.layout.root().join("store"), "ro");
-    bash(&here, "echo unsaved >file; rmdir removed");
+    bash(&here, "echo unsaved 1<>dam; rmdir removed");
     cluster.pause(&[Node::Mount(0)]);
     drop(cover);
-    assert_eq!(list(&there), ["removed"]);
+    assert_eq!(list(&there), ["dam", "removed"]);
     cluster.resume(&[Node::Mount(0)]);
     fs::write(there.join("removed/new"), "").unwrap();
     let found = statat(&inside, "new", AtFlags::empty()).map(drop);
