@@ -25,4 +25,9 @@ It keeps them twice, once in `log/`. If no copy is sound it borrows a stamp that
 **Cost.** A disk with both copies damaged needs an operator. So does one that stopped within 1.5 s of hearing from a peer on a copy of the store, or while it lacked the store itself, and one whose peer's last marks are deleted while it is down.
 A start looks for up to eight more objects, and syncs two more files.
 
+**That fix had two bugs,** which a tester of it found. Both made good disks say that the store had gone back.
+
+- The files grew in place, so a power cut could leave both with new bytes and the old size. They now have one sector each (`files::tests::stamps_outlast_a_power_cut_…`).
+- A server lent the first stamp of a process, and was killed before its disk had that. Its next process went on from the disk's, and so disowned the lent one. It now goes on from the newest marks that descend from the disk's (`packs: stamps::a_stamp_that_its_servers_disk_has_missed_…`). A listing that is late just then can still hide those.
+
 **What is left.** A disk with neither file passes for one of format 7. So does a copy in `passed-over/`, which an operator uses on purpose.

@@ -285,6 +285,8 @@ impl MarksWriter {
     }
 
     /// It goes on from this server's stamp, even if a listing lacks that, or has a later write of a process before.
+    ///
+    /// Later marks that descend from that come first. The disk may have missed them, though a peer has them as a stamp.
     fn inherit(&mut self) -> Result<Lineage, StoreError> {
         let objects = &self.store.objects;
         let stamp = match *objects.expected.stamp.lock() {
@@ -293,17 +295,20 @@ impl MarksWriter {
         };
         self.number = self.number.max(stamp.map_or(0, |it| it.number));
         let mut names = Vec::from_iter(self.read.iter().copied().chain(stamp));
-        names.sort_by_key(|&name| (stamp.is_some_and(|it| it.random == name.random), name));
-        let mut fallback = Lineage::default();
+        names.sort();
+        let (mut fallback, mut unrelated) = (Lineage::default(), None);
         for name in names.into_iter().rev() {
             match self.store.runtime().block_on(objects.in_time(objects.lineage_in(name)))? {
                 Ok(Some(lineage)) if lineage == Lineage::unsigned() => fallback = lineage,
-                Ok(Some(lineage)) => return Ok(lineage),
+                Ok(Some(lineage)) if stamp.is_none_or(|it| lineage.allows(it.number, it.random)) => {
+                    return Ok(lineage);
+                }
+                Ok(Some(lineage)) => unrelated = unrelated.or(Some(lineage)),
                 Err(Failure::Store(error)) if self.whole.contains(&name) => return Err(error),
                 _ => {}
             }
         }
-        Ok(if stamp.is_none() { fallback } else { Lineage::default() })
+        Ok(if stamp.is_none() { fallback } else { unrelated.unwrap_or_default() })
     }
 
     pub fn write(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {

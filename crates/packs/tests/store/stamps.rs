@@ -63,3 +63,14 @@ fn a_store_of_format_7_that_a_restore_has_given_up_lacks_the_new_stamps_before_a
         [Ok(vec![false; 3]), Ok(vec![true; 6])]
     );
 }
+
+/// The second process is killed after one write, of which a peer has heard, but not its own disk.
+#[test]
+fn a_stamp_that_its_servers_disk_has_missed_stays_in_the_store() {
+    let site = Site::directory();
+    let store = site.store();
+    let on_disk = run(&store, 3)[2];
+    store.expect_stamp(Some(on_disk));
+    let (lent, later) = (run(&store, 1)[0], run(&store, 3)[2]);
+    assert_eq!(store.has_stamps(&[on_disk, lent, later]), Ok(vec![true; 3]));
+}

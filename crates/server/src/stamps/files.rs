@@ -12,6 +12,8 @@ use tracing::warn;
 
 /// The first goes wherever the log does.
 const NAMES: [&str; 2] = ["log/stamp", "stamp"];
+/// One sector. If a file grew, a power cut could leave it with its new bytes and its old size.
+const FILE_BYTES: usize = 512;
 
 /// This server's own, and those that it has borrowed.
 pub(super) type Stored = (Option<Stamp>, Vec<Stamp>);
@@ -42,9 +44,10 @@ fn checked<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> Option<T> {
     (sum == stable_hash(&encode(&value))).then_some(value)
 }
 
-/// Unless it writes them `anew`, it syncs nothing: an older stamp is still true, and all fit in one sector.
+/// Unless it writes them `anew`, it syncs nothing: an older stamp is still true.
 pub(super) fn save(disk: &Path, stored: &Stored, anew: bool) -> io::Result<()> {
-    let bytes = encode(&(stored, stable_hash(&encode(stored))));
+    let mut bytes = encode(&(stored, stable_hash(&encode(stored))));
+    bytes.resize(FILE_BYTES.max(bytes.len()), 0);
     let write = |name| {
         let path = disk.join(name);
         let in_place = || File::options().write(true).open(&path)?.write_all_at(&bytes, 0);
@@ -67,6 +70,21 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stamps_outlast_a_power_cut_that_keeps_the_size_that_was_last_synced() {
+        let disk = tempfile::tempdir().unwrap();
+        let (disk, longest) = (disk.path(), Stamp::Spent(u64::MAX));
+        fs::create_dir(disk.join("log")).unwrap();
+        save(disk, &Stored::default(), true).unwrap();
+        let synced = fs::metadata(disk.join(NAMES[0])).unwrap().len();
+        let stored = (Some(longest), vec![longest; 3 * crate::stamps::MAX_BORROWED]);
+        save(disk, &stored, false).unwrap();
+        for name in NAMES {
+            File::options().write(true).open(disk.join(name)).unwrap().set_len(synced).unwrap();
+        }
+        assert_eq!(load(disk).unwrap(), stored);
+    }
 
     #[test]
     fn the_files_of_earlier_builds_are_read() {
