@@ -76,7 +76,9 @@ struct Inode {
     version: u64,
     /// When a later version last replaced that.
     version_since: Option<Instant>,
-    /// When this mount last changed it.
+    /// When an answer of the client core's was last noted.
+    observed_at: Option<Instant>,
+    /// When this mount last changed it, or was seen to have.
     changed_at: Option<Instant>,
     ends: Ends,
     /// Another mount, or a call that failed, has changed it since the kernel's essentials were last known to be right.
@@ -160,7 +162,7 @@ impl Inodes {
         }
         if stat.version >= inode.version {
             inode.describe(&stat.attr, stat.acl);
-            inode.version = stat.version;
+            (inode.version, inode.observed_at) = (stat.version, Some(now));
         }
         doubts
     }
@@ -226,6 +228,16 @@ impl Inodes {
     /// Answers can reach us in another order than the client core gave them.
     pub(crate) fn is_latest(&self, node: NodeId, stat: &Stat, asked: Instant) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.version <= stat.version && inode.changed_at < Some(asked))
+    }
+
+    /// Whether `stat` contradicts an answer of its own version that has been noted since it was `asked` for. A change of this
+    /// mount's lies between the two, whose own thread may have yet to say so. Nothing tells which is the later.
+    pub(crate) fn has_rival(&self, node: NodeId, stat: &Stat, asked: Instant) -> bool {
+        self.0.get(&node).is_some_and(|inode| {
+            inode.version == stat.version
+                && inode.observed_at >= Some(asked)
+                && (inode.essentials, inode.acl) != ((&stat.attr).into(), stat.acl)
+        })
     }
 
     /// This mount has changed the inode.

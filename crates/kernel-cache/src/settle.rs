@@ -69,7 +69,7 @@ struct State {
     drops_pages: bool,
     /// What the mount's own requests can be answered, if the client core need not be asked again.
     latest: Option<Stat>,
-    /// What the last of them in this round was answered.
+    /// What the last of them in this round was answered, unless that may have been out of date.
     told: Option<Essentials>,
 }
 
@@ -118,8 +118,8 @@ impl Unsettled {
         self.0.get(&node).filter(|state| state.running.is_some())?.latest
     }
 
-    pub(crate) fn tell(&mut self, node: NodeId, essentials: Essentials) {
-        self.0.get_mut(&node).into_iter().for_each(|state| state.told = Some(essentials));
+    pub(crate) fn tell(&mut self, node: NodeId, essentials: Option<Essentials>) {
+        self.0.get_mut(&node).into_iter().for_each(|state| state.told = essentials);
     }
 
     pub(crate) fn has_taken(&self, node: NodeId, essentials: Essentials) -> bool {

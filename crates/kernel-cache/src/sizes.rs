@@ -56,6 +56,11 @@ impl KernelCache {
         self.recipients.raising(NodeId::of(ino), above)
     }
 
+    /// Those whose writes a getattr may show before the kernel has their size. Its reply may be discarded, and a fault or a `splice` follow.
+    pub fn raisers_ahead_of(&self, stat: &Stat) -> Vec<Recipient> {
+        if self.can_be_mapped(stat.ino) { self.raisers(stat.ino, 0) } else { Vec::new() }
+    }
+
     /// Whether that cutter will discard the pages from `offset` on, and change none of them first.
     pub fn only_discards(&self, cutter: Recipient, offset: u64) -> bool {
         self.recipients.discards_from(cutter).is_some_and(|from| from <= offset)

@@ -76,7 +76,11 @@ impl<H: Host> Server<H> {
             self.await_end_of_call(origin, &stat).await;
             return Ok(Cacheable { reply: attr_reply(&stat), receipt });
         };
-        let held = Box::pin(self.hold(origin.request.thread, ticket)).await;
+        let held = Box::pin(async {
+            self.hold(origin.request.thread, ticket).await?;
+            self.await_raisers(origin.request.thread, &stat).await
+        });
+        let held = held.await;
         held.inspect_err(|_| self.cache.lock().hold_failed(node, origin.request.thread))?;
         let reply = self.reply_when_open(origin, node, |cache| cache.after_hold(ticket, &stat)).await?;
         self.await_end_of_call(origin, &stat).await;

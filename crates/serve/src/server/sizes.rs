@@ -137,6 +137,22 @@ impl<H: Host> Server<H> {
         Ok(())
     }
 
+    /// Before a `stat` is answered. The kernel takes a write's size only when its thread next runs.
+    pub(super) async fn await_raisers(&self, thread: Tid, stat: &Stat) -> Result<()> {
+        let mut raisers = self.inspect_cache(|cache| cache.raisers_ahead_of(stat));
+        loop {
+            self.keep_unfiled(&mut raisers).await;
+            if raisers.is_empty()
+                || self.host.cached_size(NodeId::of(stat.ino)).await.is_ok_and(|it| it >= stat.attr.size)
+            {
+                return Ok(());
+            } else if self.host.is_dying(thread) {
+                return Err(Errno::INTR);
+            }
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+    }
+
     /// The kernel will count an append from the offset that it has chosen. If that may not be where it landed, this gives the kernel
     /// the true size first. Returns whether it has.
     pub(super) async fn settle_append(

@@ -202,6 +202,34 @@ fn a_store_beyond_the_old_end_outlasts_a_starved_truncation_whose_size_a_stat_ha
     assert_eq!(race.end().0, Ok(()));
 }
 
+/// The kernel discards the reply to the `stat`.
+#[test]
+fn a_stat_shows_no_size_that_a_starved_writer_has_yet_to_give_the_kernel() {
+    let race = with_a_page(async |thread: &mut Thread, file: &File| {
+        let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
+        let flags = Opening(libc::O_WRONLY);
+        let writer = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
+        // One at the very end would be taken for a part of an append, which is waited for as such.
+        let (ino, handle, offset, data) = (inode.ino, writer.handle(), 4, "!".into());
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        let mut starved = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            let _lock = starved.lock(&inode.lock).await;
+            starved.fuse_write(write).await.unwrap();
+            starved.machine.scheduler.sleep(secs(3)).await;
+            starved.machine.vfs.modify(&inode, |cached| cached.attr.size = 5);
+        });
+        thread.asleep(machine.scheduler.sleep(secs(1))).await;
+        assert_eq!(file.inode().attr().size, 3);
+        next_call(thread);
+        assert_eq!(thread.fuse_getattr(file.inode().node, None).await.unwrap().attr.size, 5);
+        assert_eq!(file.inode().attr().size, 5, "a splice would end too soon");
+        thread.close(writer).await;
+    });
+    assert_eq!(race.end().0, Ok(()));
+}
+
 /// The append is sent for offset 3 and lands at 2. A `stat` then sees the size 3, before the append is answered.
 #[test]
 fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_begin() {
