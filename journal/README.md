@@ -138,6 +138,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A chrooted process outlived its killed job](bug-chrooted-process-outlives-its-job.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
+- [A mapping kept its clean pages after the lease, if many others had stores](bug-clean-pages-behind-stores.md)
 - [Without a policy on the bucket, a client could change shared packs and marks](bug-client-writes-under-shared.md)
 - [Two mounts that rearranged directories hung each other](bug-climbs-wait-for-each-other.md)
 - [W6: `close` succeeded on a write that the mount knew was lost](bug-close-succeeds-on-a-lost-write.md)
@@ -206,6 +207,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A shard that had just filled up refused work that a mount had answered](bug-full-shard-refuses-answered-work.md)
 - [A full Garage got a healthy mount evicted (P3)](bug-full-store-evicts-a-healthy-mount.md)
 - [A store that was full to its last block never freed shared packs (H6)](bug-full-store-keeps-shared-packs.md)
+- [Four ways past held pages](bug-gaps-in-held-pages.md)
 - [Garage loses confirmed objects at a power cut, without `chattr +S` (open)](bug-garage-loses-objects-at-a-power-cut.md)
 - [A mapped file that only grew gave `SIGBUS`](bug-growing-file-gives-sigbus.md)
 - [A guardian could be killed while it started](bug-guardian-dies-as-it-starts.md)
@@ -252,10 +254,12 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A killed program kept its file reserved](bug-killed-program-keeps-its-reservation.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)](bug-last-page-loses-bytes.md)
+- [`sendfile` stopped short of the size that `fstat` had just shown](bug-late-answer-lowers-the-size.md)
 - [A forgotten --form, given late, did nothing](bug-late-form-does-nothing.md)
 - [A founder deposed a new shard's healthy leader](bug-late-founder-deposes-the-leader.md)
 - [A listing that lagged made a saved file give EIO](bug-late-listing-hides-a-pack.md)
 - [A lookup or a rename that was filed late gave `ELOOP`](bug-late-lookup-finds-a-loop.md)
+- [A direct read was written over later stores](bug-late-read-undoes-later-stores.md)
 - [W2: a late release dropped the next descriptor's lock](bug-late-release-drops-a-lock.md)
 - [A reader that was back from a forfeit got no new sizes](bug-late-watch-gets-no-sizes.md)
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)

@@ -15,3 +15,13 @@ On Linux 6.12 even a `munmap` before the sync saved only a tenth, if another mou
 **Cost.** None unless a file is open with `O_RDWR` and has been mapped. Then each `fsync` of a directory visits every such file, as `syncfs` does, and may read `/proc/locks`, which can take tens of milliseconds.
 
 **Tests.** `syncfs::stores_are_saved_by_fsync_of_a_directory…` and `mapped_pages::fsync_of_a_directory…`.
+
+## Later
+
+Both were found by a tester of the mounts.
+
+**Beside a truncation, on Linux 6.12,** the sync succeeded and a store was lost, in 7 trials of 8. Such a kernel keeps a file's write-backs while a truncation or an `fsync` has its lock, and `sync_file_range` does not wait for those.
+Before 6.16 the mount now passes each mapped file's lock afterwards, and so waits for whoever has that. An `fsync` of its own would do too, but would keep other programs' write-backs from the mount meanwhile.
+The test is `syncfs::stores_are_saved_by_fsync_of_a_directory_while_their_file_is_being_extended`, in the guests.
+
+**It waits for unrelated files,** for as long as their shard is away. That stays open. A listing would pick the directory's own files, but each `fsync` of a huge or shared directory would then fetch it, on any mount with one mapped file. The cached parent won't do, since another mount may have moved the file in.

@@ -18,8 +18,8 @@ const MAX_BYTES: usize = 32 << 20;
 const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// So many batches with changes may be passed over to make room for one.
 const MAX_SPARED: usize = 4;
-/// Each fill looks at all the pages that its offset has had. One goes when its successors have been written back so often.
-const MAX_LATER_WRITE_BACKS: u64 = 16;
+/// Each fill looks at all the pages that its offset has had. One goes when so many of its successors have been written back.
+const MAX_SUCCESSORS: u64 = 64;
 /// A read leaves some bytes as they were. Changes that are less than a sector apart count as one.
 const SECTOR_BYTES: usize = 512;
 
@@ -56,7 +56,9 @@ struct Page {
     /// For each byte, whether the file has had it from elsewhere since. It is empty if none.
     outdated: Vec<bool>,
     has_successor: bool,
-    later_write_backs: u64,
+    /// Its latest successor has not been written back.
+    has_new_successor: bool,
+    written_successors: u64,
 }
 
 /// A page that was seen to differ from what has been saved of it.
@@ -68,6 +70,15 @@ pub(crate) struct Change {
 }
 
 impl Page {
+    /// Whether to save the bytes that it has `now` would change any of `successor` in which no store shows.
+    fn would_replace(&self, now: &[u8], successor: &[u8]) -> bool {
+        let mut bytes = self.saved.iter().zip(now).zip(successor).enumerate();
+        self.has_successor
+            && bytes.any(|(at, ((old, new), other))| {
+                new != old && other == old && self.outdated.get(at) != Some(&true)
+            })
+    }
+
     /// Returns whether any byte is left that is not outdated.
     fn outdate(&mut self, is_outdated: impl Fn(usize, u8) -> bool) -> bool {
         self.outdated.resize(self.saved.len(), false);
@@ -79,20 +90,42 @@ impl Page {
 }
 
 impl HeldPages {
-    /// The kernel has sent `data` from its pages, which are in `hold` if they could be had.
+    /// Call before [`written_back`](Self::written_back). Returns whether a read has landed in a page whose successor lacks it, and has stores.
+    /// A store may have put back the very bytes that the read replaced, and nothing shows that. So such a read is given up.
+    pub(crate) fn give_up_overtaken(&mut self, (ino, offset): (Ino, u64), data: &Bytes) -> bool {
+        let (range, mut has_given_up) = (offset..offset + data.len() as u64, false);
+        for key in self.keys(ino, &range) {
+            if !self.batches[&key].pages.range(range.clone()).any(|(_, it)| it.has_successor) {
+                continue;
+            }
+            for change in self.look(key, &range).unwrap_or_default() {
+                let newer = data.get(change.offset.wrapping_sub(offset) as usize..).unwrap_or_default();
+                let pages = &mut self.batches.get_mut(&key).expect("it was just found").pages;
+                if pages[&change.offset].would_replace(&change.bytes, newer) {
+                    pages.remove(&change.offset);
+                    has_given_up = true;
+                }
+            }
+        }
+        has_given_up
+    }
+
+    /// The kernel has sent `data` from its pages, which are in `hold` if they could be had. No more than `most_holds` can.
     pub(crate) fn written_back(
         &mut self,
         (ino, offset): (Ino, u64),
         data: &Bytes,
         page_bytes: usize,
-        hold: Option<Box<dyn PageHold>>,
+        (hold, most_holds): (Option<Box<dyn PageHold>>, usize),
     ) {
         self.retain(ino, offset..offset + data.len() as u64, |start, page| {
             let newer = data.get(start.wrapping_sub(offset) as usize..).unwrap_or_default();
-            page.later_write_backs += 1;
+            page.written_successors += u64::from(std::mem::take(&mut page.has_new_successor));
             page.has_successor && page.outdate(|at, byte| newer.get(at).is_some_and(|&it| it != byte))
         });
-        let Some(hold) = hold.filter(|_| self.make_room(data.len())) else { return };
+        // The next ones are taken before room is made for them.
+        let most = MAX_BATCHES.min(most_holds - most_holds / 8);
+        let Some(hold) = hold.filter(|_| self.make_room(data.len(), most)) else { return };
         let now = self.tick();
         let page = |it| Page { saved: data.slice_ref(it), saved_at: now, ..Page::default() };
         let pages = (offset..).step_by(page_bytes).zip(data.chunks(page_bytes).map(page)).collect();
@@ -105,14 +138,14 @@ impl HeldPages {
     /// The kernel has new pages for `range`.
     pub(crate) fn filled(&mut self, ino: Ino, range: Range<u64>) {
         self.retain(ino, range, |_, page| {
-            page.has_successor = true;
+            (page.has_successor, page.has_new_successor) = (true, true);
             true
         });
     }
 
     /// Call it when the changes in `range` have just been saved.
     pub(crate) fn retire(&mut self, ino: Ino, range: Range<u64>) {
-        self.retain(ino, range, |_, page| page.later_write_backs < MAX_LATER_WRITE_BACKS);
+        self.retain(ino, range, |_, page| page.written_successors < MAX_SUCCESSORS);
     }
 
     /// A call changes these bytes, and so comes after any read into them that has begun.
@@ -173,10 +206,14 @@ impl HeldPages {
 
     fn look(&mut self, key: Key, range: &Range<u64>) -> Result<Vec<Change>> {
         let (seen_at, batch, mut changes) = (self.tick(), &self.batches[&key], Vec::new());
-        batch.hold.show(&mut |all| {
-            for (&offset, page) in batch.pages.iter().filter(|(at, it)| overlaps(**at, it.saved.len(), range))
-            {
-                let bytes = &all[(offset - key.offset) as usize..][..page.saved.len()];
+        let wanted = || batch.pages.iter().filter(|(at, it)| overlaps(**at, it.saved.len(), range));
+        let (Some((&first, _)), Some((&last, end))) = (wanted().next(), wanted().next_back()) else {
+            return Ok(changes);
+        };
+        let part = (first - key.offset) as usize..(last - key.offset) as usize + end.saved.len();
+        batch.hold.show(part, &mut |all| {
+            for (&offset, page) in wanted() {
+                let bytes = &all[(offset - first) as usize..][..page.saved.len()];
                 if bytes != page.saved {
                     changes.push(Change { key, offset, bytes: Bytes::copy_from_slice(bytes), seen_at });
                 }
@@ -186,9 +223,9 @@ impl HeldPages {
     }
 
     /// A batch with changes stays until those are saved.
-    fn make_room(&mut self, len: usize) -> bool {
+    fn make_room(&mut self, len: usize, most_batches: usize) -> bool {
         let mut spared = 0;
-        while self.batches.len() >= MAX_BATCHES || self.bytes + len > MAX_BYTES {
+        while self.batches.len() >= most_batches || self.bytes + len > MAX_BYTES {
             let Some(&key) = self.queue.values().next().filter(|_| spared < MAX_SPARED) else { return false };
             let is_idle = self.look(key, &(0..u64::MAX)).is_ok_and(|it| it.is_empty());
             let batch = self.remove(key);

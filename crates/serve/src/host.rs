@@ -99,6 +99,12 @@ pub trait Kernel {
     /// The same for every file, but for those that it returns, whose pages would be dropped after all. `None` if no file can have stores.
     async fn send_stores_without_drops(&self, thread: Tid) -> Result<Option<FxHashSet<NodeId>>>;
 
+    /// [`hold_pages`](Self::hold_pages) refuses more at a time.
+    fn most_holds(&self) -> usize;
+
+    /// Has it send as many of the file's stores as it readily will, and waits for none. It may do nothing.
+    async fn start_write_backs(&self, node: NodeId);
+
     /// It has no more copies of pages that wait to be written back. `None` if that can't be told.
     fn most_copied_pages(&self) -> Option<u64>;
 
@@ -125,8 +131,8 @@ pub trait Kernel {
 
 /// Some of the kernel's pages. They stay in memory, even after their file has dropped them.
 pub trait PageHold: Send {
-    /// Gives `look` the bytes that they have now. It never blocks.
-    fn show(&self, look: &mut dyn FnMut(&[u8])) -> Result<()>;
+    /// Gives `look` the bytes that they have now in `part`. It never blocks.
+    fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()>;
 }
 
 /// The kernel's own copy of an inode's attributes.

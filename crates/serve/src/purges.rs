@@ -75,6 +75,11 @@ impl File {
     }
 }
 
+fn around<'a>(requests: impl Iterator<Item = &'a Request>, stretch: &Range<u64>) -> Vec<Range<u64>> {
+    let locked = RangeSet::from_iter(requests.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
+    locked.gaps(stretch).collect()
+}
+
 impl Purges {
     fn with<T>(&mut self, ino: Ino, act: impl FnOnce(&mut File) -> T) -> T {
         let file = self.files.entry(ino).or_default();
@@ -176,8 +181,16 @@ impl Purges {
     /// The pages of `stretch` that no request in the way has. `None` once the purge is over.
     pub(crate) fn plan(&self, purge: Purge, stretch: &Range<u64>) -> Option<Vec<Range<u64>>> {
         let in_way = self.during(purge)?.requests.values().filter(|it| it.is_in_way);
-        let locked = RangeSet::from_iter(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
-        Some(locked.gaps(stretch).collect())
+        Some(around(in_way, stretch))
+    }
+
+    /// The pages that no request has, in the way or not.
+    pub(crate) fn idle_pages(&self, ino: Ino) -> Vec<Range<u64>> {
+        around(self.files.get(&ino).into_iter().flat_map(|it| it.requests.values()), &(0..u64::MAX))
+    }
+
+    pub(crate) fn oldest_write_back(&self, ino: Ino) -> Option<CallId> {
+        self.files.get(&ino)?.requests.iter().filter(|(_, it)| it.reader.is_none()).map(|(&id, _)| id).min()
     }
 
     fn during(&self, purge: Purge) -> Option<&File> {

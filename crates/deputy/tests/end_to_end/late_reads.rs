@@ -1,13 +1,14 @@
 //! A direct read from another mount lands in the pages of a mapping after they have been dropped.
 
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use deputy_local::Node;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{TestCluster, bash};
-use crate::mapped_pages::{READ, after_a_read, keeps_a_read, map_again};
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash};
+use crate::mapped_pages::{READ, after_a_read, after_a_read_in, keeps_a_read, map_again};
 use crate::open_files::Mapping;
 
 /// The file gets new pages, which lack what is being read.
@@ -63,19 +64,50 @@ fn a_read_into_dropped_pages_undoes_no_later_change() {
     }
 }
 
+fn three_mounts() -> TestCluster {
+    TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
+}
+
+/// Its zeros are what the page had before, so nothing shows that they were stored.
 #[test]
-fn a_store_to_a_page_that_was_filled_during_a_read_is_saved_with_that_read() {
-    let [saved, mut source] = after_a_read(1, &format!("{READ}; pages[200:205] = b'store'"), fill_again);
-    source[100..105].copy_from_slice(b"store");
-    assert!(saved[100..2_500_100] == source[..2_500_000]);
+fn a_store_to_a_page_that_was_filled_during_a_read_is_kept_and_the_sync_says_that_the_read_is_not() {
+    let script = format!("{READ}; pages[200:208] = (1).to_bytes(8, 'little')");
+    let (synced, [saved, source]) = after_a_read_in(&three_mounts(), 1, &script, fill_again);
+    assert_eq!(saved[200..208], 1u64.to_le_bytes());
+    assert_eq!(synced.unwrap_err().raw_os_error(), Some(nix::libc::EIO));
+    // The kernel may write back many pages for one store.
+    assert!(saved[2 << 20..2_500_100] == source[(2 << 20) - 100..2_500_000]);
+}
+
+#[test]
+fn copy_file_range_copies_a_read_into_dropped_pages() {
+    let copy = "copy = os.open(os.readlink(f'/dev/fd/{file}') + '2', os.O_RDWR | os.O_CREAT)
+assert os.copy_file_range(file, copy, 4, 100, 0) == 4 and os.pread(copy, 4, 0) == b'1\\n2\\n'";
+    after_a_read(1, &format!("{READ}; {copy}"), map_again);
+}
+
+/// The mount may hold 1,024 write-backs, and the drop makes about 610.
+#[test]
+fn old_holds_make_room_for_a_reads_on_a_mount_with_few_descriptors() {
+    let cluster = three_mounts();
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let mut file =
+        File::options().read(true).write(true).create_new(true).open(cluster.mount(0).join("old")).unwrap();
+    file.write_all(&vec![0; 1100 << 13]).unwrap();
+    bash(&cluster.mount(0), &format!("prlimit --pid {daemon} --nofile=4096:4096"));
+    let stores =
+        "pages = mmap.mmap(os.open('old', os.O_RDWR), 0); pages[::8192] = bytes(1100); pages.flush()";
+    bash(&cluster.mount(0), &format!("python3 -c \"import mmap, os; {stores}\""));
+    let (synced, [saved, source]) = after_a_read_in(&cluster, 1, READ, map_again);
+    assert!(synced.is_ok() && saved[100..2_500_100] == source[..2_500_000]);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a mapping lacks a direct read until a sync")]
 fn a_page_that_was_filled_during_a_read_shows_it_at_once() {
-    let [saved, source] = after_a_read(1, &format!("{READ}; pages[0] = pages[200]"), fill_again);
+    let [saved, source] = after_a_read(1, &format!("{READ}; pages[3_000_000] = pages[200]"), fill_again);
     assert_eq!(saved[200], source[100]);
-    assert_eq!(saved[0], source[100], "known issue: a mapping lacks a direct read until a sync");
+    assert_eq!(saved[3_000_000], source[100], "known issue: a mapping lacks a direct read until a sync");
 }
 
 /// Whether the read is saved, if `mebibytes` of another file are written back after its pages. What is not must be as it was.
@@ -152,4 +184,44 @@ assert reads() - before < 20000, reads() - before
 END"
     );
     bash(&cluster.mount(0), &script);
+}
+
+/// A watcher of the file holds the mount's own `open` up.
+#[test]
+#[should_panic(expected = "known issue: a write-back keeps a write lease away")]
+fn a_write_lease_can_be_taken_during_a_write_back() {
+    const SCRIPT: &str = "truncate -s 1 f; python3 - <<END
+import ctypes, fcntl, mmap, os, select, threading
+libc, FAN_CLASS_CONTENT, FAN_MARK_ADD, FAN_OPEN_PERM = ctypes.CDLL(None), 4, 1, ctypes.c_uint64(0x10000)
+file = os.open('f', os.O_RDWR); pages = mmap.mmap(file, 0)
+watcher = libc.fanotify_init(FAN_CLASS_CONTENT, os.O_RDONLY)
+assert libc.fanotify_mark(watcher, FAN_MARK_ADD, FAN_OPEN_PERM, file, None) == 0
+pages[0] = 1
+sync = threading.Thread(target=os.fsync, args=[file]); sync.start()
+while sync.is_alive() and not select.select([watcher], [], [], 0.01)[0]: pass
+try: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+except BlockingIOError: print('refused')
+finally: os.close(watcher)
+END";
+    let said = bash(&TestCluster::up("--shards 1").mount(0), SCRIPT);
+    assert_eq!(said, "", "known issue: a write-back keeps a write lease away");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a close compares all held pages")]
+fn a_readers_close_has_the_mount_read_no_held_pages() {
+    let cluster = TestCluster::up("--shards 1");
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let script = format!(
+        "truncate -s 4M f; python3 - <<END
+import mmap, os
+pages = mmap.mmap(os.open('f', os.O_RDWR), 0); pages[:] = bytes(len(pages)); pages.flush()
+read = lambda: int(open('/proc/{daemon}/io').read().split()[1])
+before = read()
+for _ in range(10): open('f').close()
+print(read() - before)
+END"
+    );
+    let read: u64 = bash(&cluster.mount(0), &script).trim().parse().unwrap();
+    assert!(read < 8 << 20, "known issue: a close compares all held pages");
 }

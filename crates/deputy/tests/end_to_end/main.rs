@@ -16,6 +16,7 @@ mod crashes;
 mod damaged_packs;
 mod delegation;
 mod doubts;
+mod dropped_pages;
 mod formats;
 mod harness;
 mod holes;

@@ -746,6 +746,18 @@ pub(crate) fn after_a_read(
     meanwhile: impl FnOnce(&TestCluster, &File),
 ) -> [Vec<u8>; 2] {
     let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let (synced, contents) = after_a_read_in(&cluster, mount, script, meanwhile);
+    synced.unwrap();
+    contents
+}
+
+/// The same, with the outcome of that sync.
+pub(crate) fn after_a_read_in(
+    cluster: &TestCluster,
+    mount: u32,
+    script: &str,
+    meanwhile: impl FnOnce(&TestCluster, &File),
+) -> (std::io::Result<()>, [Vec<u8>; 2]) {
     bash(&cluster.mount(0), "mkdir in out; truncate -s 3M out/f; sync -f .");
     bash(&cluster.mount(2), "seq 400000 >in/source; sync -f .");
     let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(mount).join("in/source"));
@@ -760,11 +772,10 @@ pub(crate) fn after_a_read(
     cluster.pause_every_thread(Node::Mount(2));
     drop(reader.stdin.take());
     eventually("the read waits", || is_in(&reader, "fuse_direct_io") && is_in(&reader, "request_wait"));
-    meanwhile(&cluster, &file);
+    meanwhile(cluster, &file);
     cluster.resume(&[Node::Mount(2)]);
     assert!(reader.wait().unwrap().success());
-    file.sync_all().unwrap();
-    ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap())
+    (file.sync_all(), ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap()))
 }
 
 pub(crate) const READ: &str = "os.readv(source, [view[100:2500100]])";

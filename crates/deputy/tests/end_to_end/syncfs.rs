@@ -14,12 +14,13 @@ use rustix::mm::ProtFlags;
 use rustix::process::Pid;
 
 use crate::harness::{
-    Cover, DEPUTY, TestCluster, accept_loss, eventually, list, succeed, syncfs, under_load,
+    Cover, DEPUTY, NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, list, succeed, syncfs, under_load,
 };
 use crate::loss::{cluster_with, lose, without_store};
 use crate::mapped_pages::control;
 use crate::open_files::{Mapping, open_both_ways};
 use crate::page_cache::has_shared_mappings;
+use crate::read_buffers::has_thread_in;
 
 const MOUNT: Node = Node::Mount(0);
 const CALLERS: usize = 8;
@@ -138,6 +139,31 @@ fn stores_are_saved_by_fsync_of_a_directory_just_after_munmap() {
 #[test]
 fn stores_are_saved_by_fsync_of_a_directory_on_a_covered_mount() {
     assert_directory_saves_stores(|cluster, mapping| (mapping, Cover::new(cluster.mount(0), "ro")));
+}
+
+/// The kernel keeps the write-back until the truncation is over, and that waits for the paused reader.
+#[test]
+fn stores_are_saved_by_fsync_of_a_directory_while_their_file_is_being_extended() {
+    let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir p; head -c 8192 /dev/zero >p/f; sync -f .");
+    let [here, watched, there] = [0, 1, 2].map(|mount| cluster.mount(mount).join("p/f"));
+    let (dir, file) = (File::open(cluster.mount(0).join("p")).unwrap(), open_both_ways(&here));
+    let (mapping, _watcher) = (Mapping::new(&file, ProtFlags::WRITE).unwrap(), File::open(watched).unwrap());
+    let daemon = cluster.layout.process(MOUNT).pid().unwrap().unwrap();
+    assert_eq!(mapping.load(0), 0);
+    cluster.pause_every_thread(Node::Mount(1));
+    thread::scope(|scope| {
+        scope.spawn(|| file.set_len(12288).unwrap());
+        eventually("the truncation is saved", || fs::metadata(&there).unwrap().len() == 12288);
+        mapping.store(0, 1);
+        let sync = scope.spawn(|| dir.sync_all().map(|()| fs::read(&there).unwrap()[0]));
+        let waits = [&["sync_file_range", "folio_wait"][..], &["chown"]];
+        eventually("it has ended or waits", || {
+            sync.is_finished() || waits.iter().any(|it| has_thread_in(daemon, it))
+        });
+        cluster.resume(&[Node::Mount(1)]);
+        assert_eq!(sync.join().unwrap().unwrap(), 1);
+    });
 }
 
 /// What `first` returns is kept until the mount has been killed.

@@ -26,7 +26,7 @@ use rustc_hash::FxHashSet;
 use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
-use super::page_holder::PageHolder;
+use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
@@ -221,6 +221,24 @@ impl Linux {
         }
     }
 
+    /// An old kernel keeps a file's write-backs while a truncation or an `fsync` has its lock, and `sync_file_range` does not wait for those.
+    async fn await_queued_copies(&self, nodes: FxHashSet<NodeId>, thread: Tid) -> Result<()> {
+        let passed = pin!(async {
+            for node in nodes {
+                // That fails on a read-only mount. An `fsync` will do too, but keeps later write-backs there itself.
+                if self.pass_lock(node, Arc::default()).await.is_err() {
+                    let node = FxHashSet::from_iter([node]);
+                    self.write_pages_back(node, File::sync_all, Unopened::LeaveOut, thread).await?;
+                }
+            }
+            Ok(())
+        });
+        match select(passed, pin!(self.until_dying(thread))).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(_) => Err(Errno::INTR),
+        }
+    }
+
     /// It may block.
     fn open_unless_leased(
         &self,
@@ -251,10 +269,14 @@ impl Linux {
 }
 
 /// Unlike `fsync` it takes no lock of the inode's.
-#[allow(unsafe_code)]
 fn sync_pages(file: &File) -> io::Result<()> {
     let flags =
         libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    sync_range(file, flags)
+}
+
+#[allow(unsafe_code)]
+fn sync_range(file: &File, flags: u32) -> io::Result<()> {
     // SAFETY: it is given no memory.
     let has_failed = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } < 0;
     if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -393,7 +415,20 @@ impl Kernel for Linux {
         // Only `fsync` waits for a write-back that reads keep in an old kernel. But it keeps later ones there itself.
         let may_be_held = self.writes_back_copies && self.read_ahead.count() >= MANY_READS;
         let call = if may_be_held { File::sync_all } else { sync_pages };
-        self.write_pages_back(nodes, call, Unopened::LeaveOut, thread).await.map(Some)
+        let left_out = self.write_pages_back(nodes.clone(), call, Unopened::LeaveOut, thread).await?;
+        if self.writes_back_copies {
+            self.await_queued_copies(nodes, thread).await?;
+        }
+        Ok(Some(left_out))
+    }
+
+    fn most_holds(&self) -> usize {
+        most_holds()
+    }
+
+    async fn start_write_backs(&self, node: NodeId) {
+        let start = |file: &File| sync_range(file, libc::SYNC_FILE_RANGE_WRITE);
+        let _ = self.write_pages_back(FxHashSet::from_iter([node]), start, Unopened::LeaveOut, Tid(0)).await;
     }
 
     fn most_copied_pages(&self) -> Option<u64> {

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
@@ -26,6 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Holds get at most one in so many of the daemon's descriptors.
 const SHARE_OF_DESCRIPTORS: u64 = 4;
 
+pub(super) fn most_holds() -> usize {
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARE_OF_DESCRIPTORS) as usize
+}
+
 pub(super) struct PageHolder {
     orders: mpsc::Sender<Order>,
     shared: Arc<Shared>,
@@ -41,6 +46,8 @@ struct Shared {
 struct Window {
     pipe: Pipe,
     bytes: Vec<u8>,
+    /// What comes before the wanted bytes goes here, and is not copied.
+    null: File,
 }
 
 struct Pipe {
@@ -57,7 +64,6 @@ struct Order {
 
 struct Hold {
     pipe: File,
-    len: usize,
     shared: Arc<Shared>,
 }
 
@@ -73,7 +79,8 @@ impl PageHolder {
     pub(super) fn start(
         open: impl FnMut(NodeId, Instant) -> io::Result<File> + Send + 'static,
     ) -> io::Result<PageHolder> {
-        let window = Mutex::new(Window { pipe: Pipe::new()?, bytes: Vec::new() });
+        let null = File::options().write(true).open("/dev/null")?;
+        let window = Mutex::new(Window { pipe: Pipe::new()?, bytes: Vec::new(), null });
         let shared = Arc::new(Shared { window, is_stuck: false.into(), open: Mutex::default() });
         let ((orders, inbox), its) = (mpsc::channel(), Arc::clone(&shared));
         thread::Builder::new().name("page-holder".into()).spawn(move || its.serve(&inbox, open))?;
@@ -135,8 +142,7 @@ impl Shared {
     }
 
     fn take_hold(self: &Arc<Self>, file: &File, mut offset: u64, len: usize) -> io::Result<Hold> {
-        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARE_OF_DESCRIPTORS;
-        if Arc::strong_count(self) as u64 > most {
+        if Arc::strong_count(self) > most_holds() {
             return Err(Errno::MFILE.into());
         }
         let pipe = Pipe::new()?;
@@ -149,16 +155,17 @@ impl Shared {
             fcntl_setpipe_size(&window.pipe.entrance, len)?;
             window.bytes.resize(len, 0);
         }
-        Ok(Hold { pipe: pipe.exit, len, shared: Arc::clone(self) })
+        Ok(Hold { pipe: pipe.exit, shared: Arc::clone(self) })
     }
 }
 
 impl PageHold for Hold {
-    fn show(&self, look: &mut dyn FnMut(&[u8])) -> Result<(), Errno> {
-        let Window { pipe, bytes } = &mut *self.shared.window.lock();
-        tee(&self.pipe, &pipe.entrance, self.len, SpliceFlags::NONBLOCK)?;
-        pipe.exit.read_exact(&mut bytes[..self.len]).map_err(|_| Errno::IO)?;
-        look(&bytes[..self.len]);
+    fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<(), Errno> {
+        let Window { pipe, bytes, null } = &mut *self.shared.window.lock();
+        tee(&self.pipe, &pipe.entrance, part.end, SpliceFlags::NONBLOCK)?;
+        let skipped = splice(&pipe.exit, None, null, None, part.start, SpliceFlags::NONBLOCK).unwrap_or(0);
+        pipe.exit.read_exact(&mut bytes[skipped..part.end]).map_err(|_| Errno::IO)?;
+        look(&bytes[part]);
         Ok(())
     }
 }

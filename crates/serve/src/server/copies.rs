@@ -19,7 +19,12 @@ impl<H: Host> Server<H> {
         (ino, handle, offset): (Ino, Handle, u64),
     ) -> Cacheable<Result<u32>> {
         let _unstable = self.sizes.unstable(origin, ino);
-        if let Err(errno) = self.prepare_copy(origin, source, read.handle, ino).await {
+        let prepared = async {
+            self.save_landed_in(origin, source, read.offset..read.offset.saturating_add(read.len.into()))
+                .await?;
+            self.prepare_copy(origin, source, read.handle, ino).await
+        };
+        if let Err(errno) = prepared.await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
         }
         if self.may_meet_faults(ino) {

@@ -22,11 +22,25 @@ use crate::host::Host;
 const WAIT_INTERVAL: Duration = Duration::from_millis(1);
 
 impl<H: Host> Server<H> {
-    /// Before a write-back is answered, which keeps its pages in their file.
-    pub(super) async fn hold_written_pages(&self, origin: Origin, ino: Ino, offset: u64, data: &Bytes) {
-        let hold = self.host.hold_pages(NodeId::of(ino), offset, data.len()).await;
+    /// Before a write-back is answered, which keeps its pages in their file. Fails if that gives up a read. Its stores must still be written.
+    pub(super) async fn hold_written_pages(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        offset: u64,
+        data: &Bytes,
+    ) -> Result<()> {
+        let hold = (self.host.hold_pages(NodeId::of(ino), offset, data.len()).await, self.host.most_holds());
         let _ = self.await_saving(origin, ino).await;
-        self.held_pages.lock().written_back((ino, offset), data, self.host.page_bytes() as usize, hold);
+        let mut held = self.held_pages.lock();
+        let has_given_up = held.give_up_overtaken((ino, offset), data);
+        held.written_back((ino, offset), data, self.host.page_bytes() as usize, hold);
+        drop(held);
+        if has_given_up {
+            tracing::error!(%ino, offset, len = data.len(), "a direct read into a mapping is lost, since stores have overtaken it");
+            return Err(Errno::IO);
+        }
+        Ok(())
     }
 
     /// Before a call changes `range`. No read that has landed there may undo that.

@@ -287,7 +287,7 @@ impl<H: Host> Server<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
-        self.hold_written_pages(origin, ino, offset, &data).await;
+        let reads = self.hold_written_pages(origin, ino, offset, &data).await;
         let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
         let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
         self.purges.lock().leave(ino, origin.id);
@@ -295,13 +295,15 @@ impl<H: Host> Server<H> {
             // The program may never call msync.
             tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
             self.held_pages.lock().overwritten(ino, offset..offset + len);
-            // The kernel takes these pages for clean from now on.
+        }
+        if outcome.and(reads).is_err() {
+            // The kernel takes these pages for clean from now on, and a drop has left them.
             self.doubt_pages(NodeId::of(ino), self.pages(offset, len));
         }
         self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
         self.write_backs.end(origin.id);
         // `msync` passes this on, and it is a loss.
-        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
+        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno }).and(reads)
     }
 
     /// Starts to drop `pages`, which the caller's request may have locked. No `stat` or `open` gets by until they have gone.

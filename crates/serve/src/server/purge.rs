@@ -26,6 +26,8 @@ const FIRST_LOOK: Duration = Duration::from_micros(200);
 /// A large file's pages are dropped a stretch at a time. The client core goes on waiting while those are being finished.
 const STRETCH_BYTES: u64 = 4 << 20;
 const MAX_STRETCHES: u64 = 1024;
+/// Each drop of a file's clean pages may meet a new store or read, and leave a thread waiting.
+const MAX_CLEAN_DROPS: u32 = 8;
 
 /// All the pages of a file of that size. The last come first, so that a program which reads ahead is met only once.
 fn stretches(size: u64) -> impl Iterator<Item = Range<u64>> {
@@ -69,6 +71,41 @@ impl<H: Host> Server<H> {
 
     /// It goes on to its end even if the client core stops waiting.
     pub(super) async fn purge(&self, purge: Purge) {
+        let all = pin!(self.drop_all_pages(purge));
+        if !self.storers.has(purge.ino) {
+            all.await;
+        } else if let Either::Right((_, all)) = select(all, pin!(self.drop_clean_pages(purge.ino))).await {
+            all.await;
+        }
+    }
+
+    /// Without a lease no store can be written back, and a drop stops at each. So the kernel is made to show where they all are,
+    /// by sending them, and the pages between them are dropped. It begins only once a write-back has been seen to wait.
+    async fn drop_clean_pages(&self, ino: Ino) {
+        let (node, oldest) = (NodeId::of(ino), || self.purges.lock().oldest_write_back(ino));
+        let mut seen = None;
+        while seen.is_none() || seen != oldest() {
+            seen = oldest();
+            self.host.sleep(PATIENCE).await;
+        }
+        let drop_idle = || async {
+            self.host.start_write_backs(node).await;
+            self.host.await_unread_requests().await;
+            let idle = self.purges.lock().idle_pages(ino);
+            for pages in idle {
+                self.host.drop_pages(node, pages).await;
+            }
+        };
+        for n in 0..MAX_CLEAN_DROPS {
+            if let Either::Left(_) =
+                select(pin!(drop_idle()), pin!(self.host.sleep(PATIENCE * (1 << n)))).await
+            {
+                return;
+            }
+        }
+    }
+
+    async fn drop_all_pages(&self, purge: Purge) {
         let mut reported = u64::MAX;
         loop {
             let passes = self.purges.lock().passes(purge);

@@ -99,7 +99,10 @@ impl<H: Host> Server<H> {
     /// Before an `fsync` of `dir`. To find its files can take a listing from the servers, so it goes for all that take no harm by that.
     pub(super) async fn follow_stores_in(&self, origin: Origin, dir: Ino) -> Result<()> {
         let thread = origin.request.thread;
-        let Some(mut unsent) = self.host.send_stores_without_drops(thread).await? else { return Ok(()) };
+        let Some(mut unsent) = self.host.send_stores_without_drops(thread).await? else {
+            // A file's last release may still be saving what has landed in it.
+            return self.save_all_landed(origin).await;
+        };
         if !unsent.is_empty()
             && let Ok(listing) = self.call(origin, op::List { dir }).await
         {

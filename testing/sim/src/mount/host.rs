@@ -165,6 +165,12 @@ impl Kernel for Daemon {
         unreachable!("this kernel sends no FSYNCDIR")
     }
 
+    fn most_holds(&self) -> usize {
+        0
+    }
+
+    async fn start_write_backs(&self, _: NodeId) {}
+
     fn most_copied_pages(&self) -> Option<u64> {
         None
     }

@@ -1,0 +1,19 @@
+# A direct read was written over later stores
+
+**Found by** a tester of the mounts, with no fault. [Held pages](held-pages.md) brought it. A program read into a mapping with `O_DIRECT`, wiped it, and called `msync`, while another only mapped that file. In 8 rounds of 3,443 the file kept bytes of the read.
+
+**Cause.** The page was dropped and filled again during the read. The old page's bytes were then merged into the new one wherever that had not changed. But a store of the value that a byte already has changes nothing, and no request tells of it.
+
+| If the old page has unsaved bytes when the new one is written back | |
+|---|---|
+| Merge them | Right if the program left those bytes alone. Otherwise it saves a mix that was never in the mapping |
+| Keep the new page, in silence | Loses the read |
+| Keep the new page, and record a loss | Any user could make a shared mount read-only at will |
+| **Keep the new page, and fail its write-back** | Taken. The stores are written, and the file's `msync` or `fsync` gives `EIO` |
+
+**Cost.** A program that stores beside such a read, in the same page, now gets `EIO` and lacks the read there. The merge was sometimes right for it. A directory's `fsync` and `syncfs` may not report that.
+Each write-back looks at the older pages of its offsets. So a look now copies only the pages that it is for.
+
+**Test.** `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_kept…`, which replaces one that expected the merge.
+
+**What is left.** By reading, a store can still lose to a read that another thread's sync is saving at that moment.
