@@ -10,6 +10,6 @@
 
 **Cost.** A job that has asked for a lock on another mount waits for that mount's work and shares its losses, even if it only reads, or has unlocked long before. Each thread that takes locks has its ancestors looked up ten times a second.
 
-**What is left.** Where no note can be left, a change is saved at once instead. A lock has no such way out, so there only its descriptor reports the loss.
+**What is left.** Where no note can be left, a change is saved at once instead. A lock has no such way out, so there only its descriptor reports the loss. To refuse such locks would break those jobs when nothing is wrong. `jobs::a_job_from_a_setuid_launcher_fails…` is expected to fail.
 
 **Test.** `jobs::a_job_fails_if_another_mount_loses_its_lock…`, for `flock` and `fcntl`. Both jobs gave 0 without the fix.

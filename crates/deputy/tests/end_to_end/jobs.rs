@@ -733,6 +733,23 @@ fn a_job_fails_if_another_mount_loses_its_lock_on_a_file_that_it_only_reads() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a job without a note succeeds over a lost lock")]
+fn a_job_from_a_setuid_launcher_fails_if_another_mount_loses_its_lock() {
+    let cluster = cluster_with("touch lock");
+    let mut launcher = Command::new("setpriv");
+    launcher.args(["--ruid", "4321", DEPUTY, "run", "mnt0", "--", "sh", "-pec"]);
+    launcher.arg(format!("exec 9<{:?}; flock 9; echo; read line", cluster.mount(1).join("lock")));
+    let mut job = Job::start(launcher.current_dir(cluster.layout.root()));
+    job.line();
+    succeed(&mut cluster.command("evict --label mount-1"));
+    eventually("it is lost", || !loss(&cluster.mount(1)).output().unwrap().status.success());
+    job.go_on();
+    let (status, said) = job.end();
+    assert_ne!(status, Some(0), "known issue: a job without a note succeeds over a lost lock");
+    assert_eq!(status, LOST, "{said}");
+}
+
+#[test]
 fn a_job_fails_if_its_mount_point_has_been_removed() {
     let cluster = cluster_with("true");
     let script = r#"
