@@ -288,7 +288,12 @@ fn a_renamed_directory_keeps_its_dentry_though_an_unused_node_of_its_new_parent_
         assert!(machine.vfs.dentry(&moved.child_key(&name("out"))).is_some_and(|it| Rc::ptr_eq(&it, &first)));
         next_call(thread);
         thread.rename(&path(&root, "work"), &path(&out, "work")).await?;
-        assert!(!work.was_dropped.get(), "whatever is mounted below it is detached");
+        next_call(thread);
+        let found = thread.resolve(&Path { dirs: vec![name("out")], ..path(&root, "work") }).await?;
+        assert!(
+            Rc::ptr_eq(&found, &work) && !work.was_dropped.get(),
+            "whatever is mounted below it is detached"
+        );
         Ok(())
     });
     race.change_at("box/out", async |fs| fs.rename("box/out", "out").await);
