@@ -56,7 +56,6 @@ fn a_synchronous_append_that_its_stopping_mount_saves_does_not_fail() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a failed open has made its file")]
 fn an_exclusive_create_that_its_stopping_mount_saves_does_not_fail() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 --sync {NO_TIMEOUTS}"));
     fs::write(cluster.mount(0).join("earlier"), "").unwrap();
@@ -70,7 +69,7 @@ fn an_exclusive_create_that_its_stopping_mount_saves_does_not_fail() {
     cluster.resume(&cluster.servers());
     let error = create.join().unwrap().err();
     assert!(cluster.mount(1).join("new").exists());
-    assert_ne!(error, Some(Some(Errno::NOTCONN)), "known issue: a failed open has made its file");
+    assert_eq!(error, None);
 }
 
 /// `dd` catches `SIGUSR1`, and writes again after `EINTR`. Its name is not UTF-8 here, which once made it pass for dying.
