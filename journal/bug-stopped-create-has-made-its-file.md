@@ -1,4 +1,4 @@
-# A create fails with `ENOTCONN` at `SIGTERM`, though it has made its file (open)
+# A create fails with `ENOTCONN` at `SIGTERM`, though it has made its file
 
 **Found by** a tester of the promises, in a record of calls under faults.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A trace of the requests shows that the create is answered. The same `open` then sends a `GETATTR`, for the kernel's check of permission. The mount refuses new calls by then, and ends 3 ms later.
 
-**No fix was built.** The mount would have to stay, and answer, until that system call has returned, which no request says. A guess by time would leave the bug to starved callers. Removing the file again would be wrong once another mount has seen it.
+**Fix.** A create that succeeds while the mount leaves keeps it for up to 2 s, in which that file's attributes are still given (`serve/src/server/last_creates.rs`). Removing the file again would be wrong once another mount has seen it.
 
-**Test.** `an_exclusive_create_that_its_stopping_mount_saves…` is expected to fail.
+**Cost.** Such a mount ends 0.25 s later, or 2 s if the caller has been killed.
+
+**Test.** `an_exclusive_create_that_its_stopping_mount_saves…`
+
+**What is left,** by reading. No request says that a system call has returned. So it still fails if its thread gets no processor for those 2 s, or if the signal comes between its two requests.

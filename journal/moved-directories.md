@@ -49,7 +49,7 @@ machine; 52 to 72 µs in all). Five parts were switched off in turn, and a test 
   and finds nothing in it ever again. Such a rename is now refused: see below.
 - *A rename moves what we last answered for its source.* Another thread's check of that name takes no lock, and can come between. If more than
   one node may be there, all are retired.
-- *An old node can be used again when its directory comes back.* Not if a newer one lies below it: the kernel sees a cycle, and gives `ENOTEMPTY`.
+- *An old node can be used again when its directory comes back.* If a newer one lies below it, the kernel sees a cycle, and gives `ENOTEMPTY`. Such a node was not given out, until [that unmounted something](bug-unused-node-feigns-a-cycle.md).
 
 ## The wrong victim
 
