@@ -109,7 +109,7 @@ These replay at bdf1f425. Those that have a file of their own are left out.
 **After those fixes,** 9 of 10,400 fresh seeds had a slow call, against 6 of 18,000 before. Those were different seeds. The same 10,000 mount seeds, of both series, had 3 at bdf1f425 and 4 at fbff7540.
 So they show no rise, though numbers this small would not show a slight one. The four are 181033123, 181044055, 1181018591 and 1181034935, and none is traced.
 
-That run also found [an old name](bug-lookup-gets-a-replaced-source.md#the-new-name-in-the-old-parent) and [zeros](bug-own-stat-brings-zeros.md), both mended. In 1181039067 and 1181047095 a kernel has an old size just after its append, beside other mounts' appends. That is open.
+That run also found [an old name](bug-lookup-gets-a-replaced-source.md#the-new-name-in-the-old-parent) and [zeros](bug-own-stat-brings-zeros.md), both mended. In 1181039067 and 1181047095 a kernel has an old size just after its append, beside other mounts' appends. That is open, like 1161006719.
 
 ## What faults in turn cost
 
