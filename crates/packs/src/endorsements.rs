@@ -57,7 +57,9 @@ impl Objects {
             if let Some(found) = self.read_posted(name).await? {
                 return Ok(found);
             }
-            if self.roll().await?.is_some_and(|roll| !roll.contains(&key.pack)) {
+            // An operator may have accepted a copy from before the upgrade, and then its packs are whole.
+            let unsigned = || self.error("its shared packs from before format 8 have yet to be signed again");
+            if !self.roll().await?.ok_or_else(|| Failure::Store(unsigned()))?.contains(&key.pack) {
                 return Ok(Endorsement::new());
             }
             self.probe().await.map_err(Failure::Store)?;

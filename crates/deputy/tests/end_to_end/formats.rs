@@ -219,7 +219,10 @@ fn no_mount_reads_a_forged_shared_pack_of_format_7_even_if_its_endorsement_is_de
     assert_gives_errors_and_no_forged_byte(&cluster.mount(1));
 
     cluster.kill(&cluster.layout.started_nodes());
-    bash(cluster.layout.root(), "rm -r store/*/shared/0-* server-0/endorsed");
+    bash(
+        cluster.layout.root(),
+        &format!("rm -r store/*/{}.tries server-0/endorsed", PackId::shared(0, 1 << 61 | 1 << 29).signed()),
+    );
     start(&cluster);
     assert_gives_errors_and_no_forged_byte(&cluster.mount(0));
     await_endorsements(&cluster);

@@ -1,7 +1,7 @@
 //! A bucket may let clients write where only servers should.
 
 use std::fs;
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 
 use deputy_net::{Authority, Role, StoreNews};
 use deputy_packs::format::{ChecksumSeed, Damage, Layout};
@@ -9,7 +9,7 @@ use deputy_packs::{Depth, Fault, Key, MarksWriter, Packs, ReadError, Sharer, Sta
 use deputy_proto::{Chunk, ChunkHash, Extent, PackId, Retired, ServerId, ShardId};
 
 use crate::sharing::chunk;
-use crate::site::{SERVER, Shard, Site, pack, wait};
+use crate::site::{SERVER, Shard, Site, eventually, pack, wait};
 
 crate::on_each_store!(
     scrubbing_finds_bytes_that_do_not_have_their_hash,
@@ -120,11 +120,36 @@ fn a_reader_gets_no_bytes_that_a_client_has_put_into_a_shared_pack_of_format_7(s
     assert_eq!(read_endorsed(&site, list[1]), Ok(true));
     change(&site, of_format_7(), &list);
     assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
-    for object in [endorsement(), roll()] {
-        drop_all_tries(&site, object);
-        endorse(&store);
-        assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
-    }
+    drop_all_tries(&site, endorsement());
+    endorse(&store);
+    assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
+    drop_all_tries(&site, roll());
+    endorse(&store);
+    start_a_read_that_must_wait(&site, list[1]);
+}
+
+/// Of the pack of format 7. Returns the reader, and whether it gets bytes in the end.
+fn start_a_read_that_must_wait(site: &Site, chunk: Chunk) -> (Packs, Receiver<bool>) {
+    let ((done, outcome), client) = (channel(), site.client());
+    client.hear(StoreNews::Endorsed);
+    client.read(of_format_7(), chunk.offset, chunk.len, move |bytes| _ = done.send(bytes.is_ok()));
+    eventually(|| {
+        assert_eq!(outcome.try_recv().ok(), None);
+        client.counters().retries > 1
+    });
+    (client, outcome)
+}
+
+#[test]
+fn a_reader_waits_and_nothing_counts_as_damaged_until_an_accepted_copy_of_the_store_is_endorsed() {
+    let site = Site::directory();
+    let (list, store) = share_and_endorse(&site);
+    [endorsement(), roll()].into_iter().for_each(|object| drop_all_tries(&site, object));
+    store.renew_endorsements();
+    let (_reader, outcome) = start_a_read_that_must_wait(&site, list[1]);
+    assert!(store.scrub([of_format_7()], Depth::Contents).is_err());
+    endorse(&store);
+    assert!(wait(outcome));
 }
 
 #[test]
@@ -136,7 +161,7 @@ fn an_endorsement_that_anybody_but_a_server_has_signed_counts_for_nothing() {
     for outsider in outsiders(&site) {
         [endorsement(), roll()].into_iter().for_each(|object| drop_all_tries(&site, object));
         endorse(&outsider);
-        assert_eq!(read_endorsed(&site, list[1]), Err(ReadError::Damaged));
+        start_a_read_that_must_wait(&site, list[1]);
     }
 }
 
