@@ -28,10 +28,11 @@ Readers check from then on. A client could delete all of that, so each server re
 | Readers always ask for one | Old files would wait until all is read, and for ever if the store is full |
 
 `deputy accept-store` has the missing ones written again, since the copy may be from before them. The disks remember that too, until the store has a roll.
+A tester of this fix found that whole files gave `EIO` meanwhile, and that `status` advised removing them. So a missing endorsement is damage only beside a roll. Without one, readers wait (`forgery::a_reader_waits_and_nothing_counts…`).
 That costs one reading of every old shared pack, 0.8% of their size, and three more requests for a mount's first read of each. A lost endorsement spoils its pack, as a lost header does. None of that was timed.
 Upgrades from both releases were run on Garage, with a reader and a killed leader during the signing. That showed that `fsck` passed a pack whose lost endorsement its server still had in memory, so it now fetches each.
 
-**What is left.** By reading, a server that stays frozen through a restore from before the upgrade could tell the others that all is signed. Old shared files then give `EIO` until the guide's steps for a lost endorsement are taken.
+**What is left.** By reading, a server that stays frozen through a restore from before the upgrade could tell the others that all is signed. Readers of old shared files then wait until the guide's steps for a lost endorsement are taken.
 Nothing outside the store has ever held the old packs' hashes, so what is forged before the roll is written is signed too, if its list of hashes was forged with it. A full store puts that moment off.
 Whoever has the store's keys can still delete or spoil objects, add tickets and beacons, which are only names, and replace a private pack. Its certificate lets it overwrite those files anyway.
 
