@@ -174,6 +174,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`open` with `O_CREAT` gave `ESTALE`](bug-estale-after-two-lost-creates.md)
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bug-evicted-for-a-prompt.md)
 - [A program that nobody had written got `SIGBUS` after two evictions](bug-evicted-program-loses-its-pages.md)
+- [A fault gave `SIGBUS` after another mount's cut and this one's extension](bug-extension-passes-a-cut.md)
 - [A truncation that extended a file zeroed another thread's store](bug-extension-zeroes-a-store.md)
 - [An I/O error in a compaction of the log aborted the server](bug-failed-compaction-panics.md)
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)

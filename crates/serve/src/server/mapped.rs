@@ -238,7 +238,8 @@ impl<H: Host> Server<H> {
     /// Before a change that may make the file reach `end`. A later fill would wait too, but might be in the cutter's way.
     /// Returns what the change adds to the file, where the pages may have stores that must not show.
     pub(super) async fn await_cuts(&self, origin: Origin, ino: Ino, end: u64) -> Range<u64> {
-        let (size, has_pages) = self.inspect_cache(|cache| (cache.size(ino), cache.may_have_pages(ino)));
+        let (size, has_pages) = self.inspect_cache(|cache| (cache.size(ino), cache.has_read_pages(ino)));
+        // A round may have dropped them all, just before their next fault.
         if has_pages && end > size {
             Box::pin(self.await_cutters(ino, origin.request.thread, end)).await;
         }

@@ -230,6 +230,37 @@ fn a_stat_shows_no_size_that_a_starved_writer_has_yet_to_give_the_kernel() {
     assert_eq!(race.end().0, Ok(()));
 }
 
+/// The `stat` stands for the one that has brought the other client's cut. Its thread gets no processor before it cuts the page.
+#[test]
+fn a_page_is_filled_after_an_extension_though_a_starved_thread_had_yet_to_make_an_earlier_cut() {
+    let mut race = with_a_page(async |thread: &mut Thread, file: &File| {
+        let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
+        let writer = thread.open(&path(&machine.vfs.root, "f"), Opening(libc::O_RDWR)).await.unwrap();
+        thread.asleep(machine.scheduler.sleep(secs(5))).await;
+        assert_eq!((page_of(file), inode.attr().size), (None, 1));
+        let mut cutter = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            cutter.fuse_getattr(inode.node, None).await.unwrap();
+            cutter.machine.scheduler.sleep(secs(3)).await;
+            cutter.cut_page(&inode, 1).await;
+        });
+        thread.asleep(machine.scheduler.sleep(secs(1))).await;
+        next_call(thread);
+        thread.write(&writer, 1, "ff".into()).await.unwrap();
+        let lock = thread.lock_page(file.inode()).await;
+        let filled = thread.fuse_fill(file.inode().ino, file.handle(), false).await;
+        assert_eq!(filled.map(|it| it.to_vec()), Ok(b"off".into()));
+        drop(lock);
+        thread.close(writer).await;
+    });
+    let cut = async |fs: Fs| {
+        let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(1), ..SetAttr::default() });
+        fs.call(op::SetAttr { ino, handle: None, set }).await
+    };
+    race.world.run(race.other, cut).unwrap();
+    assert_eq!(race.end().0, Ok(()));
+}
+
 /// The append is sent for offset 3 and lands at 2. A `stat` then sees the size 3, before the append is answered.
 #[test]
 fn a_kernel_gets_the_right_size_after_an_append_that_has_ended_where_it_was_to_begin() {
