@@ -11,7 +11,7 @@
 | Keep the new page, and record a loss | Any user could make a shared mount read-only at will |
 | **Keep the new page, and fail its write-back** | Taken. The stores are written, and the file's `msync` or `fsync` gives `EIO` |
 
-**Cost.** A program that stores beside such a read, in the same page, now gets `EIO` and lacks the read there. The merge was sometimes right for it. A directory's `fsync` and `syncfs` may not report that.
+**Cost.** A program that stores beside such a read, in the same page, now gets `EIO` and lacks the read there. The merge was sometimes right for it. The kernel tells only the descriptors that were open, so the mount also fails the next `fsync` of that file or of its own directory. Until then each `fsync` of a directory lists it. A `syncfs` may not report it.
 Each write-back looks at the older pages of its offsets. So a look now copies only the pages that it is for.
 
 **Test.** `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_kept…`, which replaces one that expected the merge.

@@ -3,7 +3,7 @@
 //! A file has one page at an offset at a time, and a new one comes only by a fill. So a write-back is of the very page that
 //! is held here, unless a fill has given that a *successor*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -30,6 +30,8 @@ pub(crate) struct HeldPages {
     queue: BTreeMap<u64, Key>,
     bytes: usize,
     clock: u64,
+    /// The files in which a read has been given up, until an `fsync` has said so.
+    pub(crate) unreported: BTreeSet<Ino>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +109,7 @@ impl HeldPages {
                 }
             }
         }
+        self.unreported.extend(has_given_up.then_some(ino));
         has_given_up
     }
 

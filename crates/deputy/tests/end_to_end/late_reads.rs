@@ -86,6 +86,17 @@ assert os.copy_file_range(file, copy, 4, 100, 0) == 4 and os.pread(copy, 4, 0) =
     after_a_read(1, &format!("{READ}; {copy}"), map_again);
 }
 
+#[test]
+fn a_read_that_was_given_up_fails_an_fsync_of_a_new_descriptor_or_of_its_own_directory() {
+    let script = format!("{READ}; pages[0] = 1");
+    for name in ["out", "out/f"] {
+        let cluster = three_mounts();
+        assert!(after_a_read_in(&cluster, 1, &script, fill_again).0.is_err());
+        let sync = |name| File::open(cluster.mount(0).join(name)).unwrap().sync_all().is_ok();
+        assert_eq!(["in", name, name].map(sync), [true, false, true], "{name}");
+    }
+}
+
 /// The mount may hold 1,024 write-backs, and the drop makes about 610.
 #[test]
 fn old_holds_make_room_for_a_reads_on_a_mount_with_few_descriptors() {

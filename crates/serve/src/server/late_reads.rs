@@ -51,6 +51,21 @@ impl<H: Host> Server<H> {
         }
     }
 
+    /// After an `fsync` of `ino`. The kernel tells only the descriptors that were open at the time.
+    pub(super) fn report_lost_read(&self, ino: Ino) -> Result<()> {
+        if self.held_pages.lock().unreported.remove(&ino) { Err(Errno::IO) } else { Ok(()) }
+    }
+
+    /// The same for the files in `dir`.
+    pub(super) async fn report_lost_reads_in(&self, origin: Origin, dir: Ino) -> Result<()> {
+        if self.held_pages.lock().unreported.is_empty() {
+            return Ok(());
+        }
+        let listing = self.call(Origin { is_exempt: true, ..origin }, op::List { dir }).await?;
+        let lost = listing.entries.iter().filter(|(_, it)| self.report_lost_read(it.ino).is_err()).count();
+        if lost > 0 { Err(Errno::IO) } else { Ok(()) }
+    }
+
     /// Before a sync or a `close`.
     pub async fn save_landed(&self, origin: Origin, ino: Ino) -> Result<()> {
         self.save_landed_in(origin, ino, ANYWHERE).await
