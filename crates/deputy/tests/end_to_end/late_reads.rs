@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use deputy_local::Node;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash};
+use crate::jobs::{Job, job_arguments};
 use crate::mapped_pages::{READ, after_a_read, after_a_read_in, keeps_a_read, map_again};
 use crate::open_files::Mapping;
 
@@ -77,6 +79,37 @@ fn a_store_to_a_page_that_was_filled_during_a_read_is_kept_and_the_sync_says_tha
     assert_eq!(synced.unwrap_err().raw_os_error(), Some(nix::libc::EIO));
     // The kernel may write back many pages for one store.
     assert!(saved[2 << 20..2_500_100] == source[(2 << 20) - 100..2_500_000]);
+}
+
+#[test]
+fn a_job_fails_if_its_mount_has_given_up_a_read() {
+    const PROGRAM: &str = "
+import mmap, os, threading, time
+source, file = os.open(os.environ['SOURCE'], os.O_RDONLY), os.open('f', os.O_RDWR)
+pages = mmap.mmap(file, 0); pages[0] = 0
+print(flush=True); input()
+reader = threading.Thread(target=os.readv, args=(source, [memoryview(pages)[512:]])); reader.start()
+stack = lambda: open(f'/proc/thread-self/../{reader.native_id}/stack').read()
+while not ('fuse_direct_io' in stack() and 'request_wait' in stack()): time.sleep(0.01)
+view = mmap.mmap(file, 0, prot=mmap.PROT_READ); assert view[600] == 0
+print(flush=True); reader.join(); pages[:6] = b'header'";
+    let cluster = three_mounts();
+    bash(&cluster.mount(2), "mkdir in out; truncate -s 64K out/f; seq 20000 >in/source; sync -f .");
+    let mut command = Command::new(DEPUTY);
+    command.env("PROGRAM", PROGRAM).env("SOURCE", cluster.mount(1).join("in/source"));
+    job_arguments(&mut command, &cluster.mount(0).join("out"), r#"python3 -c "$PROGRAM""#);
+    let mut job = Job::start(&mut command);
+    job.line();
+    // Whoever reads the source must now wait for the third mount.
+    bash(&cluster.mount(2), "touch in/source; sync -f .");
+    cluster.pause_every_thread(Node::Mount(2));
+    job.go_on();
+    job.line();
+    cluster.resume(&[Node::Mount(2)]);
+    let (status, said) = job.end();
+    let saved = std::fs::read(cluster.mount(1).join("out/f")).unwrap();
+    assert_eq!((&saved[..6], saved[600]), (&b"header"[..], 0));
+    assert!(status == Some(125) && said.contains("a direct read into a mapping"), "{status:?} {said}");
 }
 
 #[test]

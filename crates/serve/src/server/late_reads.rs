@@ -5,6 +5,7 @@
 //! bytes change and no write-back follows, a read has *landed* there. Those bytes are written to the file before anything can miss them.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,10 +38,16 @@ impl<H: Host> Server<H> {
         held.written_back((ino, offset), data, self.host.page_bytes() as usize, hold);
         drop(held);
         if has_given_up {
+            self.has_given_up_a_read.store(true, Ordering::SeqCst);
             tracing::error!(%ino, offset, len = data.len(), "a direct read into a mapping is lost, since stores have overtaken it");
             return Err(Errno::IO);
         }
         Ok(())
+    }
+
+    /// That is no loss for other users to share, but this mount must never say that it has saved everything.
+    pub fn has_given_up_a_read(&self) -> bool {
+        self.has_given_up_a_read.load(Ordering::SeqCst)
     }
 
     /// Before a call changes `range`. No read that has landed there may undo that.
