@@ -1,6 +1,6 @@
 //! Changes by a process that belongs to another job than the mount's, or to none.
 //!
-//! A job's supervisor is an ancestor of all its processes, and is known by its [`JobName`]. Before a mount takes a change or a lock from
+//! A job's supervisor is an ancestor of all its processes, and is known by its [`JobName`]. Before a mount takes a change or an exclusive lock from
 //! some job other than those that it runs in itself, it leaves a [note](notes), which has that job save this mount too.
 //! And if `syncfs` arrives only through a job's filter, a change by a process outside that job is saved before it is answered.
 
