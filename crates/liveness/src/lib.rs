@@ -52,6 +52,8 @@ pub use self::view::ShardView;
 const PROMPT_QUEUE_WAIT: Duration = Duration::from_millis(150);
 /// Clients whose requests queue for much longer than this would greet other servers, and then send everything again.
 const LONG_WAIT: Duration = Duration::from_millis(500);
+/// A worker that is this far behind has blocked. The lease clock stands still meanwhile, however few clients it has.
+const BLOCKED_QUEUE_WAIT: Duration = Duration::from_secs(20);
 /// After a stall this long, a distant client may give up on the leader before its next reply can arrive.
 const LONG_STALL: Duration = Duration::from_secs(2);
 
@@ -248,8 +250,9 @@ impl Liveness {
     }
 
     /// Whether leadership should move because so many clients are `stranded`.
-    pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
-        self.audience.is_outnumbered_by(now, stranded, &self.timers)
+    pub fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
+        self.audience.is_outnumbered_by(now, stranded, &mut self.timers)
+            || stranded > 0 && self.queue_wait >= BLOCKED_QUEUE_WAIT
     }
 
     /// Whether `successor`, where so many clients are `stranded`, would serve more of them than this server does.

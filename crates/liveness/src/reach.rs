@@ -127,7 +127,13 @@ impl Audience {
         self.heard_at.iter().filter(move |(_, at)| now.since(**at) < self.max_silence).map(|(conn, _)| *conn)
     }
 
-    pub(crate) fn is_outnumbered_by(&self, now: Instant, stranded: usize, timers: &TimerTable) -> bool {
+    pub(crate) fn is_outnumbered_by(&self, now: Instant, stranded: usize, timers: &mut TimerTable) -> bool {
+        if stranded > 0 && !is_reachable(stranded, stranded + self.served(now).count()) {
+            if !timers.is_running(Timer::DelayMemory, now) {
+                timers.start(Timer::Delay, now);
+            }
+            timers.start(Timer::DelayMemory, now);
+        }
         self.is_settled(now, stranded, timers) && self.served(now).take(stranded).count() < stranded
     }
 
@@ -135,7 +141,8 @@ impl Audience {
     fn is_settled(&self, now: Instant, stranded: usize, timers: &TimerTable) -> bool {
         let is_crowded = self.arrivals.len() >= CROWD.max(stranded / STRANDED_PER_ARRIVAL)
             && timers.is_running(Timer::Crowd, now);
-        !timers.is_running(Timer::Settling, now) && !is_crowded
+        let has_lasted = timers.is_running(Timer::DelayMemory, now) && !timers.is_running(Timer::Delay, now);
+        (has_lasted || !timers.is_running(Timer::Settling, now)) && !is_crowded
     }
 
     /// Whether fewer clients fail to reach `successor` than are `stranded` there. That is worth a transfer only if

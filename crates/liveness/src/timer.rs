@@ -51,6 +51,10 @@ pub(crate) enum Timer {
     /// A crowd of new connections explains stranded clients for at most this long. So clients that come and go hide no
     /// failure for good.
     Crowd,
+    /// Nor do a leader's queues explain for longer than this why many clients stay stranded. Those that it serves hear that it is slow.
+    Delay,
+    /// After so long without them, they count as stranded anew.
+    DelayMemory,
     /// The pause between two signs of life to clients. It is well within the time after which they give up on a silent leader.
     KeepAlivePause,
     /// How long clients have to reach a successor.
@@ -86,7 +90,8 @@ impl Timer {
             Timer::Steadying(_) => (Lease, millis(1500)),
             Timer::PingMemory(_) => (Lease, millis(2000)),
             Timer::Settling => (Real, millis(1400)),
-            Timer::Crowd => (Real, millis(20_000)),
+            Timer::Crowd | Timer::Delay => (Real, millis(20_000)),
+            Timer::DelayMemory => (Real, millis(2000)),
             Timer::KeepAlivePause => (Real, millis(400)),
             Timer::Poll(_) | Timer::PollMemory(_) | Timer::Reached(..) => (Real, millis(3000)),
             Timer::PollPause(_) => (Real, millis(1000)),

@@ -82,7 +82,7 @@ pub trait Machine: Send + Sized + 'static {
         0
     }
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
-    fn is_out_of_reach(&self, _now: Instant, _stranded: usize) -> bool {
+    fn is_out_of_reach(&mut self, _now: Instant, _stranded: usize) -> bool {
         false
     }
     /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this

@@ -118,7 +118,7 @@ impl Machine for Shard {
         Shard::stranded_clients(self)
     }
 
-    fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
+    fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
         Shard::is_out_of_reach(self, now, stranded)
     }
 

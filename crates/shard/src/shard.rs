@@ -358,8 +358,8 @@ impl Shard {
     }
 
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
-    pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.liveness().is_out_of_reach(now, stranded))
+    pub fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
+        self.with_liveness(|liveness, _| liveness.is_out_of_reach(now, stranded)) == Some(true)
     }
 
     /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this

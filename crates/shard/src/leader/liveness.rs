@@ -24,10 +24,6 @@ pub(crate) struct View<'a> {
 }
 
 impl Leader {
-    pub(crate) fn liveness(&self) -> &Liveness {
-        &self.liveness
-    }
-
     pub(crate) fn with_liveness<T>(
         &mut self,
         state: &State,

@@ -183,7 +183,7 @@ fn clients_that_wait_for_their_handshakes_behind_a_crowd_move_no_leader_until_th
 #[test]
 fn neither_a_trickle_of_newcomers_nor_a_small_crowd_keeps_a_leader_that_most_cannot_reach() {
     for (arrivals, stranded) in [(1, 100), (10, 4000)] {
-        let rig = joined_by(arrivals);
+        let mut rig = joined_by(arrivals);
         assert!(rig.shard.is_out_of_reach(rig.now(), stranded));
     }
 }
@@ -233,32 +233,42 @@ fn no_lease_outlasts_its_holder_however_the_queues_and_leaders_come_and_go() {
     }
 }
 
-/// Such a queue strands nobody: clients wait a second before they say so. One client is served, and a hundred are not.
+/// How long a leader stays whose queues take `wait`. One client is served, and a hundred are not.
+fn stay_of_a_hidden_leader(wait: Duration) -> Duration {
+    let mut rig = Rig::new();
+    rig.join();
+    let ticks = (0..60 * 20).find(|_| {
+        rig.shard.set_queue_wait(wait);
+        report(&mut rig, Progress::Done);
+        rig.wait(TICK, &[]);
+        rig.shard.is_out_of_reach(rig.now(), 100) || rig.shard.is_outdone_by(rig.now(), ServerId(1), 100)
+    });
+    ticks.expect("it stays for good") * TICK
+}
+
+#[test]
+fn a_leader_that_most_cannot_reach_goes_though_the_rest_keep_it_busy() {
+    assert!(stay_of_a_hidden_leader(2 * TICK) < 3 * SECOND);
+    assert!(stay_of_a_hidden_leader(4 * TICK) < 21 * SECOND);
+}
+
+/// Such a queue strands nobody: clients wait a second before they say so.
 #[test]
 #[should_panic(expected = "known issue: a short queue keeps an unreachable leader")]
-fn a_leader_that_most_cannot_reach_goes_though_the_rest_keep_it_a_little_busy() {
-    let goes = |wait| {
-        let mut rig = Rig::new();
-        rig.join();
-        (0..60 * 20).any(|_| {
-            rig.shard.set_queue_wait(wait);
-            report(&mut rig, Progress::Done);
-            rig.wait(TICK, &[]);
-            rig.shard.is_out_of_reach(rig.now(), 100) || rig.shard.is_outdone_by(rig.now(), ServerId(1), 100)
-        })
-    };
-    assert!(goes(2 * TICK));
-    assert!(goes(4 * TICK), "known issue: a short queue keeps an unreachable leader");
+fn a_hidden_leader_that_is_a_little_busy_goes_within_three_seconds() {
+    assert!(
+        stay_of_a_hidden_leader(4 * TICK) < 3 * SECOND,
+        "known issue: a short queue keeps an unreachable leader"
+    );
 }
 
 /// The server reports a wait that grows with the clock, and that worker's clients are stranded. A new leader would do too.
 #[test]
-#[should_panic(expected = "known issue: a blocked worker keeps a dead holder")]
 fn a_worker_that_blocks_for_good_does_not_keep_a_dead_holder() {
     let mut gives_way = false;
     let at = eviction(&mut recalled(), 600 * SECOND, |rig, passed| {
         rig.shard.set_queue_wait(passed + TICK);
         gives_way |= rig.shard.is_out_of_reach(rig.now(), 100);
     });
-    assert!(at.is_some() || gives_way, "known issue: a blocked worker keeps a dead holder");
+    assert!(at.is_some() || gives_way);
 }
