@@ -272,3 +272,10 @@ fn a_worker_that_blocks_for_good_does_not_keep_a_dead_holder() {
     });
     assert!(at.is_some() || gives_way);
 }
+
+#[test]
+#[should_panic(expected = "known issue: long queues keep a dead holder")]
+fn a_dead_holder_is_evicted_within_five_seconds_behind_queues_of_two() {
+    let at = eviction(&mut recalled(), 20 * SECOND, |rig, _| rig.shard.set_queue_wait(2 * SECOND));
+    assert!(at.unwrap() <= 5 * SECOND, "known issue: long queues keep a dead holder");
+}
