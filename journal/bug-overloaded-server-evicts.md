@@ -43,11 +43,12 @@ When a connection holds 16 MiB for one shard, or all buffers are nearly spent, i
 A shard's thread that stands still for a second still loses an election. A first hello that is repeated opens a second session, which nobody uses.
 It holds nothing, and ends after 45 s. That is not counted or logged as an eviction.
 
-**Open.** Each has a test in `shard: queueing` that is expected to fail.
+**Leaders that stayed for good.** One that most clients couldn't reach stayed while the rest kept its queues over 0.15 s. And a worker that blocked for good ended no lap, so no dead holder was evicted.
+Now queues explain stranded clients for 20 s at most, as a crowd does, and a leader with a queue of 20 s gives way to any stranded client. Tests: `queueing::a_leader_that_most_cannot_reach_goes_…` and `a_worker_that_blocks_for_good_…`.
 
-- A leader that most clients can't reach stays while the rest keep its queues over 0.15 s: `a_leader_that_most_cannot_reach_goes_though_the_rest_keep_it_a_little_busy`.
-- A worker that blocks for good ends no lap, so no dead holder is evicted: `a_worker_that_blocks_for_good_does_not_keep_a_dead_holder`. It gives the shard the wait that `waits.rs` would report, so a cure in the server alone would need another test.
+That might have moved leaders that are only busy. So the farm above ran for 50 s, with no mounts or delay, and with all servers on 8 of 32 cores: three times with the change, and three times without.
+None evicted a session. One shard changed leader in the first 4 s, in one run with it and two without, and none did later. No real leader has been both busy and hidden in a test.
+
+**Open.** 20 s is not the 3 s that are promised, so `a_hidden_leader_that_is_a_little_busy_…` is expected to fail. A higher threshold than 0.15 s was not tried. So is `a_dead_holder_is_evicted_within_five_seconds_…`, for the cost of laps.
 
 **The judges.** The simulator's servers take no time over a request, and `deputy check` has eight mounts.
-
-**Built, and left out.** Queues explained stranded clients for 20 s at most, as a crowd does. That is still not the 3 s that are promised, and the farm had not been run with it, where it might move leaders that are only busy.
