@@ -14,7 +14,7 @@
 **Cost.** A program that stores beside such a read, in the same page, now gets `EIO` and lacks the read there. The merge was sometimes right for it. The kernel tells only the descriptors that were open, so the mount also fails the next `fsync` of that file or of its own directory. Until then each `fsync` of a directory lists it. A `syncfs` may not report it.
 Each write-back looks at the older pages of its offsets. So a look now copies only the pages that it is for.
 
-**Test.** `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_kept…`, which replaces one that expected the merge.
+**Test.** `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_kept…`, beside the one that expected the merge, which is now expected to fail.
 
 **A job still succeeded.** A tester of this fix showed a job that stored a header beside such a read, and ended with 0 though the read's bytes in that page were zeros. A mount that has given up a read now never says at its end that all is saved, and on a job's mount each `syncfs` fails. That costs no other user anything. The test is `late_reads::a_job_fails_if_its_mount_has_given_up_a_read`.
 

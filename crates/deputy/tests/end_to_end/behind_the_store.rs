@@ -22,7 +22,7 @@ use crate::permissions::as_user;
 use crate::posix::open_cluster;
 
 /// Whether the thread sleeps in a function of the kernel's that has one of `words` in its name.
-fn sleeps_in(thread: Pid, words: &[&str]) -> bool {
+pub(crate) fn sleeps_in(thread: Pid, words: &[&str]) -> bool {
     let place = fs::read_to_string(format!("/proc/self/task/{}/wchan", thread.as_raw_pid())).unwrap();
     words.iter().any(|word| place.contains(word))
 }

@@ -30,16 +30,18 @@ def runs(thread):
     except OSError: return False
 def stop(process):
     os.kill(process, signal.SIGSTOP)
-    while any(map(runs, glob.glob(f'/proc/{{process}}/task/*/status'))): time.sleep(0.01)
+    for _ in range(100):
+        if not any(map(runs, glob.glob(f'/proc/{{process}}/task/*/status'))): return True
+        time.sleep(0.01)
 while True:
     pages[:]
-    stop({daemon})
-    if count(0, 2047) == 2048: break
+    # A thread that waits for its own mount never stops.
+    if stop({daemon}) and count(0, 2047) == 2048: break
     os.kill({daemon}, signal.SIGCONT)
 try:
     for page in range(1100, 1200, 2): pages[page * 4096] = 1
     {meanwhile}
-    stop({server})
+    while not stop({server}): pass
     os.kill({daemon}, signal.SIGCONT)
     end = time.monotonic() + 60
     while count(0, 1023) + count(1536, 2047):

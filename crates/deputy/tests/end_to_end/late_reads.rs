@@ -82,6 +82,18 @@ fn a_store_to_a_page_that_was_filled_during_a_read_is_kept_and_the_sync_says_tha
 }
 
 #[test]
+#[should_panic(expected = "known issue: a store gives up a read")]
+fn a_store_to_a_page_that_was_filled_during_a_read_is_saved_with_that_read() {
+    let script = format!("{READ}; pages[200:205] = b'store'");
+    let (synced, [saved, mut source]) = after_a_read_in(&three_mounts(), 1, &script, fill_again);
+    source[100..105].copy_from_slice(b"store");
+    assert_eq!(&saved[200..205], b"store");
+    let is_whole = saved[100..2_500_100] == source[..2_500_000];
+    assert_eq!(synced.is_ok(), is_whole);
+    assert!(is_whole, "known issue: a store gives up a read");
+}
+
+#[test]
 fn a_job_fails_if_its_mount_has_given_up_a_read() {
     const PROGRAM: &str = "
 import mmap, os, threading, time

@@ -16,6 +16,7 @@ use rustix::fs::{Advice, FlockOperation, fadvise, fcntl_lock};
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
+use crate::behind_the_store::sleeps_in;
 use crate::coherence::shared_directory;
 use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, succeed};
 use crate::open_files::Mapping;
@@ -172,10 +173,12 @@ fn a_flock_ends_at_its_last_close_though_a_hidden_thread_that_lives_on_has_the_f
             let (sender, returned) = mpsc::channel();
             thread::spawn(move || {
                 read_ahead(&file);
-                sender.send(file).unwrap();
+                sender.send((file, rustix::thread::gettid())).unwrap();
                 pulled.recv()
             });
-            drop(returned.recv().unwrap());
+            let (file, reader) = returned.recv().unwrap();
+            eventually("the thread sleeps", || sleeps_in(reader, &["futex"]));
+            drop(file);
         })
     };
     assert!(is_free(TestCluster::up));

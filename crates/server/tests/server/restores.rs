@@ -290,6 +290,7 @@ fn a_right_disk_mends_one_damaged_stamp_by_itself_and_two_once_the_store_is_acce
             cluster.restart(id);
         }
         eventually("it objects to the store", || cluster.status(id).has_store_gone_back.then_some(()));
+        eventually("it has loaded", || (replica(&cluster, id).last_index > 0).then_some(()));
         store::accept(AcceptArgs { cluster: cluster.option.clone(), accept_data_loss: true }).unwrap();
         await_service(&cluster);
     }

@@ -1,11 +1,12 @@
 //! An operator gives up the end of the log.
 
 use deputy_proto::{
-    Ino, Instant, Kind, Moment, PackId, Query, QueryId, Record, Reply, Request, Seen, Seq, SessionId,
-    ShardId, Timestamp, TxnId,
+    Answer, Ino, Instant, Kind, Lock, LockFamily, LockOwner, LockPurpose, Mode, Moment, PackId, Query,
+    QueryId, Record, Reply, Request, Seen, Seq, SessionId, ShardId, Timestamp, TxnId,
 };
 use deputy_shard::{Repair, Shard, Snapshot};
 
+use crate::locks::query;
 use crate::rig::{Rig, SECOND, config};
 
 #[test]
@@ -87,6 +88,34 @@ fn no_session_outlives_entries_that_were_given_up() {
 #[should_panic(expected = "known issue: a loss that no mark shows revives a session")]
 fn no_session_outlives_entries_that_were_lost_unnoticed() {
     assert!(!is_revived(false), "known issue: a loss that no mark shows revives a session");
+}
+
+#[test]
+fn a_clients_word_of_lost_entries_ends_no_other_clients_session() {
+    for has_seen_more in [false, true] {
+        let mut rig = Rig::new();
+        let lock = |rig: &mut Rig, client: usize| {
+            let (owner, at) = (LockOwner { family: LockFamily::Fcntl, token: 0 }, client as u64);
+            let query =
+                query(Lock { owner, mode: Mode::Write, first: at, last: at, pid: 0 }, LockPurpose::Try);
+            let reply = rig.send(client, Request::Query { id: QueryId(0), query });
+            assert!(matches!(reply, Some(Reply::Answer { answer: Answer::Conflict(None), .. })));
+        };
+        let [holder, bystander, witness] = [(); 3].map(|()| rig.join());
+        lock(&mut rig, holder);
+        let (kept, old) = (moment(&mut rig, witness), rig.shard.snapshot());
+        let answered = if has_seen_more { moment(&mut rig, witness) } else { kept };
+        rig.shard = Shard::restore(config(5 * SECOND), old);
+        rig.shard.lead(Instant::default(), 1);
+        let newcomer = rig.join();
+        lock(&mut rig, newcomer);
+
+        let (sent, label, in_touch_for) = Default::default();
+        let (resume, seen) = (Some(rig.session(witness)), Seen { answered, ..Seen::default() });
+        rig.send(witness, Request::Hello { sent, resume, label, in_touch_for, seen });
+        let is_live = |client| rig.shard.sessions().iter().any(|it| it.id == rig.session(client));
+        assert_eq!([holder, bystander, newcomer].map(is_live), [true; 3]);
+    }
 }
 
 fn moment(rig: &mut Rig, client: usize) -> Moment {
