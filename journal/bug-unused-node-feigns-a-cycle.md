@@ -11,3 +11,5 @@ With that alone, the tester's script still lost its mount, at the next path thro
 Renames have since learnt to look for those, so that rule is gone. It costs nothing.
 
 **Test.** `sim: a_renamed_directory_keeps_its_dentry…`
+
+**A regression.** A tester of this fix found that a rename whose two parents were two nodes of one directory gave `EINVAL`, every time. The rule that was deleted had covered that, and the look for cycles took them for one parent. It now compares nodes, not inodes. The test is `moves::a_directory_can_be_renamed_within_a_parent…`.

@@ -21,7 +21,7 @@ impl KernelCache {
     pub fn cycles(&self, thread: Tid, dentry: &Dentry, dir: Ino) -> Vec<Cycle> {
         let other_parent = match (self.pairs.source(thread, dentry), self.gates.latest(thread)) {
             (Some(source), _) => source.dentry.parent,
-            (None, Some(checked)) if self.ino(checked) != self.ino(dentry.parent) => checked,
+            (None, Some(checked)) if checked != dentry.parent => checked,
             (None, _) => return Vec::new(),
         };
         let cycle = |above| {

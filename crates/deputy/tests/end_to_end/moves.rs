@@ -488,6 +488,18 @@ fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothin
 }
 
 #[test]
+fn a_directory_can_be_renamed_within_a_parent_that_the_kernel_also_has_below_it() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = [0, 1].map(|k| cluster.mount(k));
+    fs::create_dir_all(here.join("c/e")).unwrap();
+    let inside = File::open(here.join("c/e")).unwrap();
+    fs::rename(there.join("c/e"), there.join("e")).unwrap();
+    fs::rename(here.join("c"), here.join("e/c")).unwrap();
+    rustix::fs::renameat(rustix::fs::CWD, here.join("e/c"), &inside, "x").unwrap();
+    assert_eq!(list(&there.join("e")), ["x"]);
+}
+
+#[test]
 fn a_directory_can_be_replaced_from_below_a_former_child_that_another_mount_has_moved_out() {
     let cluster = TestCluster::up("--mounts 2");
     let inside = move_out(&cluster);
