@@ -9,6 +9,6 @@ A tester of the mounts found these. In each, a direct read had landed in a mappi
 | `copy_file_range` copied zeros | It did not look | It does, as a `read` | `late_reads::copy_file_range_copies…` |
 | With a limit of 16,384 descriptors or fewer, old holds kept all new ones out | Room was made only after a hold was taken, and for 4,096 | Room is made at seven eighths of the holds' share | `late_reads::old_holds_make_room…` |
 
-**Cost.** A fill may look at 64 older pages, and not 16.
+**Cost.** A fill may look at 64 older pages, and not 16. With a limit of 1,024 descriptors, a read that needs more holds than there are now loses 32 pages in a tester's case, where it lost one.
 
 **Still open.** After a `munmap` that releases nothing, other mounts lack the read until a sync or `close`. The kernel sends no request then, and to look at every change would compare up to 32 MiB each time.

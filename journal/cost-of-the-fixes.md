@@ -144,3 +144,16 @@ The store lease, stamps and twins, reading back, signatures, doubts about pages,
 `rm -rf` takes 7% longer. The farm and `tar` show no cost, but the host withheld more from the older build, so they could hide one of a tenth. The store was a directory, so they leave out the reading back of writes to S3. Evictions were not recorded.
 
 An earlier series on another machine had 301,000, 292,000 and 433,000 for 2a979389, and 261,000, 396,000 and 437,000 for d67abbcf. There `tar` and `rm -rf` were level.
+
+The same commands on a third machine, with held pages, tokens and endorsements too:
+
+| | 2a979389 | bf3cc75a |
+|---|---|---|
+| Farm with contents, saved a second | 360,000; 434,000; 338,000 | 414,000; 392,000; 385,000 |
+| Its `syncfs` p99, s | 3.5; 2.9; 4.0 | 4.0; 3.8; 2.5 |
+| `tar x` and `syncfs` of 10,000 files, s | 5.2; 5.4; 6.5 | 5.4; 5.8; 5.9 |
+| The same on the local disk, s | 1.2; 0.9; 1.1 | 0.9; 1.1; 1.3 |
+| `rm -rf` and `syncfs`, s | 1.23; 1.35; 1.44 | 1.19; 1.43; 1.29 |
+| Processor time that the host withheld, s | 3; 3; 78 | 4; 37; 30 |
+
+Neither had an eviction, a failed call or a wrong answer. Each median of the newer build lies within the older one's range, which is wide: the median `tar` is 7% longer. Neither load maps a file, so the costs of held pages do not show.

@@ -191,6 +191,11 @@ fn await_endorsements(cluster: &TestCluster) {
     });
 }
 
+fn has_a_roll(cluster: &TestCluster) -> bool {
+    let roll = format!("store/{}/{}.tries", cluster.description().id, PackId::shared(0, 1 << 61).signed());
+    cluster.layout.root().join(roll).exists()
+}
+
 /// Gives the first shared pack other bytes, with good checksums.
 fn forge_a_shared_pack(cluster: &TestCluster) {
     let (id, key) = (cluster.description().id.to_string(), Key::first(PackId::shared(1, 0)));
@@ -226,6 +231,29 @@ fn no_mount_reads_a_forged_shared_pack_of_format_7_even_if_its_endorsement_is_de
     start(&cluster);
     assert_gives_errors_and_no_forged_byte(&cluster.mount(0));
     await_endorsements(&cluster);
+
+    // Without the roll too, readers wait. A leader whose disk has forgotten must still not sign what it finds.
+    cluster.kill(&cluster.layout.started_nodes());
+    assert!(has_a_roll(&cluster));
+    bash(cluster.layout.root(), "rm -r store/*/shared/0-* server-0/endorsed");
+    start(&cluster);
+    await_endorsements(&cluster);
+    assert!(!gives_forged_bytes(&cluster.mount(0), "timeout -s KILL 10"));
+    assert!(!has_a_roll(&cluster));
+}
+
+fn gives_forged_bytes(mount: &Path, launcher: &str) -> bool {
+    bash(mount, &format!("{launcher} cat in-*/tree*/* 2>&1 | grep -ac '!!!!' || :")) != "0\n"
+}
+
+#[test]
+#[should_panic(expected = "known issue: forged before the signing")]
+fn no_mount_reads_a_shared_pack_of_format_7_that_was_forged_before_the_upgrade() {
+    let cluster = recorded("7.tar.xz");
+    forge_a_shared_pack(&cluster);
+    start(&cluster);
+    await_endorsements(&cluster);
+    assert!(!gives_forged_bytes(&cluster.mount(0), ""), "known issue: forged before the signing");
 }
 
 #[test]
@@ -239,8 +267,7 @@ fn a_copy_of_the_store_from_before_the_upgrade_gives_its_shared_files_once_it_is
     bash(cluster.layout.root(), "mv store given-up; mv backup store");
     crate::backups::await_the_news_that_the_store_has_gone_back(&cluster);
     crate::backups::accept_the_store(&cluster);
-    let roll = format!("store/{}/{}.tries", cluster.description().id, PackId::shared(0, 1 << 61).signed());
-    eventually("it has a roll", || cluster.layout.root().join(&roll).exists());
+    eventually("it has a roll", || has_a_roll(&cluster));
     await_endorsements(&cluster);
     start(&cluster);
     bash(&cluster.mount(0), "for tree in in-*/tree*; do cat $tree/* >/dev/null; done");
