@@ -11,5 +11,6 @@
 **Test.** `server: membership::a_server_that_is_newer_than_the_roster_can_bring_only…`
 
 **Cost.** A roster is 768 bytes longer. Those of formats 6 and 7 have no signature, so peers still trust each other's, and a server that knows none of them waits. `deputy status` signs such a roster if it has the servers of the operator's file (`membership::an_operator_signs_an_old_roster_…`). That is the one change that `status` makes to a cluster.
+At first it signed whatever the servers that were up had. A tester of that fix started a server that had missed a replacement first, and ran `status` with that machine's old file. The server then refused the newer, unsigned roster, and no shard served. Now every server in the roster must have answered.
 
 **What is left.** No key can be revoked. A node whose own disk or description still lists a removed server talks to it, until it hears of the removal.

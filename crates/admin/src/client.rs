@@ -69,11 +69,14 @@ impl Admin {
     }
 
     /// Signs a roster of format 6 or 7, if it has the servers that the operator's `cluster` has. Until then, a server that knows
-    /// none of them does not believe it. Any that gets this passes it on.
+    /// none of them does not believe it. Any that gets this passes it on. All must have answered, or one might have a later roster.
     pub fn sign_old_roster(&mut self, cluster: &Cluster, statuses: &ClusterStatus) {
         let has_the_same = |roster: &Roster| {
             roster.addresses.len() == cluster.servers.len()
-                && roster.addresses.keys().all(|&id| cluster.server(id).is_some())
+                && roster
+                    .addresses
+                    .keys()
+                    .all(|&id| cluster.server(id).is_some() && statuses.answers().any(|it| it.id == id))
         };
         if let Some(roster) = statuses.roster().filter(|it| it.signature.is_empty() && has_the_same(it)) {
             let call = Call::Adopt(roster.clone().signed(&self.credentials));

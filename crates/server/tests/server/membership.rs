@@ -254,7 +254,7 @@ fn a_server_that_is_newer_than_the_roster_can_bring_only_one_that_an_operator_ha
 }
 
 #[test]
-fn an_operator_signs_an_old_roster_only_if_it_has_the_servers_of_the_description() {
+fn an_operator_signs_an_old_roster_only_if_it_has_the_servers_of_the_description_and_all_answer() {
     let cluster = TestCluster::start(3, 1);
     let (mut admin, own) = (cluster.admin().with_timeout(PATIENCE), cluster.description.clone());
     let old = Roster { generation: 5, ..cluster.status(FIRST).roster };
@@ -263,6 +263,11 @@ fn an_operator_signs_an_old_roster_only_if_it_has_the_servers_of_the_description
     let mut other = own.clone();
     other.servers[2].id = ServerId(9);
     admin.sign_old_roster(&other, &statuses);
+    assert_eq!(cluster.status(FIRST).roster, old);
+
+    let mut some = admin.cluster_status();
+    some.servers.retain(|&id, _| id != ServerId(2));
+    admin.sign_old_roster(&own, &some);
     assert_eq!(cluster.status(FIRST).roster, old);
 
     admin.sign_old_roster(&own, &statuses);
