@@ -126,6 +126,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a bounce, readers of saved names waited for the store (mended for near mounts)](bug-bounce-holds-up-saved-names.md)
 - [P8: a busy mount that is far away was evicted](bug-busy-far-mount-is-evicted.md)
 - [A busy leader demoted a dead voter late](bug-busy-leader-demotes-late.md)
+- [A busy leader evicts the mounts that can't reach it, before it gives way (open)](bug-busy-leader-evicts-hidden-mounts.md)
 - [Callers outside the mount's PID namespace](bug-callers-without-an-id.md)
 - [`CAP_CHOWN` alone gave away another's setuid file](bug-cap-chown-gives-away-a-setuid-file.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
@@ -342,6 +343,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [A plain append gave `EBUSY`](bug-plain-append-gives-ebusy.md)
+- [Polling for an absent name keeps a quiet directory's times at the present (open)](bug-polling-hides-the-times.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A mapping showed old bytes after another mount's `fsync`](bug-purge-gives-up.md)

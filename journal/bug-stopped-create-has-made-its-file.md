@@ -13,3 +13,5 @@
 **Test.** `an_exclusive_create_that_its_stopping_mount_saves…`
 
 **What is left,** by reading. No request says that a system call has returned. So it still fails if its thread gets no processor for those 2 s, or if the signal comes between its two requests.
+
+A tester of the fix counted 6 such creates with paused servers, all on delegating mounts, and 6 that raced with the signal. Before it there were 37 of each.

@@ -279,3 +279,23 @@ fn a_dead_holder_is_evicted_within_five_seconds_behind_queues_of_two() {
     let at = eviction(&mut recalled(), 20 * SECOND, |rig, _| rig.shard.set_queue_wait(2 * SECOND));
     assert!(at.unwrap() <= 5 * SECOND, "known issue: long queues keep a dead holder");
 }
+
+/// The holder is one of a hundred clients that can't reach the leader, whose queues take `wait`.
+fn is_evicted_before_the_handover(wait: Duration) -> bool {
+    let mut gives_way = false;
+    let at = eviction(&mut recalled(), 60 * SECOND, |rig, _| {
+        rig.shard.set_queue_wait(wait);
+        gives_way |= rig.shard.is_out_of_reach(rig.now(), 100);
+    });
+    at.is_some() && !gives_way
+}
+
+#[test]
+#[should_panic(expected = "known issue: a busy leader evicts those that can't reach it")]
+fn a_hidden_leader_that_is_a_little_busy_evicts_nobody() {
+    assert!(!is_evicted_before_the_handover(2 * TICK));
+    assert!(
+        !is_evicted_before_the_handover(4 * TICK),
+        "known issue: a busy leader evicts those that can't reach it"
+    );
+}

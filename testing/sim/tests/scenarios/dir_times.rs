@@ -284,6 +284,28 @@ fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye(
     assert_eq!(attr(&mut world, b).nlink, 8, "known issue: a writer that has left unheard hides the times");
 }
 
+#[test]
+#[should_panic(expected = "known issue: polling hides the times")]
+fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
+    let (mut world, a, b) = cluster();
+    share(&mut world, [a, b]);
+    // As a kernel does, they look each name up before they make it.
+    for number in 0..12 {
+        must(&mut world, [a, b][number % 2], async move |fs| {
+            let path = format!("d/job{}-{number}", number % 2);
+            assert!(fs.stat(&path).await.is_err());
+            fs.touch(&path).await
+        });
+    }
+    for _ in 0..100 {
+        for (client, path) in [(a, "d/job0-absent"), (b, "d/job1-absent")] {
+            assert!(world.run(client, async move |fs| fs.stat(path).await).is_err());
+        }
+        world.run_for(Duration::from_millis(300));
+    }
+    assert_eq!(attr(&mut world, b).nlink, 8, "known issue: polling hides the times");
+}
+
 /// Seed 151030426 at bdf1f425. The worker changes nothing in `d`, but gets the next name to write, as part of a handover.
 #[test]
 #[should_panic(expected = "known issue: a handover hides the times")]
