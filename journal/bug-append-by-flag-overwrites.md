@@ -7,7 +7,7 @@ What this entry leaves open about old ends and split appends was taken up in [an
 **Cause.** The request has the descriptor's flags, and not the call's. Neither judge makes such calls.
 
 **Fix.** At the true end of the file the flag makes no difference. So each write is first tried on the condition that it lands there (`Position::IfEnd`), which never waits for a right. If that fails, the mount reads the
-caller's system call from `/proc` (`mount/src/serve/system_call.rs`), and writes at the end or at the offset.
+caller's system call from `/proc` (`mount/src/shell/system_call.rs`), and writes at the end or at the offset.
 
 **Tests.** `append_flags`. Three of them failed without the fix.
 

@@ -7,7 +7,7 @@ Found when [sizes came to be announced](announcing-sizes.md#appends-of-many-piec
 **Cause.** Only the kernel's size tells a later part from a new append: it reaches a write's end when the call ends. But a `stat`, a lookup or the mount's own round could give the kernel that very size earlier.
 And the `close` of any descriptor of the file, or a failed look at the size, made the mount forget the last write.
 
-**Fix** (`serve/src/server/vectors/tails.rs`). The kernel is not given the size at which a write ends, until it is known whether that call goes on. A getattr waits, and the replies to lookups and rounds are discarded.
+**Fix** (`filesystem/src/requests/vectors/tails.rs`). The kernel is not given the size at which a write ends, until it is known whether that call goes on. A getattr waits, and the replies to lookups and rounds are discarded.
 It is known when the kernel's size has risen, when the next part comes, or when the thread sleeps 0.2 s after its answer with the size unraised. A call that is seen to have few pieces holds nobody up while it is served.
 
 | Not built | Why |

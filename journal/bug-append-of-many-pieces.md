@@ -6,7 +6,7 @@ What this entry leaves open about old ends and split appends was taken up in [an
 
 **Cause.** A request has room for 256 pages, and each piece takes at least one. So the call came as several requests, and each was put at the end by itself. Neither judge calls `writev`.
 
-**Fix.** At the first request the mount reads all the pieces from the caller's memory, and appends them together. The later requests have nothing left to do (`serve/src/server/vectors.rs`).
+**Fix.** At the first request the mount reads all the pieces from the caller's memory, and appends them together. The later requests have nothing left to do (`filesystem/src/requests/vectors.rs`).
 To keep the first parts back instead would answer for bytes that a killed caller then never completes.
 
 **A bug that the fix brought,** found by a tester. A later part that differed from its copy was appended too, so a buffer that changed during the call made the file too long. Now its place and length are enough.

@@ -4,7 +4,7 @@
 
 **Cause.** Each run of pages is one write-back. The kernel lets 1,024 requests be under way that nobody waits for, and holds the rest in a queue which all other requests pass. [The change waited](bug-munmap-does-not-wait.md) only for those that had come before it.
 
-**Fix.** The mount counts write-backs (`serve/src/server/write_backs.rs`). After 128, the next change has it read all that the kernel has sent. If fewer than 128 are unanswered then, the kernel holds none. Otherwise the change waits for those, and looks again.
+**Fix.** The mount counts write-backs (`filesystem/src/requests/write_backs.rs`). After 128, the next change has it read all that the kernel has sent. If fewer than 128 are unanswered then, the kernel holds none. Otherwise the change waits for those, and looks again.
 Another program could keep that queue full for good. It is served in order, so the wait also ends after as many pages as the kernel had copies of (`nr_writeback_temp`).
 
 | Option, not built | Why not |

@@ -4,7 +4,7 @@
 
 **Cause.** A drop stops at each page with a store, whose write-back waits for the lease. It was begun again behind that page every 100 ms, on a new thread, and only for a second. So it got past about nine.
 
-**Fix.** Once a write-back has waited 100 ms, the mount has the kernel send all of the file's stores (`sync_file_range`, with no wait). That shows where they are, and the pages between them are dropped (`drop_clean_pages` in `serve/src/server/purge.rs`). To go on page by page would take a thread for each.
+**Fix.** Once a write-back has waited 100 ms, the mount has the kernel send all of the file's stores (`sync_file_range`, with no wait). That shows where they are, and the pages between them are dropped (`drop_clean_pages` in `filesystem/src/requests/purge.rs`). To go on page by page would take a thread for each.
 
 **Cost.** Those write-backs wait in the daemon's memory, as they would after the kernel's own 30 s. A file can take up to eight more threads. A tester's outage beside 150 files with stores left the mount with 2,200, against 1,192 before.
 

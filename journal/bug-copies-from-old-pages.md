@@ -19,7 +19,7 @@ A source that is also a waiting copy's target now only has its pages dropped.
 
 **Cause.** They send no request for a page that is cached, so no gate stops them. Neither judge used a page without a getattr.
 
-**Fix.** A page no longer outlasts its right. Before the last right on an open file goes, the mount *purges* the file (`client/src/recall/purges.rs`, `serve/src/purges.rs`).
+**Fix.** A page no longer outlasts its right. Before the last right on an open file goes, the mount *purges* the file (`client/src/recall/purges.rs`, `filesystem/src/purges.rs`).
 
 - From then until the right has gone, a request that would fill pages waits. The kernel has locked those pages, so the drop goes around them, and starts again around each that comes.
 - A write may or may not have its last page locked. That page gets a drop of its own, which is waited for until it is seen to sleep. So does a dirty page, if the right to write has gone already.

@@ -4,7 +4,7 @@
 
 **Cause.** An extension waits for such threads, but did so only if the file might have pages. The cut's own round has just dropped those. So the extension could pass a starved thread, and the next fill had the page that it needed. That was staged. It is not proved to be what struck the test.
 
-**Fix.** It waits if the file has ever had a page on this mount (`await_cuts` in `serve/src/server/mapped.rs`).
+**Fix.** It waits if the file has ever had a page on this mount (`await_cuts` in `filesystem/src/requests/mapped.rs`).
 
 **Cost.** A write that extends such a file waits for a starved thread's `stat`, even if no page is left.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The kernel zeroes the pages from the old end on, at any time before the truncation returns. Another thread had seen the new size by `fstat`, and stored there. Its `msync` succeeded.
 
-**Fix.** While a file is open with `O_RDWR`, a `stat` waits for such a truncation (`serve/src/server/sizes.rs`).
+**Fix.** While a file is open with `O_RDWR`, a `stat` waits for such a truncation (`filesystem/src/requests/sizes.rs`).
 
 **Cost.** That `stat` can wait as long as the truncation does, or for a starved thread that has set other attributes.
 

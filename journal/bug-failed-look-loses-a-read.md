@@ -6,7 +6,7 @@ Found by testers of mappings and of jobs, and by one who looked for tests that f
 
 **Cause.** "No mapped buffer" and "could not tell" were the same value, so nothing was [written through](only-mappings-use-pages.md#reads-into-mappings).
 
-**Fix.** Paths [are no longer parsed](bug-name-of-a-mapping-aborts-the-mount.md). The look has no time limit, and ends early only if its caller is killed. If any step fails, that read gets `EIO`, and the mount logs why (`await_memory` in `mount/src/serve/callers.rs`).
+**Fix.** Paths [are no longer parsed](bug-name-of-a-mapping-aborts-the-mount.md). The look has no time limit, and ends early only if its caller is killed. If any step fails, that read gets `EIO`, and the mount logs why (`await_memory` in `mount/src/shell/callers.rs`).
 A longer limit would only have made the choice between a loss and an error rarer.
 
 **Tests.** In `read_buffers`: `a_read_into_a_mapping_is_saved_though_its_caller_maps_a_file_whose_name_is_not_text`, and the three after it. They keep the list of buffers in a file, whose mount is paused or which is cut.

@@ -47,7 +47,7 @@ Stores, one-page faults, reads, writes and drops by six processes drew no refusa
 
 Found while that fix was checked. It breaks a write lease (`F_SETLEASE`), so the reader got `SIGIO`, which ends a program that has no handler. Every `open` but `O_PATH`'s does, and `sync_file_range` takes no `O_PATH`.
 
-**Fix.** The kernel numbers its requests in turn, so one that it takes back leaves a gap (`mount/src/serve/gaps.rs`). The mount now looks only at files that have been open with `O_RDWR` ever since a gap, or since a write that failed.
+**Fix.** The kernel numbers its requests in turn, so one that it takes back leaves a gap (`mount/src/shell/gaps.rs`). The mount now looks only at files that have been open with `O_RDWR` ever since a gap, or since a write that failed.
 Every handler counts its request; one that forgot would only make the mount look needlessly. That also ends most of the cost above.
 
 **Test.** `a_read_of_one_page_keeps_its_readers_own_lease`, which was expected to fail on 6.1, and now has the requests that are answered at once too.

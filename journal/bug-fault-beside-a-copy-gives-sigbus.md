@@ -4,7 +4,7 @@
 
 **Cause.** After the daemon's copy the kernel discards the target's pages, with any stores. So a fill that began meanwhile must be refused, and the fault's next tries mostly lock the page before the copier does.
 
-**Fix.** The copy is left to the kernel, which makes plain writes of it, if the target has been mapped, and has a descriptor that can be (`may_meet_faults` in `serve/src/server/copies.rs`). `cp` has none.
+**Fix.** The copy is left to the kernel, which makes plain writes of it, if the target has been mapped, and has a descriptor that can be (`may_meet_faults` in `filesystem/src/requests/copies.rs`). `cp` has none.
 
 **Tests.** `doubts::a_fault_outlasts_a_copy_into_a_file_that_has_been_mapped_before` and `copies_between_files_that_were_never_mapped_reserve_nothing`.
 

@@ -5,7 +5,7 @@ On Linux 6.12 even a `munmap` before the sync saved only a tenth, if another mou
 
 **Cause.** The kernel writes no file's pages back for a directory's `fsync`, and the mount did so only for `syncfs`. Nor did that call wait for the write-backs which [an old kernel's `munmap`](bug-munmap-does-not-wait.md) leaves under way.
 
-**Fix.** It first has the stores sent, and waits for their write-backs (`follow_stores_in` in `serve/src/server/write_backs.rs`).
+**Fix.** It first has the stores sent, and waits for their write-backs (`follow_stores_in` in `filesystem/src/requests/write_backs.rs`).
 
 - It does so for all of the mount's mapped files, since only a listing says for sure which are in the directory. Such a sync already waited for all of the mount's work, and failed for any of its losses.
 - It uses `sync_file_range`, which keeps the pages and takes no lock of the file's. The kernel holds the directory's meanwhile.

@@ -4,7 +4,7 @@
 
 **Cause.** The kernel got `EINTR`, and so took nothing to have changed. A shard tells only the other watchers.
 
-**Fix.** After `EINTR` or `EIO` from a setattr, a write, an allocation or a copy, a watched file's size and owner are in doubt, and a round starts with no request (`settle_after_failure` in `serve/src/server/sizes.rs`). Fills wait for the size meanwhile.
+**Fix.** After `EINTR` or `EIO` from a setattr, a write, an allocation or a copy, a watched file's size and owner are in doubt, and a round starts with no request (`settle_after_failure` in `filesystem/src/requests/sizes.rs`). Fills wait for the size meanwhile.
 Other errors come before the change is made, and need no round.
 
 **Test.** `doubts::the_size_that_a_killed_call_has_left_reaches_its_own_kernel`.

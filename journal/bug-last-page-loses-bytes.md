@@ -6,7 +6,7 @@ On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a
 **Cause.** A fault reads the page with no getattr before it, so the page had 1,000 bytes while the kernel's size was 100. The kernel cuts a write-back at its size, and zeroes the page from there when a call raises that.
 The simulator's kernel has neither rule, and the checker always looks at the size first.
 
-**Fix.** If the file may be mapped for writing, and such a page is read while the kernel has the wrong size, write-backs leave out the zeros past the end (`serve/src/server/last_page.rs`).
+**Fix.** If the file may be mapped for writing, and such a page is read while the kernel has the wrong size, write-backs leave out the zeros past the end (`filesystem/src/requests/last_page.rs`).
 That lasts until those bytes are read again or written. So the other mount's bytes stand.
 
 **Tests.** `mapped_pages::a_store_below_the_old_end_leaves…` and `a_store_beside_a_writer…`.

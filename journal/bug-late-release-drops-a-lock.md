@@ -15,7 +15,7 @@ The oracle knows the new rule, but no seed can show the old bug: the simulator's
 **Cost.** None.
 
 **A late release also refused `LOCK_NB`** after the last `close`, since no request says that a `close` is the last. Now each `close` of a descriptor that has asked for a lock fails the read-ahead that the same thread
-has started on it (`mount/src/serve/read_ahead.rs`). The kernel reads such pages again when they are needed, which is the cost. `locks::a_flock_ends_at_its_last_close_though_the_file…` failed before.
+has started on it (`mount/src/shell/read_ahead.rs`). The kernel reads such pages again when they are needed, which is the cost. `locks::a_flock_ends_at_its_last_close_though_the_file…` failed before.
 
 A mapping, `read` or `sendfile` that waits for such a page asks for it again, and gets no error. That was tried on Linux 7.3, and with mappings seen asleep on the page on 6.1.
 

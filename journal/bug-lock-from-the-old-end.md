@@ -10,7 +10,7 @@ The simulator's kernel and `deputy check` give ranges only from the start.
 **Fix.** For each `fcntl` lock, test and unlock, the mount reads the caller's `struct flock` through `/proc`. If that counts from the end, it works the range out again from the file's present size.
 The kernel keeps no record of its own of these locks, so nothing there disagrees.
 
-**Tests.** `locks::a_lock_at_the_end_goes_by_…`, and one of the arithmetic in `serve/src/server/locks.rs`.
+**Tests.** `locks::a_lock_at_the_end_goes_by_…`, and one of the arithmetic in `filesystem/src/requests/locks.rs`.
 
 **A 32-bit program** still got the old size, which the fix's author had noted. Its `fcntl` and `fcntl64` are now read too, on x86-64, each with its own layout. `a_lock_from_the_end_is_read_in_each_of_its_layouts` has those.
 

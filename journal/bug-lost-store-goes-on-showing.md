@@ -4,7 +4,7 @@
 
 **Cause.** The kernel takes a page for clean after a failed write-back. The inode's version had not moved, so each later `open` let it keep that page.
 
-**Fix.** A failed write-back puts the file's pages in doubt, and its own are dropped at once (`doubt_pages` in `serve/src/server/mapped.rs`). One task does that for each file, since a large mapping can fail page by page, and each drop takes a thread.
+**Fix.** A failed write-back puts the file's pages in doubt, and its own are dropped at once (`doubt_pages` in `filesystem/src/requests/mapped.rs`). One task does that for each file, since a large mapping can fail page by page, and each drop takes a thread.
 
 **Test.** `doubts::a_store_that_could_not_be_written_back_shows_no_longer`.
 

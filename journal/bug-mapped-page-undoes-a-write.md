@@ -7,7 +7,7 @@ synced writes were gone afterwards. A punched hole was filled again in the same 
 A write through `O_RDWR` is copied into the page, but a `stat` can have that page dropped, and a fault read it again, before the request arrives.
 The core guarded only against other mounts' writes. The simulator's kernel has no stores through mappings, and the checker maps nothing, so neither judge could see it.
 
-**Fix.** `serve/src/shields.rs`. A change and the write-backs of its bytes take turns. After the change, write-backs leave its bytes out until the mount has had those pages dropped, and only then does it return.
+**Fix.** `filesystem/src/shields.rs`. A change and the write-backs of its bytes take turns. After the change, write-backs leave its bytes out until the mount has had those pages dropped, and only then does it return.
 A write through the cache needs that only if one of its pages has been read since the previous write.
 At first the shield ended with the drop, and the tests still lost writes on Linux 6.1. That kernel sends a copy of a page, and drops the page without waiting for the copy. It does wait before it reads the page again, so the shield lasts until then.
 

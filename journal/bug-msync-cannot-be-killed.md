@@ -4,7 +4,7 @@
 
 **Cause.** The page's write-back waits for a lease or a right. It has no caller that a signal could reach, and the kernel waits for that page uninterruptibly.
 
-**Fix, if the mount still has the right to write.** A write-back that has waited for 1.25 s looks at the threads that have opened its file. If one is dying, the client core records the stores without a lease (`serve/src/server/openers.rs`).
+**Fix, if the mount still has the right to write.** A write-back that has waited for 1.25 s looks at the threads that have opened its file. If one is dying, the client core records the stores without a lease (`filesystem/src/requests/openers.rs`).
 They are then unsaved work like any other. If the session lives, nobody can have read the file without recalling them. If it has ended, they are a loud loss.
 
 | Not built | Why |

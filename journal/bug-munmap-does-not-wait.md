@@ -4,7 +4,7 @@
 
 **Cause.** Before Linux 6.16 the kernel sends a copy of the page, and counts that as written. With no descriptor left, no request of the program's waits for it. Neither judge has that kernel's write-backs.
 
-**Fix, for what the program does next on that mount.** Changes, locks, unlocks and the `close` of a descriptor that has locked wait for the write-backs that came before them (`serve/src/server/write_backs.rs`). So no `DONE` file or unlock overtakes the stores.
+**Fix, for what the program does next on that mount.** Changes, locks, unlocks and the `close` of a descriptor that has locked wait for the write-backs that came before them (`filesystem/src/requests/write_backs.rs`). So no `DONE` file or unlock overtakes the stores.
 
 **Test.** `mapped_pages::nothing_that_follows_munmap_overtakes_its_stores`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A write-back is dated like a write, and the kernel sent it after the setattr. By reading, it removed a capability that had been set meanwhile too.
 
-**Fix.** Both changes first have the file's stores written back, if it has filled pages and a descriptor that can store (`follow_stores` in `serve/src/server/write_backs.rs`).
+**Fix.** Both changes first have the file's stores written back, if it has filled pages and a descriptor that can store (`follow_stores` in `filesystem/src/requests/write_backs.rs`).
 The daemon does that with `sync_file_range`. An `fsync` needs the inode's lock, which the caller has, and a drop could lose a direct read into those pages.
 To let write-backs leave a set mtime alone would miss a later store to a page that is dirty already.
 

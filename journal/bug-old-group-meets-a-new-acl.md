@@ -7,7 +7,7 @@ As many were refused when every state allowed them.
 
 **Cause.** The kernel asks for the attributes, and then for the ACL. It reads the inode's group only after that reply. The client core's own check trusts the kernel's if the state has come back, and `access`, `chdir` and `opendir` have none.
 
-**Fix.** A check gets an ACL that decides alone (`acl_for_check` in `serve/src/server/xattrs.rs`). It is made from one moment's owners, mode and ACL, and has the owner and the owning group as named entries.
+**Fix.** A check gets an ACL that decides alone (`acl_for_check` in `filesystem/src/requests/xattrs.rs`). It is made from one moment's owners, mode and ACL, and has the owner and the owning group as named entries.
 An inode without an ACL gets one too, since the kernel would join the old mode with a newer group. The thread's stack tells a check from a program's `getxattr`.
 
 | Not built | Why |

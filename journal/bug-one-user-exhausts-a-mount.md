@@ -22,7 +22,7 @@ A program that stores beyond it waits. Nothing is dropped, refused or saved with
 | 8 MiB | 416 | 0.23 s | 64,000 |
 | **2 MiB** | 148 | 0.47 s | 38,000 |
 
-That cost is too high for every day, so the limit holds only while over 256 files may have stores (`mount/src/serve/mappable.rs`). One user can therefore slow the others' scattered stores.
+That cost is too high for every day, so the limit holds only while over 256 files may have stores (`mount/src/shell/mappable.rs`). One user can therefore slow the others' scattered stores.
 The kernel lets each thread overshoot a little, so the bound is not exact. The test is `threads::stores_in_many_files…`.
 
 | Not built | Why |

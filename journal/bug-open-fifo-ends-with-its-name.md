@@ -4,7 +4,7 @@
 
 **Cause.** The kernel opens a FIFO without a request, so the client did not know that it was open, and let the orphan go. The simulator has no FIFOs.
 
-**Fix.** The kernel does ask for the attributes first. From then until it forgets the inode, the mount has the FIFO open in the core (`serve/src/server/fifos.rs`). So it is pinned like any file, also against another mount's removal.
+**Fix.** The kernel does ask for the attributes first. From then until it forgets the inode, the mount has the FIFO open in the core (`filesystem/src/requests/fifos.rs`). So it is pinned like any file, also against another mount's removal.
 
 **Test.** `open_files::an_open_fifo_outlives_its_name_whichever_mount_removes_that`.
 

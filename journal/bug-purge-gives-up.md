@@ -7,7 +7,7 @@
 1. Each new read made the purge begin again, and after 256 it was reported as done. Nor could it have ended: once 1,024 reads are held, the kernel locks the pages of the next and sends nothing.
 2. The client core waited for half of what was left of its lease, however well the drop was going.
 
-**Fix.** A purge is done only when its pages have gone (`serve/src/server/purge.rs`).
+**Fix.** A purge is done only when its pages have gone (`filesystem/src/requests/purge.rs`).
 
 - A held read no longer voids the drops under way. Any that ends will do.
 - Beyond 32 held reads of a file, each thread keeps only its last. The earlier ones were read-ahead, and are refused. Their size would not tell: a large folio is read in one request too.

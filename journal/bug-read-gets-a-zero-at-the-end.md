@@ -5,7 +5,7 @@
 **Cause,** by reading. The kernel takes hold of a page, and then looks at the size. A thread that loses its processor in between copies the end of a page that has since been dropped.
 The race is old, and docs/SEMANTICS.md admits it, so the simulator's oracle allows it. [Dropping the pages at each handover](bug-copies-from-old-pages.md) probably made it likelier; the commit was not sought.
 
-**Fix.** After it has dropped the pages, a round waits until each of the file's latest readers has slept, run for a millisecond, or begun another read. Only then is the size raised (`mount/src/serve/readers.rs`).
+**Fix.** After it has dropped the pages, a round waits until each of the file's latest readers has slept, run for a millisecond, or begun another read. Only then is the size raised (`mount/src/shell/readers.rs`).
 A size that a lookup brought waited for none. Now the kernel is made to discard a lookup's attributes for an open file, until the round has got that far.
 
 **A bug that the fix brought.** The wait had no limit, so a user who starved a thread of their own held up root's `read` for 7.3 s. It now ends after half a second, and a reader that is starved for longer can still get the zeros.

@@ -6,7 +6,7 @@ Found by a tester of the clients.
 
 **Cause.** The kernel asks for the mode, and then for the ACL. It joined the old mode with "no ACL". The mount checks the opening of a file again, but not those calls.
 
-**Fix.** If the ACL has gone since that thread's getattr, the kernel is given one that says just what the present mode does, and goes by that alone (`serve/src/server/xattrs.rs`). The thread's stack tells such a check from a program's own `getxattr`.
+**Fix.** If the ACL has gone since that thread's getattr, the kernel is given one that says just what the present mode does, and goes by that alone (`filesystem/src/requests/xattrs.rs`). The thread's stack tells such a check from a program's own `getxattr`.
 A second check of `opendir` would have left `access` and FIFOs, which send no request.
 
 [A later fix](bug-old-group-meets-a-new-acl.md) gives every check such an ACL.

@@ -23,7 +23,7 @@ That was tried with a small stand-alone FUSE server on Linux 7.3, with a wait of
 So that could cure only `rm`, and a mistake in it would turn a wait into a failed call. If the kernel has the name cached, the `ESTALE` would also detach what is mounted there.
 
 **The fix** waits before the lock is taken. The kernel asks for a directory's attributes as its walk arrives there. If other mounts may be changing names in it, the mount reads the caller's system call and path from `/proc`.
-If that is a change of a name in this directory, it looks the name up, drops the answer, and only then replies (`serve/src/server/look_ahead.rs`). No call can fail by that.
+If that is a change of a name in this directory, it looks the name up, drops the answer, and only then replies (`filesystem/src/requests/look_ahead.rs`). No call can fail by that.
 
 With `--sync` no change keeps the lock through a wait for the index, since such a mount never asks that.
 
@@ -31,7 +31,7 @@ With `--sync` no change keeps the lock through a wait for the index, since such 
 
 **Two faults of that fix, mended.** The kernel has not checked the caller by then. So a user who may not search a directory could have any name there recalled, and learn from the wait that another mount had made it.
 Now the mount looks ahead only for one who surely may: `a_user_who_may_not_search…`. And a read of the caller's memory that was given up kept its thread, so a program could make the mount start any number.
-Now there is one for each caller at most, and 256 overdue ones for each user (`mount/src/serve/overdue.rs`, with its test).
+Now there is one for each caller at most, and 256 overdue ones for each user (`mount/src/shell/overdue.rs`, with its test).
 
 **Cost.** In a shared directory, each getattr reads a file in `/proc`, and each change of a name makes one more lookup. The daemon makes 7 read calls for a `stat` of such a directory, against 3 for another, and 21 for a create in it, against 9. A path that misleads, through a link or a bind mount, can make a change wait for an unsaved name that it does not need.
 
@@ -53,7 +53,7 @@ The checker excuses these waits.
 Found by a tester of the clients. With the store away, a `cat` was started and killed. After a `chmod`, a link or an append, a `stat` of that file waited until the store was back.
 The read-ahead keeps its pages locked, and the `stat` waits until they are dropped: by the mount, or by the kernel itself at a new size or mtime.
 
-**Mended if the reader has gone.** Its read-ahead now fails within half a second of the file's coming into doubt (`mount/src/serve/read_ahead.rs`). Whoever wants those pages reads them again, which is the cost.
+**Mended if the reader has gone.** Its read-ahead now fails within half a second of the file's coming into doubt (`mount/src/shell/read_ahead.rs`). Whoever wants those pages reads them again, which is the cost.
 Test: `behind_the_store::the_read_ahead_of_a_program_that_has_gone…`.
 
 **Open while a program waits for that read,** with `nor_does_a_read_that_a_program_waits_for` expected to fail. The same cure does not reach that far: the kernel would lock the page again for a second read, and give `EIO` if that failed too.

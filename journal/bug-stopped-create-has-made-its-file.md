@@ -6,7 +6,7 @@
 
 **Cause.** A trace of the requests shows that the create is answered. The same `open` then sends a `GETATTR`, for the kernel's check of permission. The mount refuses new calls by then, and ends 3 ms later.
 
-**Fix.** A create that succeeds while the mount leaves keeps it for up to 2 s, in which that file's attributes are still given (`serve/src/server/last_creates.rs`). Removing the file again would be wrong once another mount has seen it.
+**Fix.** A create that succeeds while the mount leaves keeps it for up to 2 s, in which that file's attributes are still given (`filesystem/src/requests/last_creates.rs`). Removing the file again would be wrong once another mount has seen it.
 
 **Cost.** Such a mount ends 0.25 s later, or 2 s if the caller has been killed.
 

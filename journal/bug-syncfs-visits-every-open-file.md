@@ -4,7 +4,7 @@
 
 **Cause.** To wait for stores, the daemon opened and synced each such file through its own mount.
 
-**Fix.** It visits only those of which the kernel has read a page (`write_stores_back` in `mount/src/serve/host.rs`). The same case now takes 0.01 s, and 0.2 s for all 64.
+**Fix.** It visits only those of which the kernel has read a page (`write_stores_back` in `mount/src/shell/host.rs`). The same case now takes 0.01 s, and 0.2 s for all 64.
 
 **Test.** `open_files::syncfs_visits_no_file_that_is_merely_open_for_reading_and_writing`.
 

@@ -5,7 +5,7 @@
 **Cause.** A truncation takes effect in the client core at once, and in the kernel only when its answer is filed. A page that was filled in between got a short read. The kernel puts zeros into the rest, and would lower its size, but not while a truncation is under way (`fuse_read_update_size`).
 Fills waited for the kernel's size only after *another* mount's change.
 
-**Fix** (`read_for_pages` in `serve/src/server/mapped.rs`). A short read waits until that answer is filed, and is then made again. The truncation takes no page's lock before then.
+**Fix** (`read_for_pages` in `filesystem/src/requests/mapped.rs`). A short read waits until that answer is filed, and is then made again. The truncation takes no page's lock before then.
 
 The same load showed four more faults, which are mended with it:
 

@@ -10,7 +10,7 @@ It had no `readdir`, `link`, interrupts or locks, and nothing kept the two in st
 | An executor such as tokio | A request would change threads, which costs more than serving it ([why](core-placement.md)) |
 | **`async` methods over a `Host` trait, polled where they are woken** | Chosen |
 
-Only the last was built. `deputy-serve` has one method for each request, and reaches the clock, the client core, the kernel and `/proc` through its host.
+Only the last was built. `deputy-filesystem` has one method for each request, and reaches the clock, the client core, the kernel and `/proc` through its host.
 
 - **The mount** polls a request on the thread that read it. One that the client core answers at once is replied to in that poll. Any other goes on in
   the thread that wakes it: the driver's, the timer's, or one that has made a blocking call. A request costs one allocation more than before, and no copy.

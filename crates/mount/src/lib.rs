@@ -1,9 +1,9 @@
 //! `deputy mount`: the client core behind the kernel's FUSE interface.
 //!
-//! The client core decides everything about the tree, and `deputy-serve` what to tell the kernel. What is left here is I/O:
+//! The client core decides everything about the tree, and `deputy-filesystem` what to tell the kernel. What is left here is I/O:
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
-//! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
+//! - [`serve`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
 //! - [`job`] is `deputy run`, which gives one job a mount of its own. [`visits`] are its changes on any other.
 //!
@@ -20,8 +20,8 @@ mod new_servers;
 mod occupant;
 mod options;
 mod placement;
-mod serve;
 mod service;
+mod shell;
 mod task;
 mod view;
 mod visits;

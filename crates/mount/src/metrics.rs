@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::serve::Mount;
+use crate::shell::Mount;
 
 /// Returns a function that gives the current page.
 pub(crate) fn page(mount: &'static Mount, packs: Packs) -> impl Fn() -> String {

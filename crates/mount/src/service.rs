@@ -21,7 +21,7 @@ use crate::kernel::{
 use crate::loss::ledger::Ledger;
 use crate::new_servers;
 use crate::options::Options;
-use crate::serve::{Adapter, Departure, Linux, Mount};
+use crate::shell::{Adapter, Departure, Linux, Mount};
 use crate::task::Task;
 use crate::view::View;
 use crate::visits::Visits;
@@ -111,7 +111,7 @@ impl Service {
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
         let adapter = Adapter {
-            server: mount,
+            fs: mount,
             departure,
             ledger,
             visits,

@@ -3,8 +3,8 @@
 //! An ioctl would need a descriptor, and the kernel opens none before it has fresh attributes, which wait for
 //! the servers. This works while they are down.
 
+mod listener;
 pub mod loss;
-mod server;
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
@@ -17,7 +17,7 @@ use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connec
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::server::{Profile, serve};
+pub(crate) use self::listener::{Profile, serve};
 use crate::kernel::DeviceNumber;
 
 pub(crate) const SOCKETS: &str = "/run/deputy-mounts";

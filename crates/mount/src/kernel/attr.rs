@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deputy_client::SetTime;
+use deputy_filesystem::AttrReply;
 use deputy_proto::{Kind, Timestamp};
-use deputy_serve::AttrReply;
 use fuser::{FileAttr, FileType, INodeNo, TimeOrNow};
 
 /// The size of write that programs are advised to make. Each costs a request.

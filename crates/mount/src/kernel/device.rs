@@ -5,9 +5,9 @@ use std::io::Write;
 use std::num::NonZeroU64;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+use deputy_filesystem::{AttrReply, EntryReply};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::Kind;
-use deputy_serve::{AttrReply, EntryReply};
 use fuser::{Errno, RequestId};
 use tracing::subscriber::{NoSubscriber, with_default};
 

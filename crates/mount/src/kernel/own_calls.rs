@@ -9,9 +9,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use deputy_filesystem::Cached;
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::Ino;
-use deputy_serve::Cached;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, chownat, open, openat, statx};

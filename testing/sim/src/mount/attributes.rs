@@ -1,8 +1,8 @@
 //! How the model kernel uses, files and sets attributes. The comments name the functions in `fs/fuse`.
 
 use deputy_client::{Handle, SetAttr};
+use deputy_filesystem::{AttrReply, Result};
 use deputy_proto::{Attr, Kind, probe};
-use deputy_serve::{AttrReply, Result};
 
 use super::inode::Inode;
 use super::thread::Thread;

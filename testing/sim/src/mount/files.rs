@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use deputy_client::{Handle, SetAttr};
+use deputy_filesystem::{Errno, OpenReply, Opening, Result, WriteRequest};
 use deputy_proto::probe;
-use deputy_serve::{Errno, OpenReply, Opening, Result, WriteRequest};
 
 use super::inode::Inode;
 use super::thread::Thread;

@@ -7,12 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
-use deputy_kernel_cache::{Essentials, NodeId, Tid};
-use deputy_proto::{Ino, Instant, Name};
-use deputy_serve::{
+use deputy_filesystem::{
     AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
     Runtime, Splitting,
 };
+use deputy_kernel_cache::{Essentials, NodeId, Tid};
+use deputy_proto::{Ino, Instant, Name};
 use futures_channel::oneshot;
 use rustc_hash::FxHashSet;
 
@@ -33,7 +33,7 @@ impl Runtime for Daemon {
     }
 
     fn start(&self, job: Job) {
-        self.machine().spawn_daemon(async |machine| machine.server.run(job).await);
+        self.machine().spawn_daemon(async |machine| machine.fs.run(job).await);
     }
 }
 
@@ -147,7 +147,7 @@ impl Kernel for Daemon {
     }
 
     /// No read of the model's outlasts a drop.
-    async fn hold_pages(&self, _: NodeId, _: u64, _: usize) -> Option<Box<dyn deputy_serve::PageHold>> {
+    async fn hold_pages(&self, _: NodeId, _: u64, _: usize) -> Option<Box<dyn deputy_filesystem::PageHold>> {
         None
     }
 
@@ -214,7 +214,7 @@ impl Kernel for Daemon {
             locker.get_or_init(|| thread.id);
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
             let _lock = thread.lock(&inode.lock).await;
-            thread.machine.server.has_lock(node);
+            thread.machine.fs.has_lock(node);
             Ok(())
         })
         .await
@@ -264,7 +264,7 @@ impl Callers for Daemon {
         let machine = self.machine();
         if let Some((ino, offset)) = machine.threads.borrow().get(&thread).and_then(|it| it.appends_at) {
             let overwrites =
-                machine.server.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_none());
+                machine.fs.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, offset).is_none());
             assert!(!overwrites, "with hidden flags, an append to {ino} would have been made at {offset}");
         }
         let is_hidden = self.machine().threads.borrow().get(&thread).is_some_and(|it| it.hides_flags);

@@ -6,9 +6,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, Handle, Purge, Resize};
+use deputy_filesystem::Filesystem;
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Instant, probe};
-use deputy_serve::Server;
 use fastrand::Rng;
 use futures_channel::oneshot;
 
@@ -27,7 +27,7 @@ pub(crate) struct Mount(pub(super) Rc<Machine>);
 
 pub(super) struct Machine {
     pub vfs: Vfs,
-    pub server: Server<Daemon>,
+    pub fs: Filesystem<Daemon>,
     pub scheduler: Scheduler,
     pub clock: Clock,
     pub rng: RefCell<Rng>,
@@ -116,7 +116,7 @@ impl Mount {
         };
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
-            server: Server::new(Daemon(Weak::clone(machine), linux)),
+            fs: Filesystem::new(Daemon(Weak::clone(machine), linux)),
             linux,
             rng: rng.into(),
             scheduler,
@@ -144,7 +144,7 @@ impl Mount {
                 // The kernel lets other requests go first.
                 let delay = any_span(&mut machine.rng.borrow_mut(), MAX_PREEMPTION);
                 machine.scheduler.sleep(delay).await;
-                machine.server.forget(node, lookups).await;
+                machine.fs.forget(node, lookups).await;
             });
         }
     }
@@ -156,7 +156,7 @@ impl Mount {
     pub(crate) fn begin_purge(&self, purge: Purge) {
         self.0.trace(|| format!("begins {purge:?}"));
         self.0.purges.borrow_mut().push((purge, false));
-        self.0.server.begin_purge(purge);
+        self.0.fs.begin_purge(purge);
     }
 
     pub(crate) fn end_purge(&self, ino: Ino) {
@@ -165,13 +165,13 @@ impl Mount {
             probe::reached("mount: a right went before its pages");
             *is_late = true;
         }
-        self.0.server.end_purge(ino);
+        self.0.fs.end_purge(ino);
     }
 
     pub(crate) fn begin_resize(&self, now: Time, resize: Box<Resize>) {
         self.0.trace(|| format!("begins {resize:?}"));
         self.0.resizes.borrow_mut().push((*resize, now));
-        self.0.server.begin_resize(resize);
+        self.0.fs.begin_resize(resize);
     }
 
     pub(crate) fn take_outputs(&self) -> Vec<Output> {

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use deputy_filesystem::{Errno, Opening, Result, WriteRequest};
 use deputy_proto::probe;
-use deputy_serve::{Errno, Opening, Result, WriteRequest};
 
 use super::files::File;
 use super::inode::Inode;

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
+use deputy_filesystem::{Errno, Result};
 use deputy_proto::Place;
-use deputy_serve::{Errno, Result};
 
 use super::inode::Inode;
 use super::lock::Guard;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Done, SetAttr, SetTime};
+use deputy_filesystem::{ClientCore, Errno, Opening, Result};
 use deputy_proto::{Name, Timestamp};
-use deputy_serve::{ClientCore, Errno, Opening, Result};
 use fastrand::Rng;
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
@@ -239,9 +239,8 @@ impl Program {
     /// `deputy loss --accept`
     fn accept_loss(&self) {
         self.thread.machine.spawn_daemon(async |machine| {
-            let call = |call| {
-                machine.server.host().call(CallId(machine.next_number().into()), Caller::default(), call)
-            };
+            let call =
+                |call| machine.fs.host().call(CallId(machine.next_number().into()), Caller::default(), call);
             if let Ok(Done::Losses(losses)) = call(Call::ShowLoss).await {
                 let _ = call(Call::AcceptLoss { seen: losses.latest }).await;
             }

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{CallId, Handle, NewInode, Piece, SetAttr, op};
+use deputy_filesystem::{
+    AttrReply, Cacheable, DirEntry, EntryReply, Errno, Filesystem, LookupReply, OpenReply, Opening, Origin,
+    Receipt, Result, SetAttrRequest, Unsent, WriteRequest,
+};
 use deputy_kernel_cache::{Dentry, NodeId};
 use deputy_proto::{Ino, Name, Target, probe};
-use deputy_serve::{
-    AttrReply, Cacheable, DirEntry, EntryReply, Errno, LookupReply, OpenReply, Opening, Origin, Receipt,
-    Result, Server, SetAttrRequest, Unsent, WriteRequest,
-};
 use futures_channel::oneshot;
 
 use super::machine::{Daemon, Request};
@@ -43,11 +43,11 @@ fn joined(pieces: Vec<Piece>) -> Bytes {
 
 impl Thread {
     pub(super) async fn fuse_lookup(&mut self, dentry: Dentry) -> Result<LookupReply> {
-        self.request(async |server, origin| cacheable(server.lookup(origin, dentry).await)).await
+        self.request(async |fs, origin| cacheable(fs.lookup(origin, dentry).await)).await
     }
 
     pub(super) async fn fuse_getattr(&mut self, node: NodeId, handle: Option<Handle>) -> Result<AttrReply> {
-        self.request(async move |server, origin| cacheable(server.getattr(origin, node, handle).await)).await
+        self.request(async move |fs, origin| cacheable(fs.getattr(origin, node, handle).await)).await
     }
 
     pub(super) async fn fuse_setattr(
@@ -57,14 +57,11 @@ impl Thread {
         set: SetAttr,
     ) -> Result<AttrReply> {
         let request = SetAttrRequest { node, handle, set, drops_privileges: false };
-        self.request(async move |server, origin| cacheable(server.setattr(origin, request).await)).await
+        self.request(async move |fs, origin| cacheable(fs.setattr(origin, request).await)).await
     }
 
     pub(super) async fn fuse_mkdir(&mut self, dentry: Dentry) -> Result<EntryReply> {
-        self.request(async |server, origin| {
-            cacheable(server.make(origin, dentry, 0o777, NewInode::Dir).await)
-        })
-        .await
+        self.request(async |fs, origin| cacheable(fs.make(origin, dentry, 0o777, NewInode::Dir).await)).await
     }
 
     pub(super) async fn fuse_create(
@@ -72,69 +69,64 @@ impl Thread {
         dentry: Dentry,
         flags: Opening,
     ) -> Result<(OpenReply, EntryReply)> {
-        self.request(async move |server, origin| cacheable(server.create(origin, dentry, 0o666, flags).await))
-            .await
+        self.request(async move |fs, origin| cacheable(fs.create(origin, dentry, 0o666, flags).await)).await
     }
 
     pub(super) async fn fuse_link(&mut self, ino: Ino, dentry: Dentry) -> Result<EntryReply> {
-        self.request(async move |server, origin| cacheable(server.link(origin, ino, dentry).await)).await
+        self.request(async move |fs, origin| cacheable(fs.link(origin, ino, dentry).await)).await
     }
 
     pub(super) async fn fuse_remove(&mut self, dentry: Dentry, is_dir: bool) -> Result<()> {
-        self.request(async move |server, origin| match is_dir {
-            true => plain(server.rmdir(origin, dentry).await),
-            false => cacheable(server.unlink(origin, dentry).await),
+        self.request(async move |fs, origin| match is_dir {
+            true => plain(fs.rmdir(origin, dentry).await),
+            false => cacheable(fs.unlink(origin, dentry).await),
         })
         .await
     }
 
     pub(super) async fn fuse_rename(&mut self, from: Dentry, to: Dentry) -> Result<()> {
-        self.request(async |server, origin| cacheable(server.rename(origin, from, to, true).await)).await
+        self.request(async |fs, origin| cacheable(fs.rename(origin, from, to, true).await)).await
     }
 
     pub(super) async fn fuse_open(&mut self, ino: Ino, flags: Opening) -> Result<OpenReply> {
-        self.request(async move |server, origin| cacheable(server.open(origin, ino, flags).await)).await
+        self.request(async move |fs, origin| cacheable(fs.open(origin, ino, flags).await)).await
     }
 
     /// Of the whole file.
     pub(super) async fn fuse_read(&mut self, ino: Ino, handle: Handle) -> Result<Bytes> {
         let call = op::Read { handle, offset: 0, len: 1 << 20, fills_pages: false };
-        self.request(async move |server, origin| plain(server.read(origin, ino, call).await))
-            .await
-            .map(joined)
+        self.request(async move |fs, origin| plain(fs.read(origin, ino, call).await)).await.map(joined)
     }
 
     pub(super) async fn fuse_fill(&mut self, ino: Ino, handle: Handle, can_write: bool) -> Result<Bytes> {
         let call = op::Read { handle, offset: 0, len: 1 << 20, fills_pages: true };
-        let fill = async move |server: &Server<Daemon>, origin| match server
-            .fill(origin, ino, call, can_write)
-            .await
-        {
-            Ok((pieces, unsent)) => (Ok(pieces), None, Some(unsent)),
-            Err(errno) => plain(Err(errno)),
-        };
+        let fill =
+            async move |fs: &Filesystem<Daemon>, origin| match fs.fill(origin, ino, call, can_write).await {
+                Ok((pieces, unsent)) => (Ok(pieces), None, Some(unsent)),
+                Err(errno) => plain(Err(errno)),
+            };
         self.request(fill).await.map(joined)
     }
 
     pub(super) async fn fuse_write(&mut self, write: WriteRequest) -> Result<()> {
-        self.request(async |server, origin| cacheable(server.write(origin, write).await)).await
+        self.request(async |fs, origin| cacheable(fs.write(origin, write).await)).await
     }
 
     pub(super) async fn fuse_flush(&mut self, handle: Handle) -> Result<()> {
         let process = self.id.0.into();
-        self.request(async move |server, origin| plain(server.flush(origin, handle, process).await)).await
+        self.request(async move |fs, origin| plain(fs.flush(origin, handle, process).await)).await
     }
 
     pub(super) async fn fuse_release(&mut self, ino: Ino, handle: Handle, flags: Opening) {
-        let release = async move |server: &Server<Daemon>, _| {
-            server.release(ino, handle, flags).await;
+        let release = async move |fs: &Filesystem<Daemon>, _| {
+            fs.release(ino, handle, flags).await;
             plain(Ok(()))
         };
         self.request(release).await.expect("it cannot fail");
     }
 
     pub(super) async fn fuse_opendir(&mut self, dir: NodeId) -> Result<Handle> {
-        self.request(async move |server, origin| plain(server.opendir(origin, dir).await)).await
+        self.request(async move |fs, origin| plain(fs.opendir(origin, dir).await)).await
     }
 
     pub(super) async fn fuse_readdir(
@@ -143,14 +135,14 @@ impl Thread {
         handle: Handle,
         offset: u64,
     ) -> Result<Vec<(Name, Target)>> {
-        self.request(async move |server, origin| {
+        self.request(async move |fs, origin| {
             let mut entries = Vec::new();
             let add = |DirEntry { name, target, .. }: DirEntry<'_>| {
                 let fits = entries.len() < ENTRIES_PER_READDIR;
                 entries.extend(Name::new(name).filter(|_| fits).map(|name| (name, target)));
                 fits
             };
-            let outcome = server.readdir(origin, dir, handle, offset, add).await;
+            let outcome = fs.readdir(origin, dir, handle, offset, add).await;
             plain(outcome.map(|()| entries))
         })
         .await
@@ -158,12 +150,12 @@ impl Thread {
 
     /// Nobody waits for it.
     pub(super) fn fuse_releasedir(&self, handle: Handle) {
-        self.machine.spawn_daemon(async move |machine| machine.server.releasedir(handle));
+        self.machine.spawn_daemon(async move |machine| machine.fs.releasedir(handle));
     }
 
     async fn request<T: Debug + 'static>(
         &mut self,
-        serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Answer<T> + 'static,
+        serve: impl AsyncFnOnce(&Filesystem<Daemon>, Origin) -> Answer<T> + 'static,
     ) -> Result<T> {
         let (machine, thread, last_stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
         let (id, (sender, receiver)) = (CallId(machine.next_number().into()), oneshot::channel());
@@ -175,8 +167,7 @@ impl Thread {
             self.kill_soon(id);
         }
         self.machine.spawn_daemon(async move |machine| {
-            let (reply, receipt, unsent) =
-                serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
+            let (reply, receipt, unsent) = serve(&machine.fs, machine.fs.origin(id, CALLER, thread)).await;
             let stall = machine.requests.borrow()[&id].last_stall;
             machine.scheduler.sleep(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));
@@ -185,7 +176,7 @@ impl Thread {
             drop(unsent);
             if let Some(receipt) = receipt {
                 machine.may_preempt().await;
-                machine.server.sent(receipt).await;
+                machine.fs.sent(receipt).await;
             }
         });
         let (reply, request) = self.asleep(receiver).await.expect("every request is answered");
@@ -219,7 +210,7 @@ impl Thread {
             machine.scheduler.sleep(patience).await;
             while machine.requests.borrow().contains_key(&id) {
                 machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_dying = true);
-                machine.server.interrupt(id);
+                machine.fs.interrupt(id);
                 machine.scheduler.sleep(millis(100)).await;
             }
         });

@@ -37,7 +37,7 @@ impl Machine {
 
 impl Thread {
     pub(super) fn note_raised(&self, inode: &Inode, end: u64) {
-        let is_settling = self.machine.server.inspect_cache(|cache| cache.hold_for_size(inode.ino)).is_some();
+        let is_settling = self.machine.fs.inspect_cache(|cache| cache.hold_for_size(inode.ino)).is_some();
         if !is_settling || !matches!(inode.size_excuse.get(), Some((Excuse::MissedSize, _))) {
             inode.size_excuse.set(Some((Excuse::Raised(end), self.machine.scheduler.now())));
         }
@@ -46,7 +46,7 @@ impl Thread {
     pub(super) fn use_size(&self, inode: &Inode) {
         let machine = &self.machine;
         let size = inode.attr().size;
-        let is_settling = machine.server.inspect_cache(|cache| cache.hold_for_size(inode.ino)).is_some();
+        let is_settling = machine.fs.inspect_cache(|cache| cache.hold_for_size(inode.ino)).is_some();
         let is_excused = match inode.size_excuse.get() {
             Some((Excuse::MissedSize, at)) => is_settling || machine.scheduler.now() < at + PROMPT,
             Some((Excuse::Raised(end), _)) => is_settling && size == end,

@@ -11,9 +11,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use deputy_client::{CallId, NewInode, SetAttr, op};
+use deputy_filesystem::{Errno, LookupReply, Opening, Result};
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Name};
-use deputy_serve::{Errno, LookupReply, Opening, Result};
 
 use super::machine::{Machine, Output, Request};
 use super::scheduler::Side;

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use deputy_filesystem::Errno;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::probe;
-use deputy_serve::Errno;
 use fastrand::Rng;
 
 use super::inode::Inode;

@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use deputy_filesystem::EntryReply;
 use deputy_kernel_cache::{self as cache, NodeId};
 use deputy_proto::{Attr, Ino, Kind, Name, Place, Timestamp};
-use deputy_serve::EntryReply;
 use fastrand::Rng;
 
 use super::inode::{Attributes, Forgets, Inode};

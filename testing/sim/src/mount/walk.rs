@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
+use deputy_filesystem::{EntryReply, Errno, LookupReply, Result};
 use deputy_proto::{Name, Place, probe};
-use deputy_serve::{EntryReply, Errno, LookupReply, Result};
 
 use super::inode::Inode;
 use super::lock::Lock;

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{CallId, Handle};
+use deputy_filesystem::Errno;
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Attr, Ino, Kind, Name, Place, Target};
-use deputy_serve::Errno;
 
 use super::history::{History, Moment, Stamp};
 use super::tree::{Node, Tree};

@@ -3,8 +3,8 @@
 use std::pin::Pin;
 
 use deputy_client::{CallId, Position, op};
+use deputy_filesystem::WriteRequest;
 use deputy_proto::ShardId;
-use deputy_serve::WriteRequest;
 
 use super::*;
 use crate::mount::files::File;

@@ -1,0 +1,396 @@
+//! What all requests share, and the way from each to the client core.
+
+mod appends;
+mod attributes;
+mod cached_reads;
+mod copies;
+mod fifos;
+mod files;
+mod hold;
+mod kernel_cache;
+mod last_creates;
+mod late_reads;
+mod libraries;
+mod listings;
+mod locks;
+mod look_ahead;
+mod mapped;
+mod names;
+mod openers;
+mod pieces;
+mod purge;
+mod read_buffers;
+mod recipients;
+mod revalidations;
+mod second_passes;
+mod sizes;
+mod vectors;
+mod write_backs;
+mod xattrs;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use deputy_client::{
+    Call, CallId, Caller, Credentials, Done, FsError, Handle, Operation, Position, Standing,
+};
+use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Request, Tid};
+use deputy_proto::{Ino, Place};
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub use self::attributes::{SetAttrRequest, StatFs};
+use self::cached_reads::CachedReads;
+pub use self::cached_reads::Unsent;
+use self::fifos::Fifos;
+pub use self::files::{Opening, WriteRequest};
+use self::hold::Holds;
+use self::last_creates::LastCreates;
+use self::libraries::LateLibraries;
+pub use self::listings::DirEntry;
+use self::listings::Listings;
+use self::locks::Sharers;
+pub use self::locks::{LAST_BYTE, LockRequest};
+use self::look_ahead::LookedAhead;
+use self::openers::Openers;
+use self::read_buffers::Storers;
+use self::second_passes::SecondPasses;
+use self::sizes::Sizes;
+use self::vectors::Vectors;
+use self::write_backs::WriteBacks;
+use crate::busy_mutex::BusyMutex;
+use crate::errno::{Errno, Result, errno};
+use crate::held_pages::HeldPages;
+use crate::host::Host;
+use crate::purges::Purges;
+
+/// A caller outside the mount's PID namespace may be dying or not when it has a signal. It is let go once its sync or
+/// `close` has waited this long, as only an outage makes it.
+const PATIENCE_OF_UNSEEN: Duration = Duration::from_secs(30);
+/// A dying caller waits this long to hear whether its change was made.
+const PATIENCE_OF_DYING: Duration = Duration::from_millis(1250);
+
+pub struct Filesystem<H> {
+    host: H,
+    cache: BusyMutex<KernelCache>,
+    /// Each has a thread waiting in the kernel, which bounds their number.
+    calls: BusyMutex<FxHashMap<CallId, Pending>>,
+    is_leaving: AtomicBool,
+    has_refused_unseen: AtomicBool,
+    has_given_up_a_read: AtomicBool,
+    fifos: Fifos,
+    holds: Holds,
+    last_creates: LastCreates,
+    late_libraries: LateLibraries,
+    listings: Listings,
+    looked_ahead: LookedAhead,
+    openers: Openers,
+    second_passes: SecondPasses,
+    sharers: Sharers,
+    sizes: Sizes,
+    vectors: Vectors,
+    write_backs: WriteBacks,
+    cached_reads: CachedReads,
+    /// Counts the reads for pages that have met the end of their files.
+    short_fills: AtomicU64,
+    storers: Storers,
+    held_pages: BusyMutex<HeldPages>,
+    /// The files to which reads that have landed are being written.
+    saving_reads: BusyMutex<FxHashSet<Ino>>,
+    /// The descriptors that are open with `O_SYNC` or `O_DSYNC`.
+    syncing: BusyMutex<FxHashSet<Handle>>,
+    /// The files that the daemon is copying to. None of their pages is filled meanwhile.
+    copy_targets: BusyMutex<FxHashSet<Ino>>,
+    purges: BusyMutex<Purges>,
+    /// By file, since all open files may be purged at once.
+    purge_waiters: BusyMutex<FxHashMap<Ino, Arc<Holds>>>,
+    /// The targets of the copies whose sources are being brought up to date.
+    copies: BusyMutex<FxHashMap<CallId, Ino>>,
+}
+
+/// Where a request came from. All the calls that serve it share this.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    id: CallId,
+    /// These seven are the [`Caller`]'s.
+    uid: u32,
+    gid: u32,
+    umask: u16,
+    reads: bool,
+    watches: bool,
+    drops_privileges: bool,
+    synchronous: bool,
+    request: Request,
+    /// The node that the request is about, if that may be a directory.
+    node: Option<NodeId>,
+    /// An earlier call has made its change. A program that is told of a failure may well make that again.
+    has_taken_effect: bool,
+    /// The client core is not to check what the caller may do.
+    is_exempt: bool,
+}
+
+impl Origin {
+    /// For a request that makes an inode.
+    pub fn with_umask(self, umask: u16) -> Origin {
+        Origin { umask, ..self }
+    }
+
+    /// For a request that changes a file.
+    pub fn dropping_privileges(self, drops_privileges: bool) -> Origin {
+        Origin { drops_privileges, ..self }
+    }
+
+    /// For a change that may have to be saved before it is answered.
+    pub fn saving(self, synchronous: bool) -> Origin {
+        Origin { synchronous, ..self }
+    }
+
+    fn caller(self, standing: Standing) -> Caller {
+        let Origin { uid, gid, umask, reads, watches, drops_privileges, synchronous, .. } = self;
+        Caller { uid, gid, umask, reads, watches, drops_privileges, synchronous, standing }
+    }
+
+    fn about(self, node: NodeId) -> Origin {
+        Origin { node: Some(node), ..self }
+    }
+}
+
+/// A call that the client core has not answered.
+#[derive(Clone, Copy)]
+struct Pending {
+    request: Request,
+    /// Programs expect `EINTR` from a lock, but not from `stat` or `mkdir`, which the kernel would not restart.
+    ends_at_any_signal: bool,
+    has_taken_effect: bool,
+}
+
+impl<H: Host> Filesystem<H> {
+    pub fn new(host: H) -> Filesystem<H> {
+        let mut cache = KernelCache::default();
+        if host.drops_names_at_once() {
+            cache.guard_departures();
+        }
+        let cache = BusyMutex::new(cache);
+        let (calls, is_leaving, has_refused_unseen, holds, listings, sharers) = Default::default();
+        let (cached_reads, syncing, copy_targets, purges, purge_waiters, copies) = Default::default();
+        Filesystem {
+            host,
+            cache,
+            calls,
+            is_leaving,
+            has_refused_unseen,
+            has_given_up_a_read: AtomicBool::new(false),
+            fifos: Fifos::default(),
+            holds,
+            last_creates: LastCreates::default(),
+            late_libraries: LateLibraries::default(),
+            listings,
+            looked_ahead: LookedAhead::default(),
+            openers: Openers::default(),
+            second_passes: SecondPasses::default(),
+            sharers,
+            sizes: Sizes::default(),
+            vectors: Vectors::default(),
+            write_backs: WriteBacks::default(),
+            cached_reads,
+            short_fills: AtomicU64::default(),
+            storers: Storers::default(),
+            held_pages: BusyMutex::default(),
+            saving_reads: BusyMutex::default(),
+            syncing,
+            copy_targets,
+            purges,
+            purge_waiters,
+            copies,
+        }
+    }
+
+    pub fn host(&self) -> &H {
+        &self.host
+    }
+
+    /// For its counters.
+    pub fn inspect_cache<T>(&self, look: impl FnOnce(&KernelCache) -> T) -> T {
+        look(&self.cache.lock())
+    }
+
+    /// A request has been read. `id` is the kernel's number for it.
+    pub fn origin(&self, id: CallId, [uid, gid]: [u32; 2], thread: Tid) -> Origin {
+        let request = Request { thread, began: self.host.now() };
+        let (umask, reads, watches, drops_privileges, node, has_taken_effect, is_exempt) = Default::default();
+        Origin {
+            id,
+            uid,
+            gid,
+            umask,
+            reads,
+            watches,
+            drops_privileges,
+            synchronous: false,
+            request,
+            node,
+            has_taken_effect,
+            is_exempt,
+        }
+    }
+
+    /// The thread behind `id` has been sent a signal.
+    pub fn interrupt(&self, id: CallId) {
+        let Some(Pending { request, ends_at_any_signal, has_taken_effect }) =
+            self.calls.lock().get(&id).copied()
+        else {
+            return;
+        };
+        let is_dying = self.host.is_dying(request.thread);
+        let may_be_dying = !request.thread.is_visible()
+            && !has_taken_effect
+            && self.host.now().since(request.began) >= PATIENCE_OF_UNSEEN;
+        if is_dying && self.host.now().since(request.began) > PATIENCE_OF_DYING {
+            // The change may yet be made without the kernel's knowing.
+            self.host.abandon(id);
+        } else if is_dying || may_be_dying || ends_at_any_signal {
+            self.host.interrupt(id);
+        }
+    }
+
+    /// Refuses further calls, and interrupts those that wait to take effect. Returns whether none is left.
+    pub fn stop_calls(&self) -> bool {
+        self.is_leaving.store(true, Ordering::SeqCst);
+        let waiting = Vec::from_iter(self.calls.lock().iter().map(|(&id, &pending)| (id, pending)));
+        waiting.iter().filter(|(_, it)| !it.has_taken_effect).for_each(|&(id, _)| self.host.interrupt(id));
+        waiting.is_empty() && self.last_creates.are_over(self.host.now())
+    }
+
+    async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
+        let (Origin { id, request, node, .. }, call) = (origin, operation.into());
+        let (is_lock, is_flush) =
+            (matches!(call, Call::Lock { .. } | Call::Unlock { .. }), matches!(call, Call::Flush { .. }));
+        let (kind, is_setattr) =
+            (CallKind::of(&call), matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. }));
+        if kind == CallKind::Change {
+            self.follow_write_backs(origin).await?;
+        }
+        self.admit(origin, &call)?;
+        let unreserved = self.second_passes.follow(request.began, request.thread, &call);
+        let creating = if let Call::Create { place, .. } = &call { Some(place.clone()) } else { None };
+        let mut answer = pin!(self.call_core(origin, call));
+        let outcome = match answer.as_mut().now_or_never() {
+            Some(outcome) => outcome,
+            None => {
+                // A process that is exiting closes its files, and no further signal would end that wait.
+                if is_flush && self.host.is_exiting(request.thread) {
+                    self.host.interrupt(id);
+                }
+                answer.await
+            }
+        };
+        if let Ok(Done::Created(created)) = &outcome
+            && self.is_leaving.load(Ordering::SeqCst)
+        {
+            self.last_creates.add(self.host.now(), created.found.stat.ino);
+        }
+        self.calls.lock().remove(&id);
+        let error = outcome.as_ref().err().copied();
+        if let Some(place) = unreserved {
+            Box::pin(self.end_second_pass(origin, place)).await;
+        }
+        if let Some(place) = creating.filter(|_| error == Some(FsError::Stale)) {
+            self.second_passes.begin(self.host.now(), request.thread, place);
+        }
+        if let Some(dir) = node.filter(|_| kind == CallKind::Change && !is_setattr) {
+            self.changed(origin, self.ino(dir));
+        }
+        self.with(|cache| cache.call_ended(self.host.now(), request, node, kind, error)).await;
+        outcome.map(O::output).map_err(|error| match error {
+            // Its caller has had no signal.
+            FsError::Interrupted if self.is_leaving.load(Ordering::SeqCst) => Errno::NOTCONN,
+            error => errno(error, is_lock),
+        })
+    }
+
+    /// Interrupts whichever call of `work` is waiting, each time that `patience` has passed.
+    async fn with_patience<T>(&self, origin: Origin, patience: Duration, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match select(work.as_mut(), pin!(self.host.sleep(patience))).await {
+                Either::Left((outcome, _)) => return outcome,
+                Either::Right(_) => self.host.interrupt(origin.id),
+            }
+        }
+    }
+
+    /// Finding out a caller's groups and capabilities takes longer than most calls, and few need them.
+    async fn call_core(&self, origin: Origin, call: Call) -> Result<Done, FsError> {
+        let standing = if origin.is_exempt { Standing::Exempt } else { Standing::Unknown };
+        match self.host.call(origin.id, origin.caller(standing), call.clone()).await {
+            Err(FsError::Unidentified) => {
+                let thread = origin.request.thread;
+                let passed = match call {
+                    Call::Lookup { place: Place { dir: ino, .. } }
+                    | Call::Open { ino, .. }
+                    | Call::GetXattrs { ino } => self.inspect_cache(|cache| cache.gate_passed(thread, ino)),
+                    _ => None,
+                };
+                let checked = self.inspect_cache(|cache| cache.gates_checked(thread, &call));
+                let credentials =
+                    Arc::new(Credentials { passed, checked, ..self.host.credentials(thread, origin.uid) });
+                self.host.call(origin.id, origin.caller(Standing::Known(credentials)), call).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Closing a file still works while the mount leaves, since what was written to it is being saved.
+    fn admit(&self, Origin { id, request, has_taken_effect, .. }: Origin, call: &Call) -> Result<()> {
+        // Without an id its requests can't be told from others', nor its groups be read. Write-backs have none either.
+        if !request.thread.is_visible() && !only_finishes(call) {
+            if !self.has_refused_unseen.swap(true, Ordering::Relaxed) {
+                tracing::warn!(
+                    "refusing callers outside this mount's PID namespace; to serve them, run it in theirs"
+                );
+            }
+            return Err(Errno::ACCESS);
+        }
+        let mut calls = self.calls.lock();
+        let is_closing = matches!(call, Call::Flush { .. } | Call::Unlock { .. });
+        let is_leaving = self.is_leaving.load(Ordering::SeqCst);
+        let has_taken_effect =
+            has_taken_effect || is_leaving && self.last_creates.admits(self.host.now(), call);
+        if is_leaving && !is_closing && !has_taken_effect {
+            return Err(Errno::NOTCONN);
+        }
+        calls.insert(
+            id,
+            Pending {
+                request,
+                ends_at_any_signal: matches!(call, Call::Lock { wait: true, .. }),
+                has_taken_effect,
+            },
+        );
+        Ok(())
+    }
+
+    /// The inode that a request is about.
+    fn ino(&self, node: NodeId) -> Ino {
+        if node.is_alias() { self.cache.lock().ino(node) } else { Ino(node.0) }
+    }
+
+    fn place(&self, dentry: &Dentry) -> Place {
+        Place { dir: self.ino(dentry.parent), name: dentry.name.clone() }
+    }
+}
+
+/// Whether it does no more than save or close what other calls have begun.
+fn only_finishes(call: &Call) -> bool {
+    matches!(
+        call,
+        Call::Write { position: Position::Mapped(_), .. }
+            | Call::Flush { .. }
+            | Call::Unlock { .. }
+            | Call::Fsync { .. }
+            | Call::SyncAll
+    )
+}

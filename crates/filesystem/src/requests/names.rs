@@ -1,0 +1,285 @@
+//! Looking names up, making them and moving them.
+
+use bytes::Bytes;
+use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
+use deputy_kernel_cache::{Dentry, EntryFor, NodeId, Reply};
+use deputy_proto::probe::Defence;
+use deputy_proto::{Ino, Kind};
+
+use super::attributes::attr_reply;
+use super::{Filesystem, Origin};
+use crate::errno::{Errno, Result, errno};
+use crate::host::Host;
+use crate::reply::{Cacheable, EntryReply, LookupReply};
+
+pub(super) fn entry_reply(
+    cache: &mut Reply<'_>,
+    purpose: EntryFor,
+    dentry: &Dentry,
+    mut stat: Stat,
+) -> EntryReply {
+    if purpose == EntryFor::Change {
+        stat = cache.up_to_date(NodeId::of(stat.ino), stat);
+    }
+    EntryReply { node: cache.entry(purpose, dentry, &stat), attributes: attr_reply(&stat) }
+}
+
+impl<H: Host> Filesystem<H> {
+    pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
+        let read = origin.request.began;
+        loop {
+            let result = self.look_up(origin, &dentry).await;
+            let is_absent = matches!(result, Ok(LookupResult::Absent));
+            if self.host.drops_names_at_once()
+                && let Some((node, stat)) = Box::pin(self.departed(origin, &dentry, read, is_absent)).await?
+            {
+                let say = |cache: &mut Reply<'_>| {
+                    let entry = EntryReply { node, attributes: attr_reply(&stat) };
+                    cache.departed_entry(&dentry, node, &stat).then_some(LookupReply::Found(entry))
+                };
+                if let Some(reply) = self.try_reply(origin, say).await {
+                    return Ok(reply);
+                }
+            }
+            let result = result?;
+            let result = match result {
+                LookupResult::Found(found) if self.must_hide(origin, &dentry, &found.stat).await? => {
+                    LookupResult::Absent
+                }
+                result => result,
+            };
+            if let LookupResult::Found(found) = &result
+                && found.stat.attr.kind == Kind::Dir
+            {
+                self.break_false_cycles(origin, &dentry, found.stat.ino).await?;
+            }
+            if let LookupResult::Found(found) = &result
+                && self.would_feign_end(&found.stat).await
+            {
+                self.host.invalidate_attributes(NodeId::of(found.stat.ino)).await;
+            }
+            let is_moved = |found: &Found| {
+                found.stat.attr.kind == Kind::Dir
+                    && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
+            };
+            let must_not_move = matches!(&result, LookupResult::Found(found) if is_moved(found))
+                && !self.host.has_pass_to_spare(origin.request.thread).await;
+            let say = |cache: &mut Reply<'_>| match result {
+                _ if cache.must_look_again(dentry.parent) => None,
+                LookupResult::Found(found) => {
+                    if must_not_move {
+                        cache.forbid_move();
+                    }
+                    Some(LookupReply::Found(entry_reply(cache, EntryFor::Lookup, &dentry, found.stat)))
+                }
+                LookupResult::Absent => {
+                    cache.negative_entry(&dentry);
+                    Some(LookupReply::Absent)
+                }
+            };
+            if let Some(reply) = self.try_reply(origin, say).await {
+                return Ok(reply);
+            }
+            origin.request.began = self.host.now();
+        }
+    }
+
+    /// Whether `target` would have the kernel decide a rename wrongly: see `pairs.rs` in `deputy_kernel_cache`.
+    async fn must_hide(&self, origin: Origin, dentry: &Dentry, target: &Stat) -> Result<bool> {
+        let source = self.inspect_cache(|cache| cache.source_to_check(origin.request.thread, dentry, target));
+        let Some(source) = source.filter(|_| Defence::HideTargets.is_on()) else { return Ok(false) };
+        let again = self.now_at(origin, &source.dentry).await?;
+        Ok(again.is_none_or(|again| !source.stood_beside(target, &again)))
+    }
+
+    /// What has a name that the kernel remembers. Its directory may have been removed, and then gives `ENOENT` until it is freed.
+    async fn now_at(&self, origin: Origin, dentry: &Dentry) -> Result<Option<Stat>> {
+        match Box::pin(self.call(origin, op::Lookup { place: self.place(dentry) })).await {
+            Ok(LookupResult::Found(found)) => Ok(Some(found.stat)),
+            Ok(LookupResult::Absent) | Err(Errno::NOENT | Errno::STALE) => Ok(None),
+            Err(errno) => Err(errno),
+        }
+    }
+
+    /// Keeps the kernel from refusing a rename for a cycle that another mount has undone: see `cycles.rs` in `deputy_kernel_cache`.
+    async fn break_false_cycles(&self, origin: Origin, dentry: &Dentry, dir: Ino) -> Result<()> {
+        let origin = Origin { is_exempt: true, ..origin };
+        for cycle in self.inspect_cache(|cache| cache.cycles(origin.request.thread, dentry, dir)) {
+            for (step, ino) in &cycle.steps {
+                if self.now_at(origin, step).await?.is_none_or(|found| found.ino != *ino) {
+                    self.with(|cache| cache.break_cycle(&cycle)).await;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A removed directory has no names. `ESTALE` would say so too, but use up the second pass that a rename may need for a decoy.
+    async fn look_up(&self, origin: Origin, dentry: &Dentry) -> Result<LookupResult> {
+        match self.call(origin.about(dentry.parent), op::Lookup { place: self.place(dentry) }).await {
+            Err(Errno::STALE)
+                if self.host.is_making_name(origin.request.thread)
+                    && Box::pin(self.is_removed(origin, self.ino(dentry.parent))).await? =>
+            {
+                Ok(LookupResult::Absent)
+            }
+            Err(Errno::ACCESS) if self.host.drops_names_at_once() => {
+                Box::pin(self.revalidate_unchecked(origin, dentry)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The same for the attributes of a directory that its shard has forgotten. A path through it fails, as it did until then.
+    /// But a rename goes by its source's name, which may have another directory. So it is told again what it has found there.
+    pub(super) fn answer_for_gone(&self, origin: Origin, node: NodeId) -> Result<Stat> {
+        let thread = origin.request.thread;
+        if !self.inspect_cache(|cache| cache.is_dir(node)) || !self.host.is_making_name(thread) {
+            return Err(Errno::STALE);
+        }
+        self.inspect_cache(|cache| cache.found_as_source(thread, node)).ok_or(Errno::NOENT)
+    }
+
+    pub async fn forget(&self, node: NodeId, lookups: u64) {
+        // Under the lock, so that no reply can give the kernel the inode again in between.
+        self.with(|cache| cache.forget(node, lookups).into_iter().for_each(|ino| self.let_go(ino))).await;
+    }
+
+    pub async fn readlink(&self, origin: Origin, ino: Ino) -> Result<Bytes> {
+        self.call(origin, op::ReadLink { ino }).await
+    }
+
+    /// `mknod`, `mkdir` or `symlink`.
+    pub async fn make(
+        &self,
+        origin: Origin,
+        dentry: Dentry,
+        perm: u16,
+        inode: NewInode,
+    ) -> Result<Cacheable<EntryReply>> {
+        let call = op::Make { place: self.place(&dentry), perm, inode };
+        let found = self.call(origin.about(dentry.parent), call).await?;
+        let say = |cache: &mut Reply<'_>| entry_reply(cache, EntryFor::Change, &dentry, found.stat);
+        Ok(self.reply(origin, say).await)
+    }
+
+    pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
+        let found =
+            self.call(origin.about(dentry.parent), op::Link { ino, place: self.place(&dentry) }).await?;
+        Box::pin(self.let_readers_pass(ino)).await;
+        let say = |cache: &mut Reply<'_>| entry_reply(cache, EntryFor::Change, &dentry, found.stat);
+        Ok(self.reply_behind_checks(origin, (NodeId::of(ino), found.stat), say).await)
+    }
+
+    pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
+        let in_mind = self.inspect_cache(|cache| cache.file_in_mind(origin.request.thread, &dentry));
+        self.cache.lock().begin_removal();
+        let outcome = self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await;
+        if let Ok(Unnamed { ino, has_links_left: true, .. }) = outcome {
+            Box::pin(self.recount(origin, ino)).await;
+        }
+        let spared = in_mind.filter(|&file| outcome.is_ok_and(|unnamed| unnamed.ino != file));
+        if let Some(file) = spared {
+            Box::pin(self.recount(origin, file)).await;
+        }
+        let say = |cache: &mut Reply<'_>| {
+            cache.removed(outcome.ok(), |unnamed| Some(unnamed.ino));
+            spared.into_iter().for_each(|file| cache.spared(file));
+        };
+        let reply = self.reply(origin, say).await;
+        outcome.map(|_| reply)
+    }
+
+    pub async fn rmdir(&self, origin: Origin, dentry: Dentry) -> Result<()> {
+        let rmdir = self.with(|cache| cache.begin_rmdir(origin.request, &dentry)).await;
+        let rmdir = rmdir.map_err(|error| errno(error, false))?;
+        let call = |victim| op::Rmdir { place: self.place(&dentry), victim };
+        let unnamed = match self.call_sparing(origin.about(dentry.parent), rmdir.victim, call).await {
+            // The name was free for a moment, when its directory was moved away.
+            Err(Errno::STALE) if rmdir.victim.is_some() => return Err(Errno::NOENT),
+            outcome => outcome?,
+        };
+        self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir, unnamed.ino)).await;
+        Ok(())
+    }
+
+    /// Without `replace`, fails if `to` exists.
+    pub async fn rename(
+        &self,
+        origin: Origin,
+        from: Dentry,
+        to: Dentry,
+        replace: bool,
+    ) -> Result<Cacheable<()>> {
+        let (old, new, origin) = (self.place(&from), self.place(&to), origin.about(from.parent));
+        let in_mind = self.inspect_cache(|cache| cache.file_in_mind(origin.request.thread, &to));
+        let rename = self.with(|cache| cache.begin_rename(origin.request, origin.id, from, to)).await;
+        let rename = rename.map_err(|error| errno(error, false))?;
+        let movers = self.inspect_cache(|cache| cache.movers_ahead_of(&rename));
+        if !movers.is_empty() {
+            Box::pin(self.await_recipients(&movers)).await;
+        }
+        let call = |victim| op::Rename {
+            from: old.clone(),
+            to: new.clone(),
+            victim: if replace { victim } else { Victim::None },
+        };
+        self.cache.lock().begin_removal();
+        let outcome = self.call_sparing(origin, rename.victim, call).await;
+        if let Ok(Unnamed { ino, .. }) = outcome
+            && self.host.drops_names_at_once()
+        {
+            Box::pin(self.clear_the_way(&rename, ino)).await;
+        }
+        if let Ok(Unnamed { replaced: Some(ino), has_links_left: true, .. }) = outcome {
+            Box::pin(self.recount(origin, ino)).await;
+        }
+        // If both names are that file's by now, nothing has happened.
+        let spared =
+            in_mind.filter(|&file| outcome.is_ok_and(|it| it.replaced != Some(file) || it.ino == file));
+        if let Some(file) = spared {
+            Box::pin(self.recount(origin, file)).await;
+        }
+        if new.dir != old.dir {
+            self.changed(origin, new.dir);
+        }
+        if let Ok(Unnamed { ino, .. }) = outcome {
+            self.changed(origin, ino);
+        }
+        if outcome == Err(Errno::STALE) {
+            self.with(|cache| cache.rename_starts_over(&rename)).await;
+        }
+        let rename = self.with(|cache| cache.end_rename(self.host.now(), rename, outcome.is_ok())).await;
+        let say = |cache: &mut Reply<'_>| {
+            cache.removed(outcome.ok(), |unnamed| unnamed.replaced);
+            spared.into_iter().for_each(|file| cache.spared(file));
+            rename.into_iter().for_each(|rename| cache.renamed(rename));
+        };
+        let reply = self.reply(origin, say).await;
+        outcome.map(|_| reply)
+    }
+
+    /// For a call after which the kernel will mark the directory `victim` as removed. Fails with `ESTALE` if that would be untrue.
+    async fn call_sparing<O: Operation>(
+        &self,
+        origin: Origin,
+        victim: Option<Ino>,
+        call: impl Fn(Victim) -> O,
+    ) -> Result<O::Output> {
+        if let Some(ino) = victim.filter(|_| Defence::SpareMovedVictims.is_on()) {
+            match self.call(origin, call(Victim::Only(ino))).await {
+                Err(Errno::STALE) if self.is_removed(origin, ino).await? => {}
+                outcome => return outcome,
+            }
+        }
+        self.call(origin, call(Victim::Any)).await
+    }
+
+    async fn is_removed(&self, origin: Origin, ino: Ino) -> Result<bool> {
+        match self.call(origin, op::GetAttr { ino }).await {
+            Err(Errno::STALE | Errno::NOENT) => Ok(true),
+            outcome => outcome.map(|stat| stat.attr.nlink == 0),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The mount's end of the control socket. Anybody may connect, so no command waits for another.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
+use deputy_cluster::ClusterId;
+use deputy_driver::Driver;
+use parking_lot::Mutex;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Uid, geteuid};
+use serde_json::{Value, to_value};
+use tracing::{debug, warn};
+
+use super::{Request, SOCKETS, socket_of};
+use crate::kernel::DeviceNumber;
+use crate::loss::ledger::Ledger;
+use crate::loss::report::LossReport;
+use crate::options::Options;
+
+/// The kernel numbers its requests from 2, and leaving uses 0.
+const OWN_CALL: CallId = CallId(1);
+const MAX_REQUEST_BYTES: usize = 256;
+/// How long a command has to send its request, and to take the reply.
+const TURN: Duration = Duration::from_secs(2);
+/// The connections that one user may have at a time, and all together. Root's and the owner's are not counted.
+const MAX_OF_ONE_GUEST: usize = 32;
+const MAX_OF_ALL_GUESTS: usize = 256;
+
+/// How the mount was started.
+pub(crate) struct Profile {
+    pub(crate) terms: String,
+    pub(crate) cluster: ClusterId,
+    pub(crate) options: Options,
+    pub(crate) is_for_job: bool,
+}
+
+struct Responder {
+    /// Locked for a call, since all have one number.
+    driver: Mutex<Driver>,
+    ledger: &'static Ledger,
+    profile: Profile,
+    /// Whose the counted connections are.
+    guests: Mutex<Vec<Uid>>,
+}
+
+/// The socket is left behind at the end, since another mount may have the device's number by then.
+pub(crate) fn serve(
+    device: DeviceNumber,
+    driver: Driver,
+    ledger: &'static Ledger,
+    profile: Profile,
+) -> Result<()> {
+    let socket = socket_of(device);
+    let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
+    let responder =
+        Arc::new(Responder { driver: Mutex::new(driver), ledger, profile, guests: Mutex::default() });
+    thread::Builder::new().name("control".into()).spawn(move || {
+        loop {
+            match listener.accept() {
+                Ok((stream, _)) => responder
+                    .admit(stream)
+                    .unwrap_or_else(|error| debug!(%error, "a command was turned away")),
+                Err(_) => thread::sleep(TURN),
+            }
+        }
+    })?;
+    Ok(())
+}
+
+fn listen(socket: &Path) -> Result<UnixListener> {
+    fs::create_dir_all(SOCKETS)?;
+    fs::set_permissions(SOCKETS, Permissions::from_mode(0o755))?;
+    let _ = fs::remove_file(socket);
+    let listener = UnixListener::bind(socket)?;
+    fs::set_permissions(socket, Permissions::from_mode(0o666))?;
+    Ok(listener)
+}
+
+impl Responder {
+    fn admit(self: &Arc<Responder>, stream: UnixStream) -> Result<()> {
+        let uid = socket_peercred(&stream)?.uid;
+        let is_owner = uid.is_root() || uid == geteuid();
+        if !is_owner {
+            let mut guests = self.guests.lock();
+            let own = guests.iter().filter(|&&guest| guest == uid).count();
+            ensure!(own < MAX_OF_ONE_GUEST && guests.len() < MAX_OF_ALL_GUESTS, "too many connections");
+            guests.push(uid);
+        }
+        let responder = Arc::clone(self);
+        let started = thread::Builder::new().name("command".into()).spawn(move || {
+            responder.converse(&stream, is_owner).unwrap_or_else(|error| debug!(%error, "a command left"));
+            responder.see_off(uid);
+        });
+        Ok(started.map(drop).inspect_err(|_| self.see_off(uid))?)
+    }
+
+    fn see_off(&self, uid: Uid) {
+        let mut guests = self.guests.lock();
+        if let Some(index) = guests.iter().position(|&guest| guest == uid) {
+            guests.swap_remove(index);
+        }
+    }
+
+    fn converse(&self, mut stream: &UnixStream, is_owner: bool) -> Result<()> {
+        stream.set_read_timeout(Some(TURN))?;
+        stream.set_write_timeout(Some(TURN))?;
+        // A request is sent in one piece.
+        let mut request = [0; MAX_REQUEST_BYTES];
+        let len = stream.read(&mut request)?;
+        let reply = self.answer(&request[..len], is_owner);
+        Ok(stream.write_all(&serde_json::to_vec(&reply.map_err(|error| format!("{error:#}")))?)?)
+    }
+
+    fn answer(&self, request: &[u8], is_owner: bool) -> Result<Value> {
+        match serde_json::from_slice(request).context("the mount does not know this request")? {
+            Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
+            Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
+            Request::IsForJob => Ok(self.profile.is_for_job.into()),
+            Request::ShowOptions => {
+                ensure!(is_owner, "only root or the mount's owner may see its options");
+                Ok(to_value((self.profile.cluster, &self.profile.options))?)
+            }
+            Request::AcceptLoss { seen } => {
+                ensure!(is_owner, "only root or the mount's owner may accept a loss");
+                ensure!(!self.profile.is_for_job, "a job's loss cannot be accepted; it ends the job");
+                if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {
+                    bail!("more has been lost since, or is about to be; nothing is accepted, so look again");
+                }
+                warn!(through = seen, "the loss has been accepted");
+                Ok(Value::Null)
+            }
+        }
+    }
+
+    fn show_loss(&self, with_paths: bool) -> LossReport {
+        let mut report = self.ledger.report(&self.call(op::ShowLoss {}).expect("it cannot fail"));
+        if !with_paths {
+            report.losses.iter_mut().for_each(|loss| loss.paths.clear());
+        }
+        report
+    }
+
+    /// For calls that never wait.
+    fn call<O: Operation>(&self, call: O) -> Result<O::Output, FsError> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let driver = self.driver.lock();
+        driver.call(OWN_CALL, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
+        receiver.recv().expect("every call is answered")
+    }
+}

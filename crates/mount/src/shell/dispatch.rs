@@ -1,0 +1,972 @@
+//! The requests that we take, and what we ask of the kernel at the start.
+//!
+//! What we don't take gets `ENOSYS`, on which the kernel refuses it with the proper errno (`O_TMPFILE`, `ioctl`).
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_client::{Allocation, CallId, Handle, NewInode, Sought, XattrChange, op};
+use deputy_filesystem::{
+    Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply, Opening,
+    Origin, Result, SetAttrRequest, WriteRequest,
+};
+use deputy_kernel_cache::{Dentry, NodeId, Tid};
+use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Xattrs};
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
+    KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
+};
+use futures_util::FutureExt;
+
+use super::host::Mount;
+use super::leaving::Departure;
+use super::replies::{
+    Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
+    send_pieces, send_statfs, send_xattr,
+};
+use super::tasks::{prepare, run};
+use crate::kernel::{Errand, NO_INODE, SYNCFS_XATTR, set_time};
+use crate::loss::ledger::Ledger;
+use crate::task::Task;
+use crate::visits::Visits;
+
+/// The value of a result, or else fails the request and returns.
+macro_rules! or_refuse {
+    ($result:expr, $reply:ident) => {
+        match $result {
+            Ok(value) => value,
+            Err(errno) => return $reply.error(errno),
+        }
+    };
+}
+
+/// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
+/// truncate a file first, and only then see that it is a running program.
+const REQUIRED: InitFlags =
+    InitFlags::FUSE_POSIX_LOCKS.union(InitFlags::FUSE_FLOCK_LOCKS).union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+/// Not `FUSE_NO_EXPORT_SUPPORT`, which would keep us from opening inodes by their ids.
+/// Nor `FUSE_DO_READDIRPLUS`: a thread can sleep while it files a listing, and we would take it to have finished.
+const WELCOME: InitFlags =
+    InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
+
+/// Every mount enforces ACLs, since by the mode alone the group would get all that an ACL's mask allows.
+/// A default ACL overrides the umask, so the kernel must leave that to us.
+const FOR_ACLS: InitFlags =
+    InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK).union(InitFlags::FUSE_SETXATTR_EXT);
+
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// Read-ahead that waits for the store must not hold up other files'.
+const MAX_BACKGROUND_REQUESTS: u16 = 1024;
+
+/// The handle of what the daemon opens on its own errands. The client core counts up from zero.
+const OWN_HANDLE: FileHandle = FileHandle(u64::MAX);
+
+pub(crate) struct Adapter {
+    pub(crate) fs: &'static Mount,
+    pub(crate) departure: &'static Departure,
+    pub(crate) ledger: &'static Ledger,
+    pub(crate) visits: &'static Visits,
+    pub(crate) has_xattrs: bool,
+    pub(crate) is_for_job: bool,
+}
+
+/// At `EINTR` from a `rename` or an `rmdir`, the kernel drops the dentry and detaches what is mounted below. It need not, since it
+/// asks before each use. Only a dying caller is interrupted, so no program sees the other error.
+fn keeping_dentries<T>(outcome: Result<T>) -> Result<T> {
+    use deputy_filesystem::Errno;
+    outcome.map_err(|errno| if errno == Errno::INTR { Errno::CANCELED } else { errno })
+}
+
+fn handle(file: FileHandle) -> Handle {
+    Handle(file.0)
+}
+
+fn lock_mode(kind: LockType) -> Option<deputy_proto::Mode> {
+    match kind {
+        LockType::Read => Some(deputy_proto::Mode::Read),
+        LockType::Write => Some(deputy_proto::Mode::Write),
+        LockType::Unlock => None,
+    }
+}
+
+async fn set_lock(
+    fs: &Mount,
+    origin: Origin,
+    asker: (Ino, Tid),
+    lock: LockRequest,
+    wait: bool,
+) -> Result<()> {
+    let is_refused = |outcome: &Result<()>| *outcome == Err(deputy_filesystem::Errno::AGAIN);
+    fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
+}
+
+impl Adapter {
+    fn dentry(&self, dir: INodeNo, name: &OsStr) -> Result<Dentry, Errno> {
+        Ok(Dentry { parent: NodeId(dir.0), name: Name::new(name.as_bytes()).ok_or(Errno::ENAMETOOLONG)? })
+    }
+
+    fn decline(&self, reply: impl Refuse) {
+        reply.refuse(deputy_filesystem::Errno::NOSYS);
+    }
+
+    fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
+        self.fs.host().reader().note(Task(request.pid()));
+        // Missing only on idmapped mounts, which we don't allow.
+        let ids = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
+        (self.fs, self.fs.origin(CallId(request.request_id().0), ids, Tid(request.pid())))
+    }
+
+    /// For the requests whose caller can be looked at without waiting.
+    fn begin_outside_exec(&self, request: &Request) -> (&'static Mount, Origin) {
+        let begun = self.begin(request);
+        self.fs.host().reader().keep_up_with(Task(request.pid()));
+        begun
+    }
+
+    /// Does the `work` of a request that changes something, once it is sure who will save that.
+    fn change<F: Future, W: FnOnce(Origin) -> F>(
+        &self,
+        request: &Request,
+        origin: Origin,
+        work: W,
+    ) -> impl Future<Output = F::Output> + use<F, W> {
+        self.change_if(true, request, origin, work)
+    }
+
+    /// Stores through a mapping count when the file is opened, since any thread may write them back.
+    /// An exclusive `flock` counts, since it can be lost, and needs no such `open`.
+    fn change_if<F: Future, W: FnOnce(Origin) -> F>(
+        &self,
+        counts: bool,
+        request: &Request,
+        origin: Origin,
+        work: W,
+    ) -> impl Future<Output = F::Output> + use<F, W> {
+        let (&Adapter { fs, ledger, visits, .. }, thread) = (self, request.pid());
+        async move {
+            let must_save = match if counts { visits.recall(thread) } else { Some(false) } {
+                Some(known) => known,
+                None => fs.host().pool.unblock(move || visits.look(thread)).await,
+            };
+            work(origin.saving(must_save || counts && ledger.is_replaced())).await
+        }
+    }
+
+    fn serve(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.fs.host().reader().serve(prepare(task));
+    }
+
+    fn answer<R: Refuse, T>(
+        &self,
+        reply: R,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+        send: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.serve(work.map(|outcome| match outcome {
+            Ok(value) => send(reply, value),
+            Err(errno) => reply.refuse(errno),
+        }));
+    }
+
+    fn acknowledge(&self, reply: ReplyEmpty, work: impl Future<Output = Result<()>> + Send + 'static) {
+        self.answer(reply, work, |reply, ()| reply.ok());
+    }
+
+    /// What the daemon is opening, if the request is its own and none of the client core's business.
+    fn own_opening(&self, request: &Request) -> Option<FileType> {
+        match self.fs.host().own_calls().errand(Tid(request.pid()))? {
+            Errand::Anchor => Some(FileType::Directory),
+            Errand::Pages => Some(FileType::RegularFile),
+            Errand::Inode | Errand::Lock => None,
+        }
+    }
+
+    fn answer_cacheable<R: Refuse, T: Send + 'static>(
+        &self,
+        reply: R,
+        work: impl Future<Output: Into<Cacheable<Result<T>>>> + Send + 'static,
+        send: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let fs = self.fs;
+        self.serve(async move {
+            let Cacheable { reply: outcome, receipt } = work.await.into();
+            match outcome {
+                Ok(value) => send(reply, value),
+                Err(errno) => reply.refuse(errno),
+            }
+            fs.sent(receipt).await;
+        });
+    }
+
+    fn answer_entry(
+        &self,
+        request: &Request,
+        reply: ReplyEntry,
+        work: impl Future<Output = Result<Cacheable<EntryReply>>> + Send + 'static,
+    ) {
+        let (device, id) = (self.fs.host().device(), request.request_id());
+        self.answer_cacheable(reply, work, move |reply, entry| send_entry(device, id, reply, entry));
+    }
+
+    fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
+        let is_for_job = self.is_for_job;
+        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
+        async move {
+            fs.host().write_stores_back(thread).await?;
+            // A drop does not wait for the write-backs that had begun.
+            fs.follow_write_backs(origin).await?;
+            fs.syncfs(origin).await?;
+            if is_for_job && fs.has_given_up_a_read() { Err(deputy_filesystem::Errno::IO) } else { Ok(()) }
+        }
+    }
+
+    /// `ENOSYS` for the others would have the kernel ask for no ACL either.
+    fn supports(&self, xattr: &[u8]) -> bool {
+        self.has_xattrs || Xattrs::is_acl(xattr)
+    }
+
+    fn change_xattr(&self, request: &Request, ino: INodeNo, change: XattrChange, reply: ReplyEmpty) {
+        if !self.supports(&change.name) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let (fs, origin) = self.begin(request);
+        self.acknowledge(
+            reply,
+            self.change(request, origin, move |origin| fs.change_xattr(origin, NodeId(ino.0), change)),
+        );
+    }
+
+    fn make(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        [mode, umask]: [Mode; 2],
+        inode: NewInode,
+        reply: ReplyEntry,
+    ) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let (fs, origin) = self.begin_outside_exec(request);
+        self.answer_entry(
+            request,
+            reply,
+            self.change(request, origin, move |origin| {
+                fs.make(origin.with_umask(umask.bits()), dentry, mode.bits(), inode)
+            }),
+        );
+    }
+}
+
+impl Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let unsupported =
+            |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel lacks {what}"));
+        let wanted = REQUIRED | FOR_ACLS | WELCOME & config.capabilities();
+        let host = self.fs.host();
+        // One flag allows all shared mappings of descriptors that bypass the cache. Linux has it from 6.6.
+        let maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
+        let caches_reads = !maps.is_empty() && !host.allows_stores();
+        host.caches_reads.store(caches_reads, Ordering::Relaxed);
+        // The first has each cached read begin with a getattr. The second keeps a new size or time from dropping pages that have stores.
+        let pages = if caches_reads {
+            InitFlags::FUSE_AUTO_INVAL_DATA
+        } else {
+            InitFlags::FUSE_EXPLICIT_INVAL_DATA | maps
+        };
+        config.add_capabilities(wanted | pages).map_err(|missing| unsupported(format!("{missing:?}")))?;
+        // The parts of one large write would be sent side by side, and could append out of order.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(MAX_WRITE_BYTES).map_err(|_| unsupported("large writes".into()))?;
+        config.set_max_background(MAX_BACKGROUND_REQUESTS).map_err(|_| unsupported("read-ahead".into()))?;
+        Ok(())
+    }
+
+    /// On `fuseblk`, `umount` waits for this.
+    fn destroy(&self) {
+        self.departure.unmounted();
+    }
+
+    /// The kernel tells us once. `EAGAIN` makes fuser ask again, in case a fatal signal follows.
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        // fuser is about to start the thread that asks again.
+        self.fs.host().placement.stop_following();
+        self.fs.interrupt(CallId(id.0));
+        Err(Errno::EAGAIN)
+    }
+
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let ((fs, origin), id) = (self.begin_outside_exec(request), request.request_id());
+        self.answer_cacheable(reply, fs.lookup(origin, dentry), move |reply, found| match found {
+            LookupReply::Found(entry) => send_entry(fs.host().device(), id, reply, entry),
+            LookupReply::Absent => send_absent(reply),
+        });
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        run(self.fs.forget(NodeId(ino.0), lookups));
+    }
+
+    fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        if let Some(kind) = self.own_opening(request) {
+            // Root needs no permission, so the answer does not matter as long as the kernel discards it.
+            let discarded = self.fs.host().invalidate_attributes(NodeId(ino.0));
+            return run(
+                discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
+            );
+        }
+        let (fs, origin) = self.begin(request);
+        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        file: Option<FileHandle>,
+        drop_privileges: bool,
+        reply: ReplyAttr,
+    ) {
+        if self.fs.host().own_calls().errand(Tid(request.pid())) == Some(Errand::Lock) {
+            self.fs.has_lock(NodeId(ino.0));
+            return reply.refuse(Errand::HAS_LOCK);
+        }
+        let set = deputy_client::SetAttr {
+            perm: changes.mode.map(|mode| mode.bits()),
+            uid: changes.uid,
+            gid: changes.gid,
+            size: changes.size,
+            atime: changes.atime.map(set_time),
+            mtime: changes.mtime.map(set_time),
+        };
+        // An empty change is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
+        let drops_privileges = drop_privileges || changes == SetAttr::default();
+        let change = SetAttrRequest { node: NodeId(ino.0), handle: file.map(handle), set, drops_privileges };
+        let (fs, origin) = self.begin_outside_exec(request);
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| fs.setattr(origin, change)),
+            send_attr,
+        );
+    }
+
+    fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if name == SYNCFS_XATTR {
+            return self.answer(reply, self.save_all(request), move |reply, ()| send_xattr(reply, room, &[]));
+        }
+        if !self.supports(name.as_bytes()) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        // The daemon's own calls must not wait for an ACL, nor have a file's capabilities taken off. At this error the
+        // kernel goes on as if there were neither, and caches nothing.
+        if self.fs.host().own_calls().errand(Tid(request.pid())).is_some() {
+            return reply.error(Errno::EAGAIN);
+        }
+        let (fs, origin) = self.begin(request);
+        let value = fs.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes()));
+        self.answer_cacheable(reply, value, move |reply, value| match value {
+            Some(value) => send_xattr(reply, room, &value),
+            None => reply.refuse(deputy_filesystem::Errno::NODATA),
+        });
+    }
+
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        let (fs, origin) = self.begin(request);
+        self.answer(reply, fs.listxattr(origin, NodeId(ino.0), !self.has_xattrs), move |reply, names| {
+            send_xattr(reply, room, &names)
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _position: u32,
+        drops_setgid: bool,
+        reply: ReplyEmpty,
+    ) {
+        let must_exist = (!flags.is_empty()).then_some(flags.contains(XattrFlags::XATTR_REPLACE));
+        let [name, value] = [name.as_bytes(), value].map(Bytes::copy_from_slice);
+        self.change_xattr(
+            request,
+            ino,
+            XattrChange { name, value: Some(value), must_exist, drops_setgid },
+            reply,
+        );
+    }
+
+    fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = Bytes::copy_from_slice(name.as_bytes());
+        // The kernel removes capabilities before a write, which must not fail if another mount has just done so.
+        let must_exist = (name != Xattrs::CAPABILITIES).then_some(true);
+        self.change_xattr(
+            request,
+            ino,
+            XattrChange { name, value: None, must_exist, drops_setgid: false },
+            reply,
+        );
+    }
+
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        let (fs, origin) = self.begin(request);
+        self.answer(reply, fs.readlink(origin, Ino(ino.0)), |reply, target| reply.data(&target));
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        umask: Mode,
+        device: u32,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let inode = match kind {
+            FileType::RegularFile => NewInode::File,
+            FileType::NamedPipe => NewInode::Special { kind: Kind::Fifo, device: 0 },
+            FileType::Socket => NewInode::Special { kind: Kind::Socket, device: 0 },
+            FileType::CharDevice => NewInode::Special { kind: Kind::CharDevice, device: device.into() },
+            FileType::BlockDevice => NewInode::Special { kind: Kind::BlockDevice, device: device.into() },
+            FileType::Directory | FileType::Symlink => return reply.error(Errno::EINVAL),
+        };
+        self.make(request, dir, name, [mode, umask], inode, reply);
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        umask: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        self.make(request, dir, name, [mode, umask], NewInode::Dir, reply);
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let inode = NewInode::Symlink(Bytes::copy_from_slice(target.as_os_str().as_bytes()));
+        self.make(request, dir, name, [0o777, 0].map(Mode::from_bits_truncate), inode, reply);
+    }
+
+    fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let (fs, origin) = self.begin(request);
+        self.answer_entry(
+            request,
+            reply,
+            self.change(request, origin, move |origin| fs.link(origin, Ino(ino.0), dentry)),
+        );
+    }
+
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let (fs, origin) = self.begin_outside_exec(request);
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| fs.unlink(origin, dentry)),
+            |reply, ()| reply.ok(),
+        );
+    }
+
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let (fs, origin) = self.begin(request);
+        self.acknowledge(
+            reply,
+            self.change(request, origin, move |origin| fs.rmdir(origin, dentry)).map(keeping_dentries),
+        );
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        new_dir: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let from = or_refuse!(self.dentry(dir, name), reply);
+        let to = or_refuse!(self.dentry(new_dir, new_name), reply);
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (fs, origin) = self.begin(request);
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| fs.rename(origin, from, to, flags.is_empty()))
+                .map(keeping_dentries),
+            |reply, ()| reply.ok(),
+        );
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        umask: Mode,
+        flags: OpenFlags,
+        drop_privileges: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let dentry = or_refuse!(self.dentry(dir, name), reply);
+        let (fs, origin) = self.begin_outside_exec(request);
+        let opener = Task(request.pid());
+        let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| {
+                fs.create(origin, dentry, mode.bits(), Opening(flags.0))
+            }),
+            move |reply, (open, entry)| {
+                fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
+                send_created(reply, (open, entry));
+            },
+        );
+    }
+
+    fn open(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        flags: OpenFlags,
+        _drop_privileges: bool,
+        reply: ReplyOpen,
+    ) {
+        if self.own_opening(request).is_some() {
+            // A flush would take the inode's lock, and write all its pages back.
+            return reply.opened(OWN_HANDLE, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+        }
+        let ((fs, origin), opener) = (self.begin(request), Task(request.pid()));
+        self.answer_cacheable(
+            reply,
+            self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
+                fs.open(origin, Ino(ino.0), Opening(flags.0))
+            }),
+            move |reply, open| {
+                fs.host().mappable_files.opened(opener, open.handle, NodeId(ino.0), flags);
+                send_opened(reply, open);
+            },
+        );
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        len: u32,
+        flags: OpenFlags,
+        owner: Option<fuser::LockOwner>,
+        reply: ReplyData,
+    ) {
+        // The daemon wants only pages that are there.
+        if file == OWN_HANDLE {
+            return reply.error(Errno::EIO);
+        }
+        // Only a read that bypasses the page cache is any one process's.
+        let call = op::Read { handle: handle(file), offset, len, fills_pages: owner.is_none() };
+        let (fs, origin) = self.begin(request);
+        if !call.fills_pages {
+            return self.answer(reply, fs.read(origin, Ino(ino.0), call), send_pieces);
+        }
+        fs.host().mappable_files.filling(NodeId(ino.0), fs.host().own_calls().device_number());
+        let id = CallId(request.request_id().0);
+        let key = (call.handle, Tid(request.pid()), id);
+        let reserves = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
+        let answer = fs.fill(origin, Ino(ino.0), call, reserves).map(move |outcome| match outcome {
+            Ok((pieces, _unsent)) => send_pieces(reply, pieces),
+            Err(errno) => reply.refuse(errno),
+        });
+        let task = Task(request.pid());
+        let is_in_way = move || {
+            (reserves || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0)))) && task.has_ended()
+        };
+        self.serve(
+            fs.host()
+                .read_ahead
+                .begin(key, (Ino(ino.0), reserves), answer, is_in_way, move || fs.host().interrupt(id)),
+        );
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        data: &[u8],
+        how: WriteFlags,
+        flags: OpenFlags,
+        _: Option<fuser::LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let write = WriteRequest {
+            ino: Ino(ino.0),
+            handle: handle(file),
+            offset,
+            data: Bytes::copy_from_slice(data),
+            flags: Opening(flags.0),
+            is_mapped_page: how.contains(WriteFlags::FUSE_WRITE_CACHE),
+            drops_privileges: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        };
+        let ((fs, origin), len) = (self.begin(request), data.len() as u32);
+        if write.is_mapped_page && fs.host().writes_back_copies {
+            fs.expect_write_back(origin, len);
+        }
+        self.answer_cacheable(
+            reply,
+            self.change_if(!write.is_mapped_page, request, origin, move |origin| fs.write(origin, write)),
+            move |reply, ()| reply.written(len),
+        );
+    }
+
+    fn copy_file_range(
+        &self,
+        request: &Request,
+        source: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        target: INodeNo,
+        target_file: FileHandle,
+        target_offset: u64,
+        len: u64,
+        _: fuser::CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        let (fs, origin) = self.begin(request);
+        let len = len.min(MAX_WRITE_BYTES.into()) as u32;
+        let from = (Ino(source.0), op::Read { handle: handle(file), offset, len, fills_pages: false });
+        let copied = self.change(request, origin, move |origin| {
+            fs.copy(origin, from, (Ino(target.0), handle(target_file), target_offset))
+        });
+        self.answer_cacheable(reply, copied, |reply, len| reply.copied(len.into()));
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let sought = match whence {
+            Whence::Data => Sought::Data,
+            Whence::Hole => Sought::Hole,
+        };
+        let ((fs, origin), call) = (self.begin(request), op::Seek { handle: handle(file), offset, sought });
+        self.answer(reply, fs.seek(origin, Ino(ino.0), call), ReplyLseek::offset);
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        len: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        if !FallocateFlags::all().contains(mode) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let how = Allocation {
+            extend: !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+            zero: mode
+                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+        };
+        let ((fs, origin), call) =
+            (self.begin(request), op::Allocate { handle: handle(file), offset, len, how });
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| fs.allocate(origin, Ino(ino.0), call)),
+            |reply, ()| reply.ok(),
+        );
+    }
+
+    fn flush(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        owner: fuser::LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
+        let (fs, origin) = self.begin(request);
+        let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
+        self.acknowledge(reply, async move {
+            closing.await;
+            if fs.host().read_ahead.may_lock(handle(file)) {
+                // A process that is being killed loses its locks all the same.
+                let _ = fs.follow_write_backs(origin).await;
+            }
+            let landed = fs.save_landed(origin, Ino(ino.0)).await;
+            fs.host().page_holder.close(NodeId(ino.0)).await;
+            fs.flush(origin, handle(file), owner.0).await.and(landed)
+        });
+    }
+
+    fn release(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        flags: OpenFlags,
+        _: Option<fuser::LockOwner>,
+        _flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
+        let (fs, origin) = self.begin(request);
+        fs.host().mappable_files.released(handle(file));
+        fs.host().read_ahead.released(handle(file));
+        // `close` has returned already, and the next request may be for a lock that this one frees.
+        let released = async move {
+            fs.save_landed_at_release(origin, Ino(ino.0), handle(file)).await;
+            fs.release(Ino(ino.0), handle(file), Opening(flags.0)).await;
+            fs.host().page_holder.close(NodeId(ino.0)).await;
+        };
+        fs.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));
+    }
+
+    fn fsync(&self, request: &Request, ino: INodeNo, file: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
+        let (fs, origin) = self.begin(request);
+        self.acknowledge(reply, async move {
+            fs.host().page_holder.close(NodeId(ino.0)).await;
+            fs.fsync(origin, NodeId(ino.0), handle(file)).await
+        });
+    }
+
+    fn fsyncdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        file: FileHandle,
+        _data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
+        let (fs, origin) = self.begin(request);
+        self.acknowledge(reply, fs.fsyncdir(origin, NodeId(dir.0), handle(file)));
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.acknowledge(reply, self.save_all(request));
+    }
+
+    fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if self.own_opening(request).is_some() {
+            return reply.opened(OWN_HANDLE, FopenFlags::empty());
+        }
+        let (fs, origin) = self.begin_outside_exec(request);
+        self.answer(reply, fs.opendir(origin, NodeId(dir.0)), |reply, handle| {
+            reply.opened(FileHandle(handle.0), FopenFlags::empty())
+        });
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let (fs, origin) = self.begin_outside_exec(request);
+        self.serve(async move {
+            let add = |entry: DirEntry<'_>| add_entry(&mut reply, entry);
+            match fs.readdir(origin, NodeId(dir.0), handle(file), offset, add).await {
+                Ok(()) => reply.ok(),
+                Err(errno) => reply.refuse(errno),
+            }
+        });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        if file != OWN_HANDLE {
+            self.fs.releasedir(handle(file));
+        }
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        let (fs, origin) = self.begin(request);
+        self.answer(reply, fs.statfs(origin), send_statfs);
+    }
+
+    fn statx(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: Option<FileHandle>,
+        _: fuser::StatxMask,
+        reply: fuser::ReplyStatx,
+    ) {
+        self.decline(reply);
+    }
+
+    fn ioctl(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: fuser::IoctlFlags,
+        _: u32,
+        _: &[u8],
+        _: u32,
+        reply: fuser::ReplyIoctl,
+    ) {
+        self.decline(reply);
+    }
+
+    fn poll(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: fuser::PollEvents,
+        _: Option<fuser::PollNotifier>,
+        reply: fuser::ReplyPoll,
+    ) {
+        self.decline(reply);
+    }
+
+    fn tmpfile(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        self.decline(reply);
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        owner: fuser::LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        reply: ReplyLock,
+    ) {
+        let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
+        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid: 0 };
+        let (fs, origin) = self.begin(request);
+        let lock = fs.place_lock(origin, NodeId(ino.0), lock);
+        let asker = (Ino(ino.0), Tid(request.pid()));
+        let conflict = async move {
+            let lock = lock.await?;
+            fs.host()
+                .past_read_ahead(asker, || fs.test_lock(origin, lock), |it| matches!(it, Ok(Some(_))))
+                .await
+        };
+        self.answer(reply, conflict, send_conflict);
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        owner: fuser::LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
+        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid };
+        let (fs, origin) = self.begin(request);
+        fs.host().read_ahead.note_lock(lock.handle);
+        let lock = fs.place_lock(origin, NodeId(ino.0), lock);
+        let asker = (Ino(ino.0), Tid(request.pid()));
+        self.acknowledge(reply, async move { set_lock(fs, origin, asker, lock.await?, wait).await });
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        owner: fuser::LockOwner,
+        kind: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let owner = LockOwner { family: LockFamily::Flock, token: owner.0 };
+        let lock = LockRequest {
+            handle: handle(file),
+            owner,
+            mode: lock_mode(kind),
+            first: 0,
+            last: LAST_BYTE,
+            pid,
+        };
+        let (fs, origin) = self.begin(request);
+        fs.host().read_ahead.note_lock(lock.handle);
+        let asker = (Ino(ino.0), Tid(request.pid()));
+        let work = move |_| set_lock(fs, origin, asker, lock, wait);
+        self.acknowledge(
+            reply,
+            self.change_if(lock.mode == Some(deputy_proto::Mode::Write), request, origin, work),
+        );
+    }
+}

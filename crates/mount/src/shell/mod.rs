@@ -1,0 +1,21 @@
+//! The shell around `deputy-filesystem`, which decides what each request is answered.
+
+mod callers;
+mod dispatch;
+mod file_clock;
+mod host;
+mod leaving;
+mod mappable;
+mod overdue;
+mod page_holder;
+mod read_ahead;
+mod read_call;
+mod reader;
+mod replies;
+mod system_call;
+mod tasks;
+mod workers;
+
+pub(crate) use dispatch::Adapter;
+pub(crate) use host::{Linux, Mount};
+pub(crate) use leaving::Departure;
