@@ -6,15 +6,15 @@ BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
 CHECK_PACKAGES := $(MOUNT_PACKAGES) e2fsprogs iproute2 libfaketime
-TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache acl attr curl git libacl1-dev libcap2-bin pkg-config prometheus python3 rsync sqlite3 xz-utils
+TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache acl attr curl git libacl1-dev libcap2-bin pkg-config prometheus python3 rsync sqlite3 xz-utils zstd
 # Debian's conflicts with those from elsewhere.
 TEST_PACKAGES  += $(if $(shell command -v npm),,npm)
 LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1
 TEST_RUNNER    := cargo-nextest@0.9.143
-TEST_TOOLS     := $(TEST_RUNNER) fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
+TEST_TOOLS     := $(TEST_RUNNER) fsx@0.3.2 pjdfstest@0.2.2
 PREFIX         ?= /usr/local
 
-.PHONY: build demo check test test-programs test-here test-docs test-old-kernels planted-bugs lint test-tools install
+.PHONY: build demo check test test-programs test-here test-docs test-old-kernels test-upgrade planted-bugs lint test-tools install package
 
 # Only this package, so that no test's features can reach the program.
 build:
@@ -32,7 +32,7 @@ check:
 	cargo fmt --all --check
 	cargo nextest run --locked --workspace --profile quick
 
-# Everything runs side by side, but for the tests that judge how long calls wait.
+# Everything runs side by side, but for the tests that a starved server would fail.
 test:
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync lint test-here test-docs test-old-kernels
 	scripts/in-memory cargo nextest run --locked --workspace --profile alone
@@ -56,9 +56,15 @@ planted-bugs:
 	cargo build --locked --release --package deputy --features deputy-proto/probes --target-dir target/planted
 	@scripts/planted-bugs target/planted/release/deputy
 
+# The second build is made apart, so that target/release/deputy never has the tests' format.
+test-upgrade: build
+	cargo build --locked --release --package deputy --features next-format --target-dir target/next-format
+	scripts/in-memory scripts/test-upgrade target/release/deputy target/next-format/release/deputy
+
 test-tools:
 	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES)
 	@scripts/install-tools $(TEST_TOOLS)
+	@scripts/install-garage
 
 # In a build directory of its own, so that it need not wait for the tests to be built.
 lint:
@@ -72,11 +78,12 @@ lint:
 	scripts/check-module-cycles
 	scripts/check-known-issues
 	cargo deny --locked check licenses
-	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep 'deputy-proto.*probes' \
-		|| { echo 'The program would be built with the planted bugs of the probes feature.'; exit 1; }
+	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep -E '^[^/]*deputy-proto .*\) .*(probes|next-format)' \
+		|| { echo 'The program would be built with a feature that is only for tests.'; exit 1; }
 
 install: build
-	install -D target/release/deputy $(DESTDIR)$(PREFIX)/bin/deputy
-	install -d $(DESTDIR)/usr/sbin
-	ln -sf $(PREFIX)/bin/deputy $(DESTDIR)/usr/sbin/mount.deputy
-	install -D -m 644 -t $(DESTDIR)$(PREFIX)/lib/systemd/system deploy/*.service
+	scripts/install-files target/release/deputy "$(DESTDIR)" $(PREFIX)
+	deploy/spare-updatedb $(DESTDIR)/etc/updatedb.conf
+
+package: build
+	scripts/package target/release/deputy target/package

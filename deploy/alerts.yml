@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds four fifths of what its memory and disk allow."
 
+      - alert: DeputyMountsRefused
+        expr: deputy_server_connections >= deputy_server_max_connections or deputy_shard_is_refusing_sessions == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is at a limit of connections or sessions, so new mounts wait. `deputy status` says which."
+
       - alert: DeputySessionsEvicted
         expr: max by (shard) (increase(deputy_shard_evictions_total[10m])) > 0
         labels: { severity: ticket }

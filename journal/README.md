@@ -7,7 +7,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
-- [Stored formats](stored-formats.md), and [quick tests](quick-tests.md)
+- [Stored formats](stored-formats.md), [rolling upgrades](rolling-upgrades.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)
 - [Verdicts on the admitted hangs, evictions and waits](wait-verdicts.md), and [what the judges see when a fix is taken out](fixes-taken-out.md)
 - Searches for new bugs: [the store and transactions](hunt-store.md), [limits, mappings and hung disks](hunt-limits.md), and [overrides and remounts](hunt-overrides-and-remounts.md)
@@ -15,12 +15,16 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Work that is kept, and not released](unreleased-work.md)
 - [Judging waits and evictions](judging-waits.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
-- [What stopped an engineer new to the code](first-reading.md)
+- [What made the code hard to read for the first time](first-reading.md)
 - [What the benchmarks count](load-generator.md)
 - [The farm at full size](full-size.md): 4,000 processes on 200 machines, and 40,000 on paper
+- [Ten times the farm](ten-times-the-farm.md): what grows faster than the work
+- [The farm with contents on many machines](many-machines.md): what stopped it, in turn
 
 **The protocol**
 - [Only mappings use the page cache](only-mappings-use-pages.md)
+- [A job claims its directory](claims.md), so that its kernel can cache it
+- [Quotas](quotas.md): shards count, and clients refuse
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
 - [The verdict on the last entry](last-verdict.md)
@@ -36,7 +40,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A fixed patience, instead of one time limit for all failures](patience.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
 - [A silent reader keeps its session](silent-readers.md)
-- [Spreading directories over shards](spreading-over-shards.md)
+- [Spreading directories over shards](spreading-over-shards.md), and [balancing by measured load](balancing.md)
+- [Adding shards](adding-shards.md)
 - [Changes across shards, answered at once](changes-across-shards.md)
 - [Shards take no client's word for each other](vetting.md): votes, and a climb for cycles
 - [Order across shards](order-across-shards.md), and two faults in locks
@@ -44,11 +49,19 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)
 - [Taking the shard's leader apart](leader-parts.md), and what one core for each server still needs
-- [The farm's speed](farm-speed.md)
+- [The farm through failures](failures-under-load.md): why dead workers made every election slow
+- [Pacing greetings](pacing-greetings.md): long searches for leaders share one rate
+- [Upkeep that follows the work](upkeep.md): quiet sessions, and why a lease is still each shard's
+- [The farm's speed](farm-speed.md), and [less work for a change](less-work-for-a-change.md)
+- [Why two farms are slower than at 46539c7](slower-farms.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
+- [Fewer packets for a change](fewer-packets.md): riders, gathered replies, and the routes of notes
 
 **Replication**
 - [A starting replica asks first](start-up-rule.md)
-- [An override goes on with one copy](one-copy-goes-on.md)
+- [An override goes on with one copy](one-copy-goes-on.md), and [mends stale parents](bug-stale-parents.md)
+- [Huge pages filled small servers](bug-huge-pages-fill-small-servers.md)
+- [A leader needs a mandate](mandate.md)
 - [Marks and tickets are written once](marks-are-written-once.md)
 - [A dead server loses its vote](dead-voters.md)
 - [A leader that no client reaches](unreachable-leader.md)
@@ -70,13 +83,17 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One key for each try](one-key-for-each-try.md): why no object is written twice, and which may be deleted
 - [Contents for the farm's load generator](farm-contents.md)
 - [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
+- [Stored once, however slow the store is](stored-once-on-a-slow-store.md): roll calls, one uploader for each chunk, and the index's partitions
 - [A store that is too slow](pacing.md): how writers are slowed, and syncs are not
+- [The store's trouble evicts nobody](relay.md): packs go through a server, and nobody is blamed
+- [Looking at the marker less often](s3-services.md): no `HEAD` after each `PUT`
 - [Small writes](small-writes.md): kept by the shard, so that they make no object and wait for no store
 - [Looking for bytes before uploading them](searching.md): the client's side, and where and when a batch ends
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
 - [`deputy run`, and `syncfs` on old kernels](jobs.md): a seccomp filter in place of the keeper
+- [Whole trees in one step](whole-trees.md): `unpack`, `clone` and `remove` inside the daemon
 - [Extended attributes and ACLs](xattrs.md)
 - [Letting the kernel cache](kernel-caches.md)
 - [The serving code as a core](serving-core.md)
@@ -84,17 +101,24 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
+<<<<<<< HEAD
 - [Mapped pages on a hidden node](hidden-node.md): built apart, and not merged
 - [Pages are held after their write-back](held-pages.md)
 - [What the kernel never asks](what-the-kernel-never-asks.md), so that no daemon can mend it
+||||||| parent of 901c2a98 (shelf)
+=======
+- [A cache on the worker's disk](disk-cache.md), shared by its mounts and jobs
+>>>>>>> 901c2a98 (shelf)
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
+- [Nameless files, exchanges and birth times](what-tools-expect.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
 - [Serving many programs, and asking less](serving-in-parallel.md)
+- [Why `tar` is slow under `deputy run`](tar-under-run.md)
 
 **Operating**
 - [fsck on a cluster that keeps moving](fsck.md)
-- [Running out of memory or disk](running-out-of-room.md)
+- [Running out of memory or disk](running-out-of-room.md), and [room for the whole farm](room-for-the-farm.md)
 - [`deputy up`](local-cluster.md)
 
 ## Bugs
@@ -112,7 +136,16 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
 - [Stores to a page that the mount had just appended were refused](bug-appended-page-counts-as-stale.md)
+<<<<<<< HEAD
 - [A backup that was started beside the live cluster deleted what that saved](bug-backup-beside-the-live-cluster.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [Appends in a claim came in parts, and were covered after a kill](bug-appends-in-a-claim.md)
+- [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
+- [A job's listing did not show one moment](bug-listings-in-a-claim.md)
+- [A move across a claim's edge lost a saved file](bug-move-across-a-claims-edge.md)
+- [Another mount's rename detached a job's claim](bug-claim-is-detached.md)
+>>>>>>> 901c2a98 (shelf)
 - [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
 - [The guide's backup lacked the credentials of a cluster that was started afresh](bug-backup-lacks-credentials.md)
 - [A backup that was copied over a server's data made it panic](bug-backup-over-a-disk-panics.md)
@@ -131,11 +164,16 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`CAP_CHOWN` alone gave away another's setuid file](bug-cap-chown-gives-away-a-setuid-file.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
+<<<<<<< HEAD
 - [On old kernels a rename or unlock after `munmap` overtook scattered stores](bug-change-overtakes-scattered-stores.md)
 - [Two changes of servers that began together did not see each other](bug-changes-of-servers-at-once.md)
 - [`deputy check` could excuse an honest mount's eviction as a liar](bug-check-excuses-an-overstep.md)
 - [`deputy check` blamed the locks for its own `close`](bug-checker-ends-its-own-lock.md)
 - [Damage to checkpoints added up unseen](bug-checkpoints-rot-at-rest.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [The checker dropped its own lock](bug-checker-drops-its-own-lock.md)
+>>>>>>> 901c2a98 (shelf)
 - [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A chrooted process outlived its killed job](bug-chrooted-process-outlives-its-job.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
@@ -163,9 +201,15 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [A traced program got `EINTR` from a call that had taken effect](bug-debugger-gets-eintr.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
+<<<<<<< HEAD
 - [A mount that was started detached refused writable mappings](bug-detached-mount-refuses-mappings.md)
 - [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
 - [A disk without a stamp undid a restore](bug-disk-without-a-stamp-undoes-a-restore.md)
+||||||| parent of 901c2a98 (shelf)
+- [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
+=======
+- [A direct read into a shared mapping is lost (nearly closed)](bug-direct-read-into-a-mapping.md)
+>>>>>>> 901c2a98 (shelf)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
@@ -185,6 +229,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
 - [A rename gave `EINVAL` for a cycle, after the kernel had missed a move](bug-false-cycle-after-a-missed-move.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
+- [A batch that bounced twice could hang its stream](bug-second-bounce-hangs-a-stream.md)
+- [A mount that had just become far away was evicted](bug-sudden-distance-goes-unseen.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
 - [A far mount that paused was evicted (mended from 0.6 s on)](bug-far-mount-pauses.md)
 - [A fault beside a copy into its file gave `SIGBUS` (partly open)](bug-fault-beside-a-copy-gives-sigbus.md)
@@ -267,8 +313,15 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
 - [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
+<<<<<<< HEAD
 - [A leader without the store kept readers waiting for five minutes](bug-leader-without-the-store-relays-nothing.md)
 - [A light farm filled a small server](bug-light-farm-fills-a-small-server.md)
+||||||| parent of 901c2a98 (shelf)
+- [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
+=======
+- [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
+- [A name that was granted after a sync made its directory show the present](bug-late-name-unfinishes-a-directory.md)
+>>>>>>> 901c2a98 (shelf)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
 - [A mount that lists a huge directory is evicted](bug-listing-is-one-reply.md)
@@ -310,14 +363,24 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a crash, a new build could find every replica in doubt](bug-new-build-doubts-every-replica.md)
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
+<<<<<<< HEAD
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
 - [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)
 - [A check of access joined an old group with a new ACL](bug-old-group-meets-a-new-acl.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [A write behind another mount's cut left the size from before both](bug-old-size-after-a-write.md)
+>>>>>>> 901c2a98 (shelf)
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
+<<<<<<< HEAD
 - [One user can exhaust a mount that others share](bug-one-user-exhausts-a-mount.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [A late upload replaced a saved file after servers and store were restored](bug-late-upload-after-a-restore.md)
+>>>>>>> 901c2a98 (shelf)
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
@@ -354,7 +417,12 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)
 - [A reader waited for a minute after a full store had room again](bug-reader-outwaits-a-full-store.md)
+<<<<<<< HEAD
 - [A user could overwrite a file that it might only read](bug-reader-overwrites-a-file.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [A slow greeting left sessions behind](bug-slow-greeting-leaves-sessions.md)
+>>>>>>> 901c2a98 (shelf)
 - [P10: a dead holder and several elections keep a reader waiting (open)](bug-reader-waits-through-elections.md)
 - [Merely reading a program kept other mounts from writing it](bug-reading-a-program-refuses-writers.md)
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
@@ -460,8 +528,13 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A job's unread output turned a warning into an eviction](bug-unread-log-evicts-a-job.md)
 - [One unreadable marks object held up every cold start and override](bug-unreadable-marks.md)
 - [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
+<<<<<<< HEAD
 - [One bad byte on an S3 service's disk hung readers for good](bug-unreadable-object-hangs-readers.md)
 - [A caller that could not be read got the bold answer](bug-unseen-callers-get-the-bold-answer.md)
+||||||| parent of 901c2a98 (shelf)
+=======
+- [Tests that failed now and then, or took long](bug-unsteady-tests.md)
+>>>>>>> 901c2a98 (shelf)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [A rename unmounted what was below, for a cycle through a node that nobody used](bug-unused-node-feigns-a-cycle.md)
 - [`deputy up` gave up on an S3 service that was starting](bug-up-gives-up-on-a-starting-store.md)

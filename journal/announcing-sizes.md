@@ -41,7 +41,11 @@ Only the last was built. The others fell by argument.
 | **Save, and have the leader pass on what it has** | |
 
 The leader's states are in the order of the log, so nothing has to be ranked. The query goes ahead of its batch, so a writer that dies still has it announced. Only the watch is logged. A leader tells a session all its sizes at each greeting.
-A watcher is *overdue* once its lease has ended, or it has owed an answer for as long as a lease lasts: a starved thread can hold a kernel up while its mount renews. It is then sent nothing until it answers, so a stopped mount costs one wait.
+A watcher whose lease has ended is not waited for, and is sent nothing until it answers, so a stopped mount costs one wait.
+
+At first the writer also gave up on a watcher that renewed but had owed an answer for 2.2 s. That gave a wrong answer: a starved thread can hold a kernel up for any time, and `FIONREAD` there then had the old size.
+We had kept the limit for fear of a circle, since two mounts that truncate and map one file wait just about 2.2 s. Their stacks showed none: a `truncate` waits for a page whose fill waits, twice for a second, for a size that this
+`truncate` keeps the kernel from taking. That is on one mount, and ends by itself. So the limit went, with the simulator's excuse for late sizes. Its judge of waits now allows a writer only the time for which a watcher's thread was starved.
 
 Pages need nothing new. They are purged before the right goes, and a write within the size is not announced.
 
@@ -81,6 +85,8 @@ The simulator found each of these, once its appends came in two parts and it che
 
 - After a cut, an append raises the kernel's size past the true end, and each later append begins there and raises it again. A `stat` between them does not end that. A setattr does, since it queues for the lock.
 - A write that has been answered can raise the size after a later cut has been observed. So can a call whose later part has failed. Neither end was counted among the old ones.
+- A page's fill raised the kernel's size without that look at it, so a new append could pass for a later part, and get `EBUSY`.
+- Whether an append had landed at the kernel's offset was judged by the size that was known afterwards. A `stat` during the write could make that equal the offset by chance, and the kernel then kept a size beyond the end. Our first cure settled every append that had waited for its right. That tore appends of many pieces, and we took the failure for a race in their test.
 - A getattr that was given up for a signal counted as having brought the size.
 
 By reading: a write now lasts for milliseconds after its effect, so a whole round can pass meanwhile. The end of an append's part was then forgotten, and its next part would have been made over another mount's bytes.

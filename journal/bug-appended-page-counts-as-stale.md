@@ -1,6 +1,6 @@
 # Stores to a page that the mount had just appended were refused
 
-**How it showed.** Found by a tester of the fixes, with no fault. Mount b cut a file, and later read it. Mount a appended whole pages through the page cache, and stored to one. That was a loud loss.
+**How it showed.** Found while testing the fixes, with no fault. Mount b cut a file, and later read it. Mount a appended whole pages through the page cache, and stored to one. That was a loud loss.
 
 **Cause.** Without the right to write, an append goes to the true end, and the core does not learn whether the kernel's pages are there. So their bytes stayed marked as stale from the cut, and being cached they were never read again.
 

@@ -1,6 +1,6 @@
 # After an override from backups older than a move, a shard had no leader for good
 
-**How it showed.** Found by a tester of the operator's tools. A shard moved from 0, 1, 2 to 0, 4, 5, those disks were lost, and 0 got a backup from before. The override was accepted, and 0 stayed a candidate. With more backups the shard served on its old servers, and a blank newcomer stayed at "catching up".
+**How it showed.** Found while testing the operator's tools. A shard moved from 0, 1, 2 to 0, 4, 5, those disks were lost, and 0 got a backup from before. The override was accepted, and 0 stayed a candidate. With more backups the shard served on its old servers, and a blank newcomer stayed at "catching up".
 
 **Cause.** Other servers remembered the later membership, and all went by that to decide who takes part. Raft went by the log's.
 

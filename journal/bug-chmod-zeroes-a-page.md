@@ -28,6 +28,11 @@ Seed 451 had a mapping show a synced store, and lack a `write` to another byte t
 
 The oracle also took a store past the end of a file for a stale page, and a create that returned after another client had reserved its file for a second reservation.
 
+## A raise that came late
+
+Seed 911 at 72345c0f had a `read` of a file of 4 bytes return 13. A `chmod` had set out to raise the size to 13, and that thread got no processor for a second. Meanwhile another mount cut the file, rounds saw the kernel take 0, 2, 3 and 4, and a fill was let go.
+Then the raise landed. Now rounds and fills wait until each raise has taken effect, which it has once its thread sleeps, and a `chmod` raises to the latest size that the mount knows (`raises.rs`).
+
 ## What is left
 
 A fill that a cutter is waiting for is refused, which unlocks the page. On busy cores the kernel's retry can lock it again before the cutter has run, and the third refusal is a `SIGBUS`. That was seen once, with a `copy_file_range` as the cutter.

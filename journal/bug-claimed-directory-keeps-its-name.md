@@ -1,6 +1,6 @@
 # A directory kept its new name after another mount had taken it
 
-Found by a tester of [the fix that brought it](bug-raced-lookup-unmounts.md).
+Found while testing [the fix that brought it](bug-raced-lookup-unmounts.md).
 
 **How it showed.** Under Linux 6.12, with no fault and no race, one mount renamed `p/job.tmp` to `p/ready` in a shared directory. Another moved `p/ready` away. The first still found it, and a create through that name landed in the other's directory. Once, `rm -rf p/ready` removed a file that the other had saved there. Linux 6.1 showed it too.
 

@@ -1,6 +1,6 @@
 # After another mount's cut, a synced write can be saved as zeros (open)
 
-**How it showed.** Found by a tester of the fixes, on Linux 7.3, with no fault. Mount b cuts a file from 1,000 bytes to 100, and syncs. Then a writes 10 bytes at 2,990 through an `O_RDWR` descriptor, and syncs.
+**How it showed.** Found while testing the fixes, on Linux 7.3, with no fault. Mount b cuts a file from 1,000 bytes to 100, and syncs. Then a writes 10 bytes at 2,990 through an `O_RDWR` descriptor, and syncs.
 Meanwhile one process on a keeps reading byte 0 through a mapping, and another keeps calling `fstat`. Every call succeeds, and the 10 bytes are zeros. At 3cdf2df that was 27 tries of 3,768. An `O_WRONLY` descriptor never did it.
 
 **Cause,** by reading. A round's `stat` brings the new size, and the kernel goes on to zero the page from there. For that it waits for the page's lock, which the read has. The write gets it first.

@@ -1,6 +1,6 @@
 # Names that an override leaves dangling could not be removed
 
-**How it showed.** Found by a tester of the operator's tools. An override took one shard back. Names on other shards pointed to inodes that it had lost. `ls -l` and `rm -rf` gave `ESTALE` there for good, and `fsck` kept failing.
+**How it showed.** Found while testing the operator's tools. An override took one shard back. Names on other shards pointed to inodes that it had lost. `ls -l` and `rm -rf` gave `ESTALE` there for good, and `fsck` kept failing.
 
 **Cause.** The kernel looks a name up before it removes it, and both steps need the inode. `fsck` mends nothing.
 

@@ -1,6 +1,6 @@
 # `deputy down` succeeded over lost work
 
-**How it showed.** Found by a tester of the operator's tools. With the store away, a mount gave up after its own 30 s. `down --timeout 60s` printed nothing, exited with 0, and left a bare directory on which `sync -f` succeeds.
+**How it showed.** Found while testing the operator's tools. With the store away, a mount gave up after its own 30 s. `down --timeout 60s` printed nothing, exited with 0, and left a bare directory on which `sync -f` succeeds.
 
 **Cause.** It spoke only of mounts that it had killed, and never failed for them. Its tests had nothing to lose.
 

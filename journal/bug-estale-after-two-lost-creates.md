@@ -1,6 +1,6 @@
 # `open` with `O_CREAT` gave `ESTALE`
 
-**How it showed.** Found by a tester of the clients. Users on three mounts opened and removed one lock file as `flock` does, and about one open in a hundred failed.
+**How it showed.** Found while testing the clients. Users on three mounts opened and removed one lock file as `flock` does, and about one open in a hundred failed.
 
 **Cause.** If the name appears after the kernel's lookup, the mount opens the file itself only in a plain case. Otherwise it has the kernel look again, which that does only once. Plain meant that the caller could both read and write, whatever it had asked for. The simulator's oracle had the same rule.
 

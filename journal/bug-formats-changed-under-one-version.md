@@ -1,6 +1,6 @@
 # Formats changed, and their version did not
 
-**How it showed.** Found by a tester of the operator's tools. 3cdf2df took the disks of 5767cf2, and every replica stopped at an entry that did not decode. A new mount hung on old servers. Nothing was damaged.
+**How it showed.** Found while testing the operator's tools. 3cdf2df took the disks of 5767cf2, and every replica stopped at an entry that did not decode. A new mount hung on old servers. Nothing was damaged.
 
 **Cause.** Several fixes changed messages, marks and checkpoints, and left both versions at 5. No test ties the two together.
 

@@ -1,6 +1,6 @@
 # `fsync` passed over another mount's changes
 
-**How it showed.** Found by a tester of the clients. Mount a appended to a file. Then `fsync` succeeded on mount b, on a descriptor that was older. Then a was killed, and the bytes were gone. Likewise for a directory and a new name.
+**How it showed.** Found while testing the clients. Mount a appended to a file. Then `fsync` succeeded on mount b, on a descriptor that was older. Then a was killed, and the bytes were gone. Likewise for a directory and a new name.
 
 **Cause.** A sync waited only for its own mount's streams. Both judges hold it to no more than that, but the first promise has no such words.
 

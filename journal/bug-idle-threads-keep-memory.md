@@ -1,6 +1,6 @@
 # Idle threads kept so much memory that an empty file system was full
 
-Found by a tester of the core.
+Found while testing the core.
 
 **How it showed.** With `--memory-bytes` of 400 MiB, ten seconds of the farm left the index's server with 380 to 410 MiB resident. Long after every file was removed, creates gave `ENOSPC`.
 

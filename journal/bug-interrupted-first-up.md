@@ -1,6 +1,6 @@
 # A first `deputy up` that was interrupted could not be run again
 
-**How it showed.** Found by a tester of the operator's tools. After Ctrl-C at the wrong moment, each later `up` said that a disk belonged to another cluster.
+**How it showed.** Found while testing the operator's tools. After Ctrl-C at the wrong moment, each later `up` said that a disk belonged to another cluster.
 
 **Cause.** The disks were formed before the description was written, and each try drew a new id.
 

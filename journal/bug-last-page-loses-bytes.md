@@ -1,6 +1,6 @@
 # A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)
 
-**How it showed.** Found by a tester of the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
+**How it showed.** Found while testing the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
 On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a far `pwrite` saved zeros over all 900.
 
 **Cause.** A fault reads the page with no getattr before it, so the page had 1,000 bytes while the kernel's size was 100. The kernel cuts a write-back at its size, and zeroes the page from there when a call raises that.
@@ -18,7 +18,7 @@ And since the kernel has zeroed that part of the page, a mapping can show zeros 
 
 ## Attempts that failed
 
-**Holding the read until a `stat` of the mount's own had brought the size** saved that store too, and was undone. Testers found one new bug after another in it:
+**Holding the read until a `stat` of the mount's own had brought the size** saved that store too, and was undone. Testing found one new bug after another in it:
 
 - The reader of that very page counted as starved, for half a second each time. Now only a runnable one does.
 - No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed the size, so a write through io_uring was refused.

@@ -19,7 +19,7 @@ A name is taken only after that object has been written, so an outage leaves no 
 
 **Tests,** in `server: marks::tests`: `marks_outlast_a_write_that_lands_after_their_server_has_stopped` and the three after it.
 
-**A bug that the fix brought,** found by a tester. The objects were read in turn, so with twice as many a store that takes 0.3 s outlasted a thawed server's wait, and a majority that had been passed over confirmed changes.
+**A bug that the fix brought,** found in testing. The objects were read in turn, so with twice as many a store that takes 0.3 s outlasted a thawed server's wait, and a majority that had been passed over confirmed changes.
 Now all copies are read at once, and then all the others. Test: `gateway::the_marks_of_all_servers_are_read_side_by_side`.
 
 **Cost.** Two small writes a second for each server in place of one, and twice as many reads. A store with room for only one does without the copy, and tries again every ten seconds.

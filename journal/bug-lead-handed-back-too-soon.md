@@ -1,6 +1,6 @@
 # The lead was handed back before a far holder had found it, and that was evicted
 
-Found by a tester who checked a record against the promises.
+Found by checking a record against the promises.
 
 **How it showed.** A mount is steadily 1.3 to 1.5 s away. Its leader is killed, and started again within a second, while another mount lists its directory. It was evicted and lost its unsaved work in 15 tries of 16.
 

@@ -29,7 +29,7 @@ To hold only the sender's replies was tried too. Another mount could then read t
 
 **Tests.** `builds::so_does_a_build_that_passes_for_the_leaders` in the simulator, and two in `outbox.rs`.
 
-**A bug that the fix brought,** found by a tester. Each part of a large answer waited for a commit, so on a busy shard with slow disks a listing of 200,000 names took 8 s in place of 2. Parts now pass as recalls do. Test: `so_do_the_parts_of_an_answer`.
+**A bug that the fix brought,** found in testing. Each part of a large answer waited for a commit, so on a busy shard with slow disks a listing of 200,000 names took 8 s in place of 2. Parts now pass as recalls do. Test: `so_do_the_parts_of_an_answer`.
 
 **Why two scenarios failed,** here and in two earlier trials.
 
@@ -39,7 +39,7 @@ To hold only the sender's replies was tried too. Another mount could then read t
 **Cost.** A sync takes two commits in place of one, and so does a handover of changed files. While batches keep coming, every answer waits for up to one more commit. A lone batch makes two entries.
 `doubt.rs` stays, for the last entries of builds that confirmed at once.
 
-**A wait that it lengthened.** Found by a tester of the fix. A transaction takes four commits in place of two, and a holder saves its moves across shards in turn. So on slow disks a reader behind them passes 5 s sooner. Nobody is evicted.
+**A wait that it lengthened.** Found while testing the fix. A transaction takes four commits in place of two, and a holder saves its moves across shards in turn. So on slow disks a reader behind them passes 5 s sooner. Nobody is evicted.
 With 4 shards, 3 s of moves, and a third mount that syncs on each shard, the longest of six listings took:
 
 | A disk's sync | Before | After |

@@ -29,7 +29,7 @@ A file would have kept `rmdir` from working, and a dirty word on a disk could bl
 **Tests.** `remount::a_loss_reaches_a_mount_with_another_run_…` and `so_it_does_if_that_one_had_taken_the_place_of_a_dead_one` failed without it. `a_crash_with_nothing_at_stake_is_no_loss_with_the_same_run_…` guards against too many losses.
 Neither judge has containers.
 
-**A bug that the fix brought,** found by a tester. Of containers side by side on one directory, all but the first began with a loss. Now a mount holds a lock that goes with its attribute, and a locked one is left alone.
+**A bug that the fix brought,** found in testing. Of containers side by side on one directory, all but the first began with a loss. Now a mount holds a lock that goes with its attribute, and a locked one is left alone.
 So one that is still saving after `umount --lazy` counts only for mounts that start after it has ended. Test: `a_mount_that_runs_beside_it_with_another_run_is_no_loss`.
 
 **Cost.** The mount table shows a `max_read`, and the mount point's `ctime` changes.

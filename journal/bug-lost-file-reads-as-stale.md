@@ -1,6 +1,6 @@
 # A read of a lost file gave `ESTALE` instead of `EIO`
 
-**How it showed.** Found by a tester who checked a record against the promises. It took a descriptor of a file whose making was lost. Nothing was silent.
+**How it showed.** Found by checking a record against the promises. It took a descriptor of a file whose making was lost. Nothing was silent.
 
 **Cause.** The kernel asks for attributes before a read, and the inode had gone, so the descriptor was never looked at.
 

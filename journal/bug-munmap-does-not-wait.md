@@ -1,6 +1,6 @@
 # On old kernels `munmap` returns before its stores have arrived (half open)
 
-**How it showed.** Found by a tester of the clients, on Linux 6.12. After `open`, `mmap`, `close`, a store and `munmap`, another mount read the old bytes in 16 tries of 20.
+**How it showed.** Found while testing the clients, on Linux 6.12. After `open`, `mmap`, `close`, a store and `munmap`, another mount read the old bytes in 16 tries of 20.
 
 **Cause.** Before Linux 6.16 the kernel sends a copy of the page, and counts that as written. With no descriptor left, no request of the program's waits for it. Neither judge has that kernel's write-backs.
 

@@ -1,6 +1,6 @@
 # `mv` of the store to another disk loses synced files (open)
 
-**How it showed.** Found by a tester of the operator's tools. The guide said that a store in a directory may be moved away at any moment. After `mv` to another disk under load, 18 of 1,500 synced files gave `EIO` for good.
+**How it showed.** Found while testing the operator's tools. The guide said that a store in a directory may be moved away at any moment. After `mv` to another disk under load, 18 of 1,500 synced files gave `EIO` for good.
 
 **Cause.** Between file systems `mv` copies all, and then deletes all. Packs that are confirmed in between are deleted uncopied. Until the deleting starts, a node sees only what a backup would do too.
 

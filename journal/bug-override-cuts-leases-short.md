@@ -1,6 +1,6 @@
 # An override ended leases early if the recall timeout had been lowered
 
-**How it showed.** Found by a tester of the operator's tools. The servers started from a backup with 5 s in place of 100 s. After the override, a mount that was cut off read old bytes after another's synced write.
+**How it showed.** Found while testing the operator's tools. The servers started from a backup with 5 s in place of 100 s. After the override, a mount that was cut off read old bytes after another's synced write.
 
 **Cause.** An override outwaits all leases, and then ends the sessions at once. That wait went by the new setting.
 

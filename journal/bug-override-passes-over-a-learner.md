@@ -1,6 +1,6 @@
 # An override took an old backup, though a server without a vote had more
 
-**How it showed.** Found by a tester of the operator's tools. A server lost its vote while it was down. Then the two other disks were lost, and one got a backup. `override` went on with that, and gave up synced files that were whole on the first.
+**How it showed.** Found while testing the operator's tools. A server lost its vote while it was down. Then the two other disks were lost, and one got a backup. `override` went on with that, and gave up synced files that were whole on the first.
 
 **Cause.** Only the voters' logs counted. With three servers nobody was left to tell of the demotion, so the tests, which had no fourth, never met it.
 

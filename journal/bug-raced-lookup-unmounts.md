@@ -1,6 +1,6 @@
 # A lookup beside a rename or a `chmod` unmounted what was below
 
-Found by a tester of the clients.
+Found while testing the clients.
 
 **How it showed.** On one mount under Linux 6.12, with no fault, one program polled a directory's name. Another renamed that directory, or took the poller's right to search its parent.
 What was mounted below was gone in up to 50 tries of 50, and `getcwd` inside gave `ENOENT`. Linux 7.3 shows neither. Why not is not traced.
@@ -61,4 +61,66 @@ So a thread had passed for having filed its reply when it had not. One way is kn
 But asking for 200 ms still left 3 failures in 31, so there is another, which is not traced.
 
 Those threads now need 50 ms. And the old defence is back, behind the rule: a lookup that finds the old name absent gets the same node if its stack shows a revalidation. A mount that can't read stacks has only the rule.
+<<<<<<< HEAD
 That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. [It was right](bug-woken-thread-passes-for-asleep.md), and the other way is traced there.
+||||||| parent of 901c2a98 (shelf)
+That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. Matching by parent alone is the thing to try.
+=======
+That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match.
+
+## Asleep only in name
+
+A ring of events in the daemon caught it. The renamer was seen running, 0.7 ms later asleep, and the parent opened. Then two lookups came with the old parent and the new name. So the guess was right, but only the effect.
+
+The cause is the loop of `wait_event`. A thread that is woken first sets its state to sleeping *again*, and only then tests its condition. Pending interrupts are taken just there, which lasts milliseconds under emulation.
+So each thread that gets a reply looks asleep for a moment before it files it. That misled every use of "filed", on every kernel, and not only this one.
+
+| Proof of sleep | |
+|---|---|
+| Two looks | Only rarer |
+| `/proc/TID/syscall` | Exact, but it waits for a thread in `exec`, which may be waiting for the mount |
+| **`wchan` names a function** | Chosen. The kernel gives none for a thread that is on a run queue |
+| It has left a core as often as it has come to one | For mounts that may not read `wchan`. It misses a thread that is preempted in those few instructions |
+
+`a_thread_that_only_prepares_to_sleep…` shows it without emulation. Four lesser holes, found by reading on the way, are closed too:
+
+- Whoever does not own the parent asks for its ACL between the getattr and the lookup, and was asleep in that. That request is now held like a getattr.
+- A stall of a virtual processor is charged all at once. So a thread must now be seen to gain time in eight separate looks.
+- The reader counted as having no request in hand whenever it slept, even for a lock.
+- The second defence now knows the old parent with the new name.
+
+A program in C that made the same race, on a machine-wide mount, lost nothing in 3,400 renames. The test itself, with the second defence off, failed in 2 runs of 10.
+
+### Without `CAP_SYS_PTRACE`
+
+The last row's gap is real. Two processes on one core called `waitpid` with `WNOHANG` without end, which never sleeps, and one was looked at 3,000 times, on Debian's 6.1:
+
+| Taken for asleep | `preempt=voluntary`, the default | `preempt=full` |
+|---|---|---|
+| By its state | 147 | 263 |
+| By its counts of switches | 0 | 204 |
+| By `wchan`, probably while it was being loaded | 1 | 1 |
+
+That program spends much of its time in the window, where a caller spends a few instructions for each reply. No cure was found. These were thought through, and not built:
+
+| Idea | Why not |
+|---|---|
+| Another file of `/proc` | `wchan`, `stack`, `syscall` and that field of `stat` all take the right to trace. `status`, `sched` and `schedstat` don't say whether the last switch was voluntary |
+| Wait for the count of voluntary switches to grow | A thread that is asleep again at the first look would be waited for until it next runs, which may take the mount's answer to another |
+| Read that count before each reply | A read of `/proc` for each request, and the one sleep that follows may be the wait for that very reply |
+| Read `wchan` with the thread's own ids | That leaves out setuid programs, and those with more capabilities |
+| Refuse to mount without the capability | Exact, but the documents promise such mounts |
+| Refuse only writable shared mappings there | SQLite's write-ahead log must work on them. The unmount and the old attributes would stay |
+
+It stays a known issue, and is no limit. The kernel does give the fact, to a mount with the capability. And the same look decides when a thread has finished cutting a file's pages to a new size, so a mistake might drop a store that `msync` then confirms.
+
+## The wrong directory was spared
+
+The simulator found a stale answer in the rule itself. Another mount replaced the source between the kernel's lookup and the rename. The core moved the new directory, but a lookup beside it was given the old one, which had gone before that lookup began.
+A dentry is now spared only if the core has moved that very directory (`a_renames_source_that_another_mount_has_replaced…`).
+
+## The parent opened too soon
+
+Seed 1851 at 0655f393 had a lookup find a directory under a name that it had lost a second before. A starved searcher had held the rename's answer back, and another mount had moved the directory on, to a third name in the old parent.
+The searcher found it there, and that reply also counts as taking the dentry from its old name. When it was filed, the parent opened, though the renamer had yet to run. Now only the renamer's filing opens it (`a_renames_old_parent_stays_shut…`).
+>>>>>>> 901c2a98 (shelf)

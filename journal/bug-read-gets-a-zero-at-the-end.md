@@ -27,4 +27,4 @@ No full cure was found. `filemap_read` takes no lock between the page and the si
 | Bypass the page cache | That ends the race, but such a descriptor refuses shared mappings. [The flag that allows them](open-modes.md) allows them all |
 | Remember every reader | Each change of size would then read `/proc` for each thread that has ever read the file |
 
-**Seen again,** by a tester, on emulated 6.1 and 6.12 and an overloaded host. With both mounts appending, 6 reads of about 420 had zeros, in builds from before these last fixes too. On 7.3 none of 29,000 did. That was not traced: the mount's own append may raise the size over a page that has been read.
+**Seen again,** on emulated 6.1 and 6.12 and an overloaded host. With both mounts appending, 6 reads of about 420 had zeros, in builds from before these last fixes too. On 7.3 none of 29,000 did. That was not traced: the mount's own append may raise the size over a page that has been read.

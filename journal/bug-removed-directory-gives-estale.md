@@ -1,6 +1,6 @@
 # A directory that its own mount had removed gave `ESTALE`
 
-Found by a tester of the clients.
+Found while testing the clients.
 
 **How it showed.** Ten seconds after `rmdir`, `fstat` on the directory's open descriptor gave `ESTALE`, and so did `..` from inside it. A local disk allows both.
 
@@ -10,7 +10,7 @@ Found by a tester of the clients.
 
 **Test.** `moves::a_directory_that_its_own_mount_has_removed_lasts_while_it_is_open`, for `rmdir` and for a rename onto it.
 
-**The first fix leaked,** as a tester of it found. It took any changed directory for one that this client had removed. If another mount had, the kernel did not forget it, and its inode stayed.
+**The first fix leaked,** as testing showed. It took any changed directory for one that this client had removed. If another mount had, the kernel did not forget it, and its inode stayed.
 The removal is now noted as such. `moves::one_that_another_mount_has_removed_is_freed_though_this_one_has_changed_it_since` shows it.
 
 **Why no judge saw it.** The oracle allows `ESTALE` for any removed directory, as the semantics do for one that another mount has removed.

@@ -1,6 +1,6 @@
 # A replaced checkpoint made the disk look smaller
 
-Found by a tester of the core.
+Found while testing the core.
 
 **How it showed.** With no fault, and 700 of 1,070 MiB free, every mount got `ENOSPC` for a quarter of a second after 2 checkpoints of 27.
 

@@ -1,6 +1,6 @@
 # Mounts kept a newer roster after a restore, and hung
 
-**How it showed.** Found by a tester of the operator's tools. All disks were restored from before two replacements. Running mounts never dialled the restored servers, and hung once the only one that they knew was down.
+**How it showed.** Found while testing the operator's tools. All disks were restored from before two replacements. Running mounts never dialled the restored servers, and hung once the only one that they knew was down.
 
 **Cause.** A mount took only greater rosters, and dropped what those omit. No test both replaced and restored.
 

@@ -1,6 +1,6 @@
 # A second mount covered a live one, and `sync -f` missed its loss
 
-**How it showed.** Found by a tester of the operator's tools. With fstab and the unit both in use, two daemons served one mount point. Running jobs wrote through the lower one and synced the upper, so `sync -f` and `deputy loss` saw nothing when the lower was evicted. And `mount.deputy` succeeded on any mounted point, whatever directory or options it was asked for.
+**How it showed.** Found while testing the operator's tools. With fstab and the unit both in use, two daemons served one mount point. Running jobs wrote through the lower one and synced the upper, so `sync -f` and `deputy loss` saw nothing when the lower was evicted. And `mount.deputy` succeeded on any mounted point, whatever directory or options it was asked for.
 
 **Cause.** `deputy mount` looked only for a dead mount. No test started one twice.
 

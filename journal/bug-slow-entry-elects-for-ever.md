@@ -1,6 +1,6 @@
 # An entry that took a second to reach the followers caused elections without end
 
-Found by a tester of the core.
+Found while testing the core.
 
 **How it showed.** With 10 Mbit/s between the servers, a mount made 1,500 long symbolic links. Its `syncfs` did not return, and there were 242 elections in a minute.
 

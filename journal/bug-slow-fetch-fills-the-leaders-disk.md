@@ -1,6 +1,6 @@
 # A slow fetch let the leader's log fill its disk for good
 
-Found by a tester of the core.
+Found while testing the core.
 
 **How it showed.** One shard with a tree of 180 MiB, on disks of the planned size. A server with an empty disk fetched the checkpoint at 10 Mbit/s while mounts overwrote small files.
 After 44 s every mount got `ENOSPC`, and still did after the load had stopped and the leader had restarted.

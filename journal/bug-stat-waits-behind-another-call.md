@@ -48,9 +48,18 @@ The checker excuses these waits.
 
 **Measured cost.** In one run side by side, a mount made 1,240 creates a second in a shared directory, and 5767cf2 made 4,000. A trace points to the look-ahead; no build without it was tried.
 
+**Streaks.** It was the look-ahead. A thread that has made 16 names in a directory, with no pause of 0.1 s, now goes without it there (`streaks.rs`). Creates a second by one Python thread, 0.5 ms from the servers, beside another mount that makes 50 a second. Test builds in turn, at a load of 30:
+
+| | Private | With a prefix | Random names | The daemon's reads for each shared one |
+|---|---|---|---|---|
+| Before | 11,800; 10,400; 8,300 | 2,400; 3,400; 2,400 | 870; 390; 930 | 17 |
+| After | 9,900; 9,800; 9,800 | 8,400; 8,900; 8,800 | 720; 620; 1,070 | 7, as for a private one |
+
+The price: if such a thread goes straight on to another mount's unsaved name, it waits with the directory locked. To read each path cheaply instead would take reading the caller's memory on a serving thread, which can block.
+
 ## Behind a read of the same file
 
-Found by a tester of the clients. With the store away, a `cat` was started and killed. After a `chmod`, a link or an append, a `stat` of that file waited until the store was back.
+Found while testing the clients. With the store away, a `cat` was started and killed. After a `chmod`, a link or an append, a `stat` of that file waited until the store was back.
 The read-ahead keeps its pages locked, and the `stat` waits until they are dropped: by the mount, or by the kernel itself at a new size or mtime.
 
 **Mended if the reader has gone.** Its read-ahead now fails within half a second of the file's coming into doubt (`mount/src/shell/read_ahead.rs`). Whoever wants those pages reads them again, which is the cost.

@@ -1,12 +1,12 @@
 # `status` called a cluster healthy whose store took no writes
 
-**How it showed.** Found by a tester of the operator's tools. With a full or read-only store a sync of new contents waited, and `status` exited with 0.
+**How it showed.** Found while testing the operator's tools. With a full or read-only store a sync of new contents waited, and `status` exited with 0.
 
 **Cause.** It only reads the store's marker.
 
 **Fix.** Each server writes its marks there whenever a shard has moved on. One whose writes have failed for 3 s says so, and `status` reports it.
 
-**A bug that the fix brought,** found by a tester. In an idle cluster the report outlasted the outage, since a server that had read another's marks had nothing to write. Now it writes again after each reading until that works. Test: `and_no_longer_once…`
+**A bug that the fix brought,** found in testing. In an idle cluster the report outlasted the outage, since a server that had read another's marks had nothing to write. Now it writes again after each reading until that works. Test: `and_no_longer_once…`
 
 **Test.** `operator::status_says_so_while_the_store_takes_no_writes`
 

@@ -13,3 +13,5 @@ client uploads them, and the pack is retired and mended as before. If the store 
 and mounts upload: slower, and the store holds more. A large sync of known bytes now waits out an outage of the store, like any other. A small one waits a second at most. With all fixes, the farm [is about a fifth slower](cost-of-the-fixes.md) than af270e7's good runs; this one's share was not measured apart.
 
 **Rejected.** Trusting a read for some seconds only makes the window smaller. Having each mount read its chunks back costs a download for each of thousands of jobs.
+
+**Since then** inspections collapsed the farm on a real store, and [a listing has taken their place](stored-once-on-a-slow-store.md).

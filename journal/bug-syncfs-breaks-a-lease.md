@@ -11,7 +11,7 @@ It does the same if its `open` would have to wait. `/proc/locks` would miss none
 
 **Test.** `mapped_pages::syncfs_keeps_a_write_lease_and_saves_the_holders_stores`.
 
-**A bug that the fix brought,** found by a tester. It read a process's descriptors once for each such thread, so 1,000 threads with 4,000 descriptors held up every `syncfs` for 62 s. Now it reads each process's once, and 2,048 in all.
+**A bug that the fix brought,** found in testing. It read a process's descriptors once for each such thread, so 1,000 threads with 4,000 descriptors held up every `syncfs` for 62 s. Now it reads each process's once, and 2,048 in all.
 Test: `mapped_pages::syncfs_is_not_held_up_by_a_program_with_many_threads_and_descriptors`.
 
 **It missed leases** if that thread had ended or passed the descriptor on, if only a mapping was left, or if the mount lacked `CAP_SYS_PTRACE`. So it reads `/proc/locks` after all, and no descriptor (`mount/src/kernel/file_leases.rs`).

@@ -1,6 +1,6 @@
 # Two `replace-server` commands fought, and put shards on a removed server
 
-**How it showed.** Found by a tester of the operator's tools. Two at once made thousands of moves and never ended. One that was suspended and resumed put every shard back on a server that the other had removed, so the next restart waited for that.
+**How it showed.** Found while testing the operator's tools. Two at once made thousands of moves and never ended. One that was suspended and resumed put every shard back on a server that the other had removed, so the next restart waited for that.
 
 **Cause.** A command chose its placements once, and sent them until they held. It looked for a rival only when it announced. Every test had one operator.
 

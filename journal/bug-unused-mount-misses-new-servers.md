@@ -1,6 +1,6 @@
 # A mount that was unused while all servers were replaced hung for ever
 
-**How it showed.** Found by a tester of the operator's tools. Its first call never ended, though it had been given the new `cluster.toml`, as the guide says.
+**How it showed.** Found while testing the operator's tools. Its first call never ended, though it had been given the new `cluster.toml`, as the guide says.
 
 **Cause.** A mount dials nobody until a call needs it, hears of new servers only from old ones, and read its file once. One that is paused or cut off meanwhile fares the same. Every test kept its mounts busy.
 

@@ -1,6 +1,6 @@
 # A write-back undid another mount's truncation
 
-**How it showed.** Found by a tester of the clients, with no fault. Mount a maps a file of 4,000 bytes, and b cuts it to 100 and syncs. A store by a to byte 0 made it 4,000 bytes long again: always on Linux 6.12, and in 1 race of 200 on 7.3.
+**How it showed.** Found while testing the clients, with no fault. Mount a maps a file of 4,000 bytes, and b cuts it to 100 and syncs. A store by a to byte 0 made it 4,000 bytes long again: always on Linux 6.12, and in 1 race of 200 on 7.3.
 
 **Cause.** The fault's read is short, but the kernel takes no size from it if anything has invalidated the attributes meanwhile. It then writes the page back as far as its old size.
 The simulator's kernel has no stores, and the checker always looks at the size first.

@@ -29,6 +29,7 @@ That logged right keeps out every right on the whole directory, and tells the ne
 **A mistake that a test caught.** A prefix that overlapped the client's own unlogged names fell back to one name, so a client never got its prefix while the log was idle. Now it waits for one entry.
 
 **What it costs.** After an election, a dead writer holds up every free name in its directories for one patience, and not only its own names. One that is paused for longer than that is evicted, where before it might have been left alone.
+That now holds only for one that [falls silent around the election](failures-under-load.md).
 
 A new name comes with its *stem*, all names that extend it, if those are free. That makes `x`, `x.tmp.123` and the rename between them one query. Names with a file stay with their maker while it is busy there, up to 1,024.
 They still go back after 2 s of rest: a directory shows its true mtime only when no name is held for writing.

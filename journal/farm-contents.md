@@ -57,7 +57,7 @@ pointers into retired packs lost no bytes in 120 s: a batch must be late, and it
 
 ## At full size
 
-[The figures](../docs/PERFORMANCE.md#the-farm) are from one run each, on hosts that withheld between none and two fifths of the processors. So no two compare well.
+[The figures](figures-of-earlier-builds.md#the-farm) are from one run each, on hosts that withheld between none and two fifths of the processors. So no two compare well.
 
 - **Objects came first.** The store's threads took 30% of the machine, mostly in the file system and in waking each other. [Small writes](small-writes.md) took that to 11%, and uploads from 7.7 to 1.8 for 1,000 changes.
 - **Then the disk.** The rate was 700,000 a second for half a minute with the processors nine tenths busy. After that it mostly stayed near 350,000 with a third to a half of them idle, while the disk took 350 to 550 MB/s. It had taken 900 before, so we suspect the host.

@@ -90,12 +90,12 @@ That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 
 
 | | saved/s | CPU per change, µs: load, servers | questions per change |
 |---|---|---|---|
-| after the second round | 2,163,000; 2,164,000 | 4.8 to 5.0, 7.5 to 7.7 | 0.025 |
+| after the second series of changes | 2,163,000; 2,164,000 | 4.8 to 5.0, 7.5 to 7.7 | 0.025 |
 | the allocator never returns memory | 2,450,000 | 4.5, 6.6 | 0.025 |
 | it waits 30 s; a leaf is one allocation; checkpoints are encoded in place | 2,526,000 | 4.3, 6.4 | 0.024 |
 | a prefix stays in a directory while it is in use in others | 2,962,000; 2,904,000 | 3.7, 5.5 | 0.021 |
 
-- **Zeroing pages** was the largest step. The first round had tried it, and missed it in the noise of a busy machine. The price is that a server's
+- **Zeroing pages** was the largest step. The first series had tried it, and missed it in the noise of a busy machine. The price is that a server's
   resident memory falls half a minute after its use does. Mounts do the opposite ([core-placement.md](core-placement.md)).
 - **Checkpoints** went from 8.3% of the machine to 3.7%. They had cloned each inode into a list before encoding it.
 - **Leaves.** Annotating the search put 16% of it on one miss and 30% on a second that depended on the first. One allocation removes one of them, and
@@ -112,6 +112,6 @@ That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 
   Compressing checkpoints is the next thing to try.
 
 **Why not five million.** The machine is 10% idle. The load takes 36%, the 24 replicas' threads 31%, servers' sockets 10%, logs and checkpoints 8%.
-No function has over 7%. With its disks in memory the cluster reached 3.17 million, and after one of three servers was killed, about 3.5. Before this round, sixteen sessions with no
+No function has over 7%. With its disks in memory the cluster reached 3.17 million, and after one of three servers was killed, about 3.5. Before these changes, sixteen sessions with no
 scratch directories cost 5.5 µs a change in all, against 12.6 for the farm (9.4 after it). We put the difference down to cold caches, and the one create in 80 whose random name must ask first. Five million allows
 6.4 µs. Two designs could get there, and neither is built: a third replica that logs but does not apply, and followers that take the leader's word for its checks.

@@ -1,9 +1,9 @@
-# What stopped an engineer new to the code
+# What made the code hard to read for the first time
 
-Those who wrote the code can't tell which of its words are private. So an engineer new to it began at README.md and ARCHITECTURE.md, read each file
+Private words don't show while the code is being written. So a reading with no knowledge of it began at README.md and ARCHITECTURE.md, took each file
 once, and traced a create and a recall. The two paths are now in [docs/TRACES.md](../docs/TRACES.md). No behaviour changed.
 
-| What stopped the reader | Mended by |
+| What got in the way | Mended by |
 |---|---|
 | No document led from one crate to the next. A core queues an event and some loop takes it out, so following calls ends at each border | The traces |
 | ARCHITECTURE.md never said when a batch is "saved", and the glossary lacked that word, and credit, window, purge, note, anchor, seal and horizon | A sentence, and entries |

@@ -30,6 +30,11 @@ It was written from `fs/fuse`, `fs/namei.c` and `fs/dcache.c`, and its comments 
 
 **Left out:** symbolic links, `..`, locks, `fallocate`, callers outside the PID namespace, and files of more than one page, so also readahead.
 
+## A claimed tree
+
+`a_jobs_kernel_keeps_nothing_stale` runs the same programs on a connection that has claimed the root, beside a reader and with no fault but starved and killed threads. There names have timeouts, attributes are marked valid before they are stored, and writes can use the page.
+It leaves out cached listings, appends that are joined, a store to the very bytes of a write under way, and the job's other connection. [It found two bugs](bug-appends-in-a-claim.md#what-the-simulator-found) in its first 300 seeds.
+
 ## What passes that is not true
 
 Each is in [the semantics](../docs/SEMANTICS.md), with its reason. All are in `oracle/sightings.rs`.

@@ -57,7 +57,7 @@ machine; 52 to 72 µs in all). Five parts were switched off in turn, and a test 
 or of a rename onto it, the kernel marks it as removed all the same. Whoever is inside then finds nothing in it, for good. Now the client core is told which directory the kernel has in mind.
 
 - If another has the name and that one is removed too, the call goes ahead.
-- Otherwise `rmdir` gives `ENOENT`, since the name was free for a moment.
+- Otherwise `rmdir` gives `ENOENT`, since the name was free for a moment. [Exchanges ended that](what-tools-expect.md#rename_exchange): it now starts over like a rename.
 - A rename must succeed, so it starts over, and finds a *decoy* as its target: a node that nobody else is given, for the kernel to mark. Trying the same again would show `ESTALE` at the second race.
   A decoy also lets a directory be renamed to its own name through two nodes of its parent.
   It is given for the new name in any directory, since the path may lead elsewhere the second time. A lookup doesn't say which path it is part of, so on the second pass the decoy may be the *source*. All nodes under that name are then retired.
@@ -74,8 +74,45 @@ If it has the other parent below what it finds, the mount looks up each name in 
 A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
 
 The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
+<<<<<<< HEAD
 To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
 The first pass would have to end at the target's lookup, since any failed revalidation of the source detaches its mounts. The rename would then lack its second pass for [a wrong victim](#the-wrong-victim).
+||||||| parent of 901c2a98 (shelf)
+To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
+=======
+To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock.
+
+## Following before the locks
+
+| Option | |
+|---|---|
+| `ESTALE` at the target's lookup, and follow between the passes | Drops the target's dentry if it has one, and spends the pass that a decoy needs. Not built |
+| Move the stale dentry to any place outside, by a name that only the daemon finds | Needs no search, and would do for removed directories too. But `..` would lead to a directory that never was its parent. Not built |
+| **Follow while the rename still walks its paths** | Chosen |
+
+The mount notes where each thread's walks began and ended (`walks.rs`). If the kernel has one's start at least two steps below another's end, and the caller is in a rename or can't be read, it checks those steps.
+For one that has changed it finds the present path, and looks each name up from a thread of its own. The kernel then moves the dentry as for any program.
+
+That is one ordinary try at a move. It fails for a directory that is removed, for a node that has been left behind, and while another rename has the lock. The new node is still the answer there.
+
+## Refusing rather than detaching
+
+Under its locks the kernel can move no dentry to another parent (`__d_unalias` only tries for the rename lock, which the caller has). So at that point there are three outcomes: a new node, the kernel's `EINVAL`, or an error from a lookup.
+
+| Option | |
+|---|---|
+| Never a new node; always `ESTALE` | Programs that shuffle directories through descriptors would meet it, with nothing mounted anywhere |
+| **A new node only if nothing is mounted there** | Chosen |
+
+The mount reads `mountinfo` once for each namespace that a process is in, which takes no `CAP_SYS_PTRACE`, and only when it has found a false cycle. It goes by the directory's last name, and so errs towards refusing.
+An error for the source would drop its dentry too, so `ESTALE` goes to the lookup of the new name. The second pass is led again, which mends the case of a busy rename lock. A target that is a mount point or has entries is left to the kernel's `ENOTEMPTY`.
+
+That missed a namespace that only a thread, a descriptor or a bind mount keeps, and what lies outside a `chroot`. The mount now looks for those too, and enters each from a thread of its own to read its table (`all_mounts.rs`).
+`listmount` would need no entering, but takes another namespace only from Linux 6.11 on. The price is a `readlink` for each descriptor on the machine, at each false cycle.
+
+Left are a mount that is made in that very moment, of which the kernel tells no file system, and namespaces that can't be reached: one that is kept from outside the PID namespace, by a descriptor in a socket,
+or by a bind mount that is covered or lies on a Deputy mount, and any without a process if the mount lacks `CAP_SYS_PTRACE`. A detached tree from `open_tree` has no table at all.
+>>>>>>> 901c2a98 (shelf)
 
 ## A cycle that the notes miss
 
@@ -86,9 +123,17 @@ Two nodes of one directory were noted under one name. A lookup had displaced one
 The kernel moved only the dentry that it had found. `Nodes::renamed` can't tell which that is, so it retired both nodes, but also noted both at the new place alone.
 When the thread renamed the old parent into its working directory, the kernel still had the one below the other. `steps_between` went by the notes and found no cycle, so no step was looked up. Printing the notes during the replay confirmed this.
 
+<<<<<<< HEAD
 The cure: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` then finds the stale step, and the cycle is broken like any other, with the same cost to mounts below.
 The simulator's `a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has_moved_out` stages it, and fails as that seed did without the cure.
 Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
+||||||| parent of 901c2a98 (shelf)
+The likely cure, not tried: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` would then find the stale step, and the cycle would be broken like any other, with the same cost to mounts below.
+Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
+=======
+The first idea was to note such a node in both places. But with no timeouts there is no doubt: a rename looks its source up itself, so it moves the node that *its thread* was last given. The others stay where they were.
+That mended a bug which nobody had met. Both nodes used to be retired, so the next lookup of the new name gave a third, and detached what was mounted below (`a_rename_of_a_directory_that_has_displaced_an_open_one…`).
+>>>>>>> 901c2a98 (shelf)
 
 ## What is left
 
@@ -99,3 +144,8 @@ These follow from the kernel's source, and have not been seen:
 
 - A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s.
 - A second node that is made just as this mount ends a change to the directory could keep the attributes from before it, for a second.
+
+## A listing that ended a second pass
+
+To lead the kernel after a directory, the mount lists its new parent. A listing counted as the end of its thread's walk, so a call that was starting over lost its decoy, and gave a second `ESTALE`.
+The simulator found that in 2 seeds of 675, once its `rmdir` kept its second pass as a real one does. Such calls now count as part of the walk.

@@ -213,7 +213,7 @@ to repeat it, since it looked only at recalls that were still open (seed 1000515
 
 ## What it costs a busy machine
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#one-workers-trouble) has the figures. The first benchmark of overload showed no eviction even beside 512 spinning loops, and we nearly believed it. Its loops were in one session,
+[Another entry](figures-of-earlier-builds.md#one-workers-trouble) has the figures. The first benchmark of overload showed no eviction even beside 512 spinning loops, and we nearly believed it. Its loops were in one session,
 which Linux schedules as one. With a session each, 32 loops on two cores cost two evictions in 45 s, where cac6971 had none. A timeout of 10 s ended those.
 
 We then logged each holder's reports, and sampled the state of each daemon's driver thread. In one run beside 128 loops, six evictions were of two kinds:

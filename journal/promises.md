@@ -1,13 +1,13 @@
 # An outside check of the promises
 
-The brief and the documents made 73 promises at af270e7. The check was written from that list, apart from the product's own judges, and was run by
-somebody who wrote none of the fixes. Three servers on loop devices, four shards and five mounts are each a process with a network of its own. 26 client
+The design and the documents made 73 promises at af270e7. The check was written from that list, apart from the product's own judges and from the fixes.
+Three servers on loop devices, four shards and five mounts are each a process with a network of its own. 26 client
 processes record every call and answer while nodes are killed, paused, cut off, moved far away, or given old and empty disks, and the store fails. The record is then held
 against 40 of the promises; the check has no rule for the other 33. It caught 29 of 29 forged records, and no rule was changed.
 
 **No synced change was lost, no sync or `close` succeeded over lost work, nothing was stale or out of order, no byte was wrong, and no inode number was reused.**
 Two renames that both succeed, and `EINTR` at SIGTERM, which broke 14 and 9 of 28 runs at af270e7, did not come again.
-Runs 2701 to 2713 are of 3ee42bd, which has the first batch of fixes. [The latest runs](#at-3cdf2df7-with-more-requests-and-faults) are at the end. What was reported:
+Runs 2701 to 2713 are of 3ee42bd, which has the first batch of fixes. [The latest runs](#with-jobs-bulk-commands-and-s3) are at the end. What was reported:
 
 | Id | Promise | What happened |
 |---|---|---|
@@ -392,3 +392,58 @@ The likely cause is the doubt that [the last page's fix](bug-last-page-loses-byt
 after b had made the file longer, and a had stored below the old end and raised its size with `fallocate`, a load past the old end gave a wrong byte. That seed fails in the same way when run alone, and at 3cdf2df too.
 
 **Afterwards** that guess was tried, and proved wrong. The cause was [a question to the kernel](bug-cut-zeroes-a-later-write.md), and without it the race is about as rare as at 3cdf2df. The check was not run again after those two small changes.
+
+## With jobs, bulk commands and S3
+
+**In no finished run was synced data lost or an answer wrong. Some reads waited too long.** The list has 14 more promises, for jobs, claims, quotas, the disk cache, bulk commands, moves, added shards, revocation and upgrades.
+No rule was loosened. The check now has these beside its recorded load:
+
+- Jobs under `deputy run` on four mounts, and the same work without a job on two. Each writes, unpacks, clones and removes trees, and does the same to a twin on a local disk. Another mount compares the two before a sync, after the end, and after a power cut.
+  Four jobs in nine are killed, paused or forced out. Half must stop exactly at a limit of files.
+- Shards are added, by a command that may be killed. Disk caches are overwritten, cut and deleted; those count among the faults. One more mount is revoked.
+- "Garage" keeps the contents on three nodes with three copies, which are killed and paused. No key may get two PUTs. "Upgrade" runs its first ten seconds on 46539c7.
+
+With a wrapper that spoiled clones, removed results, raised limits and skipped the revocation (seed 10717), the new rules reported each.
+The builds are test builds; the last two also had the changes to tests of 53e5493b and 07fa3a50. The machine's load reached 150 and more.
+
+| Commit | Seed | Seconds | Kind | Calls | Faults | Losses | Broken |
+|---|---|---|---|---|---|---|---|
+| d3d7af37 | 10701 | 200 | the check as it was | 536,529 | 51 | 9 | B4 (7.1 s), D22 (8.0 s) |
+| d3d7af37 | 10711 to 10714 | 50 | Garage; upgrade | | | | did not finish |
+| d3d7af37 | 10715 | 50 | Garage, few storms | 12,078 | 20 | 1 | - |
+| d3d7af37 | 10716 | 50 | directory, upgrade | 82,299 | 30 | 5 | - |
+| d3d7af37 | 10718 | 200 | Garage | 91,545 | 75 | 9 | B4 (6.3 s) |
+| d3d7af37 | 10719 | 200 | directory | 147,189 | 82 | 10 | B4 (7.0 and 5.8 s) |
+| 524013ae | 10801 | 200 | directory | 172,729 | 91 | 7 | - |
+| 524013ae | 10802 | 200 | Garage | 76,949 | 88 | 9 | - |
+| 524013ae | 10803 | 200 | directory | 175,704 | 70 | 13 | - |
+| 524013ae | 10804 | 200 | Garage | 87,596 | 79 | 10 | - |
+| 524013ae | 10805 | 200 | directory, upgrade | 211,002 | 82 | 10 | B4 (5.9 s) |
+| 524013ae | 10806 | 200 | Garage | | | | did not finish |
+| 524013ae | 10807 | 200 | directory | 183,773 | 90 | 11 | - |
+| 524013ae | 10808 | 200 | Garage | 99,767 | 70 | 9 | B4 (6.2 s) |
+| 524013ae | 10809 | 200 | directory | 173,694 | 70 | 9 | - |
+| 524013ae | 10810 | 200 | Garage | 103,430 | 77 | 10 | - |
+| 7b278fac | 10811 | 200 | directory | 173,558 | 77 | 8 | - |
+| 7b278fac | 10812 | 200 | Garage | 74,328 | 60 | 8 | - |
+| 7b278fac | 10813 | 200 | directory | 180,085 | 78 | 9 | - |
+
+All long reads but two were beside mounts 1.3 to 1.5 s away. The one of 5.8 s met a killed mount and servers that failed in turn. In 10701 a listing of saved names waited out an outage of the store, while one server was hidden from all mounts. None was traced further.
+
+The unfinished runs were mistakes of the check. In 10711 to 10714 it put mount points on a shared mount, with a `/run` or a PID namespace of its own, and the mounts rightly refused to start.
+The record of 10712 ends in mid-upgrade, so the judge takes calls on the bare mount points for lost work. In 10806 Garage's restarted nodes did not find each other within 30 s; the check now connects them.
+
+**Not covered:** the balancer gave no order in any run, so nothing moved by itself. Nor were `--keep`, a rolling upgrade, several writers at a quota's limit, or the order of changes within a claim judged.
+
+| Commit | Cases | Result |
+|---|---|---|
+| d3d7af37 | The 72, as they were | **62 held.** Seven call `override` without `--stopped`, which it now needs; with that option all seven held. Both of W4 hung as they set themselves up. The dead holder and three elections took 6.45 s. |
+| d3d7af37 | Copies of W4 and L7 with a changed setup | All three held. |
+| 524013ae | The 72 with that option, and those three copies | **71 of 75 held.** W4 hung as before. H5 did not end in its 600 s; at d3d7af37 it had taken 591 s. The case of the three elections stopped when it found no leader to kill; run again, it broke, with 6.59 s. |
+| 7b278fac | 44 of those for lost data, wrong answers and harm by users, with the copies in place of W4 | All held. |
+
+### Two excuses taken from the simulator's oracle
+
+It let any link of a nameless file give `ENOENT`, and let an `EDQUOT` among several writers rest on every file that the tree had ever had.
+Now the maker's link must succeed while it has the file open, and only files since all was last saved count. No bug was planted against either rule.
+In 3,000 seeds with quotas neither objected. Seed 1000000000542 failed by the unchanged rule on waits, with a slow lookup that was not traced. Three more batches of seeds were stopped by their time limits, with no other failure.

@@ -55,7 +55,7 @@ With both of its fsync settings on, **Garage 2.5.0 loses objects that it has con
 | SQLite, `+S` | 659 | 0 | 0 | 15 |
 | LMDB, `+S` | 656 | 0 | 0 | 22 |
 
-[OPERATIONS.md](../docs/OPERATIONS.md) now asks for `+S`. The tests, and all but the first run below, use it with LMDB; the job above had SQLite without it.
+[The guide](../docs/STORE.md#durable-settings) now asks for `+S`. The tests, and all but the first run below, use it with LMDB; the job above had SQLite without it.
 
 ## The promises under power cuts and partitions
 

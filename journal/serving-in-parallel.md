@@ -46,7 +46,7 @@ Two things point to the load balancer of a core that has just fallen idle, since
 - The mount's guard ticked like that, and half of the moves were to its core.
 
 So the guard now sleeps on an alarm that the reader keeps putting back, and the reader notices by its own sleeps that it has lost the program. **A wrong guess:** that this would be enough.
-The rate of moves hardly fell. The three servers of the test cluster tick on the same machine, which is the next suspect; a mount with its servers elsewhere has not been measured.
+The rate of moves hardly fell. The three servers of the test cluster tick on the same machine, which is the next suspect. [A trace](tar-under-run.md#who-moves-tar) has since cleared the load balancer: the program is moved as it is woken.
 On a slow host, `tar x` of 10,000 files took 9.8 s, against 17.3 s with a third fewer requests before.
 
 ## Requests
@@ -78,3 +78,33 @@ Two more savings would give wrong answers, and were not built.
 - Warm tools, on a busy 7.3: `du` takes 2 to 3 times ext4's time, `grep -r` 3 to 5, and `git status` 4 at once and 10 after two seconds. It stats without listing, so it needs a request for each file.
   The mount could list a directory by itself when its files are being statted. `FOPEN_CACHE_DIR` would save two of a directory's four requests.
 - Large files were measured once, on the slow host, and not worked on: 2.6 GB/s from the page cache, 0.64 without, and 0.24 written. Read-ahead is still the kernel's 128 KiB, and each write's buffer is faulted in anew.
+
+## The reader wakes nobody
+
+**Problem.** Under three jobs, the reader spent a third of its samples in the unlock that ends a wake-up, and more there than all workers together. It handed a request over only if the next was waiting already, and the queue grew while it served.
+It also went to sleep after each forget, `releasedir` and refusal.
+
+**Choice.** It hands everything over once the caller has changed four times in 32 requests, and spins after every kind of request. Whether cores are idle is now read from `/proc/stat`, for those that the mount may use. These were measured only together.
+
+Seconds, on 32 idle cores with Linux 6.18, 0.5 ms from three servers. A job unpacks, greps and removes `fs`, `net`, `kernel` and `mm` of Linux. The last column is 32 programs that each stat one path of four names 1,000 times.
+
+| | One job | Eight | `git status`, five times | Stats |
+|---|---|---|---|---|
+| Local disk | 0.50 | 0.66 | 0.087 | 0.02 |
+| Before | 4.9 | 15.9 | 1.96 | 1.22 |
+| **8 workers, another woken at 3 waiting** | 4.4; 4.3; 4.2 | 11.6; 11.5; 11.7 | 1.57; 1.50; 1.48 | 1.19; 1.14; 1.18 |
+| 8, woken at 1 | 4.6; 4.1; 4.4 | 11.6; 11.4; 11.2 | 1.48; 1.47; 1.52 | 1.30; 1.26; 1.26 |
+| 14, woken at 1 | 4.4; 4.1; 4.2 | 13.7; 13.5; 14.6 | 1.67; 1.60; 1.64 | 1.42; 1.45; 1.39 |
+
+The first two rows have one run each, since a mount that was killed at a time limit spoiled their others. That limit also cut off two more trials: four workers, and a thread at idle priority that keeps each core awake.
+
+So eight jobs take 2.7 times as long as one, and the goal of twice **is missed**. A mount still tops out near 250,000 requests a second, and more workers lower that.
+The suspects are the one reader, and the locks of the cache and the core, which each request takes about ten times. `make` was not timed.
+
+| Not built | |
+|---|---|
+| Several readers that pass a token, and so keep the order | A thread that is parked in fuser's callback keeps `umount` from ending |
+| A follower on each caller's core | At idle priority it can be preempted with a lock that all need |
+| One there that only writes the reply | Spares the wake-up between cores, but not the reader's limit |
+
+The other ways of serving that were built are in commit 30617f5e.

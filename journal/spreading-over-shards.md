@@ -57,3 +57,5 @@ The files in a moved directory stay, and become remote. A client that held one w
 - The scheduler's share of the rate has not been measured with the servers at their limit: `deputy bench farm --empty --sessions 4000`, with and without `--scheduler`. Each of its `mkdir`s still asks for a name.
 - Nothing moves a shared directory that has become hot, and nothing moves twice. The leader would have to ask a client to take the directory whole, with all that it names, and `Relocate` would do the rest. A second move
   needs the origin, which keeps the forwarding note, as a third member of the transaction.
+
+**Since then,** [a balancer](balancing.md) moves shared directories.

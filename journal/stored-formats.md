@@ -17,3 +17,6 @@ A checkpoint's number is in its checksum from format 7 on. Otherwise one flipped
 **A wrong guess.** A replica of another build is in doubt about unsaved batches at the end of a log. That was seen while writing this, and left, as needing a crash within milliseconds of a refusal.
 But prepared batches count too, and 4 of 14 clusters that were killed under load did not open. Entries of an older format now raise no doubt, which is safe since format 6 confirms nothing before its verdict is logged.
 After that, 16 such clusters opened 35 times with no mismatch. The same wait remains between two builds of one format, and a rolling upgrade will have to face it.
+
+**Format 7's recorded cluster** must open on any date. A kept tree's due time is by one server's clock, so a tree that was due a second after the crash would stay for good on a machine whose date is earlier.
+So the tree that the tests see removed belongs to a job that still ran at the crash, and has no due time yet. The others are kept for a day, which a restarted server counts anew once their date has passed.

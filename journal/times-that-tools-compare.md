@@ -68,7 +68,25 @@ A directory that changes twice in that tick must show two times, so one of them 
 | Every change waits for the tick | Built, and run on 7.3 with the push turned off. A local file looked older after 199 of 200 writes and 197 of 200 `mkdir`s, and with the wait after none. But one thread's writes fell from 9,400 a second to 246, and its `mkdir`s from 11,800 to 239. Delegation would gain nothing there, so it was taken out |
 | Files get the tick, and directories run ahead of it | A file looks older than the directory that it was just made in, on one mount. That is no limit of the kernel's. Not built |
 | All stamps run a tick behind | Nothing waits, but a target on the mount looks older than a local source that was written just before. Not built |
-| Everything gets the tick, and only a directory whose times a real `stat` has seen in that tick runs ahead, and waits | The kernel's own rule from 6.13, and the one to try. A walk sends the same getattr, so each would need a look at its caller. Not built |
+| Everything gets the tick, and only a directory whose times a real `stat` has seen in that tick runs ahead, and waits | The kernel's own rule from 6.13, and the one to try. A walk sends the same getattr, so each would need a look at its caller. Built later: see below |
+
+## Everything gets the tick
+
+Before 6.13 the client core is told the coarse clock too, and stamps with that (`client/src/runtime/ticks.rs`). No `close` waits any more.
+A directory's change may repeat the stamp of the one before if both are in the open batch, which no other client can have seen, and no `stat` came between. Otherwise it is stamped a step ahead, and its call waits for the next tick.
+
+| Telling a `stat` from a check of permissions | |
+|---|---|
+| By the thread's next request, which for a check is a lookup | Free. But it fails wherever the kernel may cache names. Not built |
+| By the system call | `cp -r` stats each new name first, which only leads through the directory. Not built |
+| **By `fuse_permission` in the caller's stack** | Chosen. It is read only while the directory has the present tick, and is unshown |
+
+Files get no such step. `cp` and stdio call `fstat` between the create and the first write, so each file would wait again. **That is a loss:** two writes in one tick used to leave two mtimes there, and now leave one, as on that kernel's ext4.
+
+In a claimed tree a `stat` may come from the kernel's cache. By reading that is safe: the next change first withdraws the timeout with a `stat` of the mount's own, which counts as one.
+
+**Cost.** `cp -r` of 2,016 files in a job, at a load of 80, with `strace` failing the test of the clock: 4.5 s in one run and 7.3 s in another, against 1.8 s with the clock pushed. The wait at each `close` allowed no less than 8 s.
+How much of that is the reading of stacks, and how much the waits that are left, is not traced.
 
 ## A killed writer
 

@@ -47,8 +47,17 @@ A recall for the changed names themselves takes one more commit for that. A moun
 A participant then has nothing in line to show that a decision is overdue. It could not tell before either, if the holder was waiting on a third shard. So it asks the coordinators of its prepared batches a question five times a second, and a silent one excuses the holder.
 The age of the prepared batch would not do: it would excuse a mount that alone is cut off.
 
-**What is left.** A liar can keep others' climbs starting again, which is a stall. A vote that was delayed past its own abort could commit a transaction in a session that did not exist at that abort.
-The coordinator keeps only votes for live sessions, so that takes a note which is overtaken by two commits and a greeting, and no client controls those links.
-A test shows it. Keeping aborts for sessions that may yet begin would close it, but a liar could then fill the outbox for good, and skipping those ids would let it use them up.
+**What is left.** A liar can keep others' climbs starting again, which is a stall.
+
+**An abort for a session that had yet to open was not final.** A liar can guess the next session's id and prepare for it. The coordinator presumed an abort, and kept no record. A vote that was delayed past the
+opening of that session then committed the other half. So would a delayed abort, even with a vote that was asked for, so judging votes by their age could not have closed it.
+
+| Option | |
+|---|---|
+| Keep such aborts in the outbox | A liar fills that for good, and nobody can commit |
+| Skip all ids up to the one named | One lie uses them all up |
+| **Skip only the one named, when its turn comes** | Chosen. It takes four bytes, and a liar pays a session of its own for each, as it would to use an id up honestly |
+
+**A handback passed its own batch.** After a bounce, stale later batches can head the line, with the one that is sent again behind them. Only the first was compared, so the handback was refused as out of order. The simulator found that.
 
 **Tests.** `shard: liars::*`. The fuzzer now forges whole transactions, and expects a sound tree unless a *shard* has lied.

@@ -91,7 +91,7 @@ impl Admin {
 
     fn audit_once(&mut self, focus: &Focus) -> Result<Findings, AdminError> {
         let mut statuses = self.cluster_status();
-        let shards: Vec<_> = (0..self.shards).map(ShardId).collect();
+        let shards: Vec<_> = statuses.shards().collect();
         let (mut examiners, mut members) = (Vec::new(), Vec::new());
         for &shard in &shards {
             let (leader, status) = statuses.leader(shard).ok_or(AdminError::NoLeader(shard))?;
@@ -102,6 +102,12 @@ impl Admin {
         let id = AuditId(RandomState::new().hash_one(()));
         for mark in [Mark::Watch, Mark::Capture] {
             shards.iter().try_for_each(|&shard| self.call_leader(shard, LeaderCall::Mark(id, mark)))?;
+        }
+        // What has moved to a new one would seem to be lost.
+        let since =
+            self.call_each::<crate::ServerStatus>(&Call::Status, |server| examiners.contains(&server));
+        if since.values().flatten().any(|server| server.shards.len() > shards.len()) {
+            return Err(AdminError::NoLeader(ShardId(shards.len() as u16)));
         }
         let call = Call::Audit(Audit { id, examiners: examiners.clone(), focus: focus.clone() });
         let usual_timeout = std::mem::replace(&mut self.timeout, EXAMINATION_TIMEOUT);

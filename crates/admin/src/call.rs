@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use deputy_fsck::{Entry, Inspection, Summary, Violation};
-use deputy_net::Roster;
-use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
+use deputy_net::{Roster, Version};
+use deputy_proto::{Ino, Mode, Name, Principal, ServerId, SessionId, ShardId, Span};
 use deputy_replica::{Order, Position};
 use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,15 @@ pub enum Call {
     /// `()`. If the object store has gone back, the server goes on with it as it is.
     /// If its disk `needs_vouching`, another server must know that disk's history.
     AcceptStore { needs_vouching: bool },
+    /// `()`. See [`Replica::make_empty_copy`](deputy_replica::Replica::make_empty_copy).
+    MakeEmptyCopy(ShardId, Vec<ServerId>),
+    /// [`Versions`]
+    Versions,
+    /// `()`, once its disk is marked with the format of this number, and it refuses callers that lack that. It declines while
+    /// such a client is connected.
+    RequireFormat(u16),
+    /// `bool`: whether this is the client's certificate with which the server moves directories and removes expired trees.
+    ActsAs(Principal),
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
@@ -59,6 +68,25 @@ pub enum LeaderCall {
     Repair(Repair),
     /// `bool`: whether that has been done. Puts in the log that the packs which an override has kept may be collected.
     ReleasePacks,
+    /// `bool`: whether that has been applied, and the certificate's sessions have ended.
+    Revoke(Principal),
+    /// `()`. Has the first shard log new ones, if `first` is the next id. Only its status shows whether it has.
+    AddShards { first: ShardId, placements: Vec<Vec<ServerId>> },
+    /// `BTreeMap<Ino, u64>`: the inodes that the shard has of each tree with a quota or a stamp, by their tops.
+    TreeSizes,
+    /// `u16`: the number of the format that the shard is in.
+    Format,
+    /// `bool`: whether the shard is in the format of this number. Every server must [require](Call::RequireFormat) that.
+    Upgrade(u16),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Versions {
+    pub own: Version,
+    /// The number of the format that its callers must know.
+    pub required: u16,
+    /// The labels of the clients that are connected.
+    pub clients: BTreeMap<Version, BTreeSet<String>>,
 }
 
 /// Asks each server about the shards that it holds, as they were at the audit's second mark.
@@ -103,6 +131,7 @@ pub type ServerReport = BTreeMap<ShardId, Result<ReplicaReport, Declined>>;
 pub struct Holder {
     pub session: SessionId,
     pub label: String,
+    pub certificate: String,
     pub mode: Mode,
     pub span: Span,
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
 use deputy_net::{Addresses, BlockingLink, CredentialError, Credentials, LinkError, Purpose, Roster};
-use deputy_proto::{ServerId, SessionId, ShardId};
+use deputy_proto::{Principal, ServerId, SessionId, ShardId};
 use deputy_shard::SessionStatus;
 use serde::de::DeserializeOwned;
 
@@ -20,7 +20,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Admin {
     pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
-    pub(crate) shards: u16,
+    /// The most that it has heard of.
+    shards: u16,
     contacts: BTreeMap<ServerId, Contact>,
     leaders: BTreeMap<ShardId, ServerId>,
     /// One of the description's servers that counts even if it has left the cluster.
@@ -63,6 +64,7 @@ impl Admin {
             let newcomers = self.call_each(&Call::Status, |server| !statuses.servers.contains_key(&server));
             statuses.servers.extend(newcomers);
         }
+        self.shards = self.shards.max(statuses.shards().len() as u16);
         let leader = |shard| Some((shard, statuses.leader(shard)?.0));
         self.leaders = (0..self.shards).map(ShardId).filter_map(leader).collect();
         statuses
@@ -91,6 +93,12 @@ impl Admin {
         self.contacts.values().map(|contact| (contact.server, contact.address.clone())).collect()
     }
 
+    /// Asks the servers which there are now.
+    pub fn shards(&mut self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        self.cluster_status();
+        (0..self.shards).map(ShardId)
+    }
+
     pub fn sessions(&mut self, shard: ShardId) -> Result<Vec<SessionStatus>, AdminError> {
         self.call_leader(shard, LeaderCall::Sessions)
     }
@@ -98,6 +106,11 @@ impl Admin {
     /// The session ends once its lease has run out, a few seconds after this returns.
     pub fn evict(&mut self, shard: ShardId, session: SessionId) -> Result<(), AdminError> {
         self.call_leader(shard, LeaderCall::Evict(session))
+    }
+
+    /// Returns whether it has taken full effect. Until then it must be repeated.
+    pub fn revoke(&mut self, shard: ShardId, who: Principal) -> Result<bool, AdminError> {
+        self.call_leader(shard, LeaderCall::Revoke(who))
     }
 
     /// `T` must be the type that `call` names.
@@ -130,7 +143,7 @@ impl Admin {
         shard: ShardId,
         request: LeaderCall,
     ) -> Result<T, AdminError> {
-        if shard.0 >= self.shards {
+        if shard.0 >= self.shards && !self.shards().any(|it| it == shard) {
             return Err(AdminError::NoSuchShard(shard));
         }
         let call = Call::Leader(shard, request);

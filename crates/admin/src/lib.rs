@@ -5,15 +5,20 @@ mod call;
 mod client;
 pub mod commands;
 mod error;
+pub mod issued;
+mod lost_shards;
 mod membership;
+mod parents;
 mod paths;
 mod status;
+mod trees;
 
 pub use audit::Findings;
 pub use call::{
     Audit, Call, Declined, Examination, Focus, Holder, LeaderCall, MAX_ANSWER_BYTES, MAX_CALL_BYTES,
-    ReplicaReport, ServerReport,
+    ReplicaReport, ServerReport, Versions,
 };
 pub use client::Admin;
 pub use error::AdminError;
 pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus, Twin};
+pub use trees::TreeSize;

@@ -14,7 +14,7 @@ use deputy_net::{Addresses, Authority, Role, Roster};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::rebalance;
 
-use crate::{Admin, Call, ClusterStatus, LeaderCall};
+use crate::{Admin, AdminError, Call, ClusterStatus, Declined, LeaderCall};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -34,6 +34,8 @@ pub(crate) struct Change {
     may_drop_replicas: bool,
     /// The highest id that any server has had.
     last_id: ServerId,
+    /// How many shards the latest rebalancing has placed. Any that is added later may be on the leaver.
+    placed: u16,
     /// The latest line of progress.
     said: String,
 }
@@ -64,6 +66,7 @@ impl Change {
             newcomer: None,
             may_drop_replicas,
             last_id,
+            placed: 0,
             said: String::new(),
         };
         change.check_replicas(&statuses)?;
@@ -111,9 +114,17 @@ impl Change {
             Authority::load(&self.cluster.authority_file())?.issue(Role::Server(id))?.save(&credentials)?;
         }
         self.announce()?;
+        let keys = if self.cluster.store_keys_file().exists() { " and store.toml" } else { "" };
         while !matches!(self.statuses()?.servers.get(&id), Some(Ok(_))) {
             self.say(format!(
+<<<<<<< main
                 "Waiting for server {id} at {address}. Copy {}, {} and any store.toml there, and run\n    \
+||||||| base
+                "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
+=======
+                "Waiting for server {id} at {address}. Copy {} and {} there, with client.pem{keys} beside that, \
+                 and run\n    \
+>>>>>>> shelf
                  deputy server --cluster {0} --id {id} --data DIR",
                 self.path.display(),
                 credentials.display(),
@@ -142,7 +153,7 @@ impl Change {
             let placement = |shard| {
                 statuses.leader(shard).map(|(_, of)| of.replica.membership.placement.clone()).ok_or(shard)
             };
-            match self.cluster.shard_ids().map(placement).collect::<Result<Vec<_>, _>>() {
+            match statuses.shards().map(placement).collect::<Result<Vec<_>, _>>() {
                 Ok(placements) => break (placements, statuses),
                 Err(shard) => {
                     self.say(format!("Waiting for shard {shard} to have a leader; `deputy status` says why"))
@@ -160,7 +171,8 @@ impl Change {
             );
         }
         let silent: Vec<_> = servers.iter().copied().filter(is_silent).collect();
-        let wanted: Vec<_> = self.cluster.shard_ids().zip(rebalance(&current, &servers, replicas)).collect();
+        let wanted: Vec<_> = statuses.shards().zip(rebalance(&current, &servers, replicas)).collect();
+        self.placed = wanted.len() as u16;
         loop {
             let statuses = self.statuses()?;
             let mut moving = Vec::new();
@@ -170,7 +182,7 @@ impl Change {
                 }
             }
             if moving.is_empty() {
-                return Ok(());
+                return if self.has_placed_all(&statuses) { Ok(()) } else { self.rebalance(leaver) };
             }
             let mut progress = format!("Moving {} of {} shards", moving.len(), wanted.len());
             for (server, answer) in &statuses.servers {
@@ -210,12 +222,30 @@ impl Change {
 
     /// Shuts `leaver` out. It must keep no shard any more.
     pub(crate) fn dismiss(&mut self, leaver: ServerId) -> anyhow::Result<()> {
+        let roster = loop {
+            let mut roster = self.next_roster();
+            roster.addresses.remove(&leaver);
+            // The first shard's leader knows whether one has just been added that needs the leaver.
+            let leader = self.statuses()?.leader(ShardId(0)).map(|(server, _)| server);
+            match leader.map(|server| self.admin.call::<()>(server, &Call::Adopt(roster.clone()))) {
+                Some(Err(AdminError::Declined { reason: Declined::Busy(why), .. })) => {
+                    self.say(format!("Waiting, since {why}"))
+                }
+                Some(_) => break roster,
+                None => {}
+            }
+            thread::sleep(POLL_INTERVAL);
+            self.rebalance(Some(leaver))?;
+        };
         self.cluster.servers.retain(|server| server.id != leaver);
-        self.announce()?;
+        self.roster = roster.clone();
+        self.spread(roster)?;
         // An earlier command may have had a last word before it saw that it was overtaken. No server takes such a word now.
         let statuses = self.statuses()?;
-        let mut leaders = self.cluster.shard_ids().filter_map(|shard| statuses.leader(shard));
-        if leaders.any(|(_, of)| of.replica.membership.placement.contains(&leaver)) {
+        let mut leaders = statuses.shards().filter_map(|shard| statuses.leader(shard));
+        if !self.has_placed_all(&statuses)
+            || leaders.any(|(_, of)| of.replica.membership.placement.contains(&leaver))
+        {
             self.rebalance(None)?;
         }
         Ok(())
@@ -251,12 +281,31 @@ impl Change {
         Ok(())
     }
 
-    /// Saves the description, and tells the servers. They tell their clients, and those that are away.
+    fn has_placed_all(&self, statuses: &ClusterStatus) -> bool {
+        statuses.shards().len() <= self.placed.into()
+    }
+
     fn announce(&mut self) -> anyhow::Result<()> {
-        let statuses = self.statuses()?;
-        self.cluster.save(&self.path)?;
+        self.spread(self.next_roster())
+    }
+
+    fn next_roster(&self) -> Roster {
         let addresses: Addresses =
             self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
+        Roster {
+            generation: self.roster.generation + 1,
+            addresses,
+            last_id: self.last_id,
+            author: fastrand::u64(1..),
+            signature: Vec::new(),
+        }
+    }
+
+    /// Saves the description, and tells the servers. They tell their clients, and those that are away.
+    fn spread(&mut self, roster: Roster) -> anyhow::Result<()> {
+        let statuses = self.statuses()?;
+        self.cluster.save(&self.path)?;
+<<<<<<< main
         self.roster = Roster {
             generation: self.roster.generation + 1,
             addresses,
@@ -265,6 +314,11 @@ impl Change {
             signature: Vec::new(),
         }
         .signed(&self.admin.credentials);
+||||||| base
+        self.roster = Roster { generation: self.roster.generation + 1, addresses, last_id: self.last_id };
+=======
+        self.roster = roster;
+>>>>>>> shelf
         (self.has_announced, self.is_confirmed) = (true, false);
         let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
         ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))

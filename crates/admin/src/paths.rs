@@ -1,5 +1,6 @@
 //! Between paths and inodes, one step at a time and from shard to shard. Symbolic links are not followed.
 
+use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
 
@@ -7,9 +8,6 @@ use deputy_proto::{Ino, Name, ShardId, Target};
 use serde::de::DeserializeOwned;
 
 use crate::{Admin, AdminError, Declined, Holder, LeaderCall};
-
-/// No path is this deep; but one that is renamed during the walk could lead in a circle.
-const MAX_DEPTH: usize = 4096;
 
 impl Admin {
     /// The inode at `path`, which starts at the root of the file system.
@@ -22,9 +20,7 @@ impl Admin {
                     self.about(dir.origin(), LeaderCall::Lookup { dir, name })?;
                 Ok(target.ok_or_else(missing)?.ino)
             }
-            Component::ParentDir if dir != Ino::ROOT => {
-                Ok(self.about(dir.origin(), LeaderCall::Parent { dir })?.1)
-            }
+            Component::ParentDir if dir != Ino::ROOT => Ok(self.parent_of(dir)?.1),
             _ => Ok(dir),
         })
     }
@@ -32,16 +28,23 @@ impl Admin {
     /// The path of a directory that `shard` keeps or knows of.
     pub fn path_of(&mut self, shard: ShardId, dir: Ino) -> Result<String, AdminError> {
         let (mut shard, mut child, mut names) = (shard, dir, Vec::new());
+        // A rename during the walk, or an override, can make it lead in a circle.
+        let mut seen = BTreeSet::new();
         while child != Ino::ROOT {
             let (_, dir): (_, Ino) = self.about(shard, LeaderCall::Parent { dir: child })?;
             let (home, name): (_, Option<Name>) =
                 self.about(dir.origin(), LeaderCall::NameOf { dir, child })?;
-            let name = name.filter(|_| names.len() < MAX_DEPTH);
+            let name = name.filter(|_| seen.insert(child));
             names.push(name.ok_or_else(|| AdminError::NoSuchPath(format!("inode {child}")))?.to_string());
             (shard, child) = (home, dir);
         }
         names.reverse();
         Ok(format!("/{}", names.join("/")))
+    }
+
+    /// The shard that keeps `dir`, and its parent.
+    pub(crate) fn parent_of(&mut self, dir: Ino) -> Result<(ShardId, Ino), AdminError> {
+        self.about(dir.origin(), LeaderCall::Parent { dir })
     }
 
     /// The shard that keeps `ino`, and who holds rights on it there.

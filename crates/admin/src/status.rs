@@ -1,11 +1,11 @@
 //! What servers say about themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use deputy_net::{Roster, Traffic};
-use deputy_proto::{ServerId, ShardId};
-use deputy_replica::Role;
+use deputy_proto::{ServerId, ShardId, StoreTrouble};
+use deputy_replica::{Role, place_more};
 use deputy_shard::AuditId;
 use serde::{Deserialize, Serialize};
 
@@ -25,19 +25,30 @@ pub struct ServerStatus {
     /// Clients' connections, and the bytes of requests and replies that wait in them.
     pub connections: u64,
     pub buffered_bytes: u64,
+    /// With so many connections it admits no more.
+    pub max_connections: u64,
     /// Connections that this server ended, or never admitted, because of what came on them.
     pub refusals: u64,
     /// The latest client or server that it has refused lately, for describing another cluster or for want of room.
     pub refused_node: Option<String>,
     pub client_traffic: Traffic,
     pub peer_traffic: Traffic,
+    pub store_requests: u64,
     /// Messages that could not be sent because another server was away or far behind.
     pub dropped_peer_messages: u64,
     /// Why it has been unable to read the object store, or to write to it, for a while.
     pub store_failure: Option<String>,
+<<<<<<< main
     /// Its store lacks what it, or most of the other servers, have written.
     pub has_store_gone_back: bool,
     pub twin: Option<Twin>,
+||||||| base
+=======
+    /// The memory that is set aside for packs which it relays.
+    pub relay_bytes: u64,
+    /// The clients that have lately told it that they cannot use the store.
+    pub store_troubles: BTreeSet<StoreTrouble>,
+>>>>>>> shelf
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,
@@ -76,6 +87,11 @@ impl Room {
         self.memory.room_bytes.min(self.disk.room_bytes)
     }
 
+    /// Whether its trees have taken nine tenths of what they may.
+    pub fn is_nearly_full(&self) -> bool {
+        self.bytes() <= self.tree_bytes / 9
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes() == 0
     }
@@ -107,12 +123,41 @@ impl ClusterStatus {
         self.servers.values().flatten()
     }
 
+    /// All that any server knows of, and the first in any case.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        (0..self.answers().map(|server| server.shards.len() as u16).fold(1, u16::max)).map(ShardId)
+    }
+
     /// Of those that claim to lead `shard`, the one elected last.
     pub fn leader(&self, shard: ShardId) -> Option<(ServerId, &ShardStatus)> {
         self.answers()
             .filter_map(|server| Some((server.id, server.shards.get(usize::from(shard.0))?)))
             .filter(|(_, shard)| shard.replica.role == Role::Leader)
             .max_by_key(|(_, shard)| shard.replica.term)
+    }
+
+    /// Of the first `total` shards. One of which no server knows goes to those that have most `room`.
+    pub(crate) fn placements(
+        &self,
+        total: u16,
+        room: &BTreeMap<ServerId, u64>,
+        replicas: usize,
+    ) -> Vec<Vec<ServerId>> {
+        let mut placements = Vec::new();
+        for shard in 0..usize::from(total) {
+            let views =
+                self.answers().filter_map(|server| Some(&server.shards.get(shard)?.replica.membership));
+            match views.filter(|view| view.is_known()).max_by_key(|view| view.rank()) {
+                Some(members) => placements.push(members.placement.clone()),
+                None => placements.extend(place_more(&placements, room, replicas, 1)),
+            }
+        }
+        placements
+    }
+
+    /// Of each server that answers.
+    pub(crate) fn room(&self) -> BTreeMap<ServerId, u64> {
+        self.answers().map(|server| (server.id, server.room.map_or(0, |room| room.bytes()))).collect()
     }
 
     /// The pairs of servers whose replicas of `shard` differed when they were last compared.

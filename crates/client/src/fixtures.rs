@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Attr, Body, Edits, Grant, Ino, Instant, Kind, Mode, Name, NameRange, OpenMode, Place, Record,
-    Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Span, Target, Timestamp,
+    Answer, Attr, Birth, Body, Edits, Grant, Ino, Instant, Kind, Mode, Name, NameRange, OpenMode, Place,
+    Record, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Span, Target, Timestamp,
 };
 
 use crate::api::{Config, Event, Now};
@@ -71,6 +71,7 @@ pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
     let entries = names.iter().map(|name| (name.as_bytes(), file(FILE))).collect();
     let (attr, body) = (Attr::new(Kind::Dir, &settings()), Body::Dir { parent: Ino::ROOT, entries });
     Grant {
+        birth: Birth::UNKNOWN,
         ino: DIR,
         mode,
         span,
@@ -79,6 +80,9 @@ pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
         body,
         open_elsewhere: OpenMode::READ,
         is_watched: false,
+        is_in_use: false,
+        volume: None,
+        charge: Default::default(),
         is_remote: false,
     }
 }
@@ -86,6 +90,7 @@ pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
 pub(crate) fn file_grant(mode: Mode) -> Grant {
     let (attr, body) = (Attr::new(Kind::File, &settings()), Body::File(Default::default()));
     Grant {
+        birth: Birth::UNKNOWN,
         ino: FILE,
         mode,
         span: Span::Whole,
@@ -94,6 +99,9 @@ pub(crate) fn file_grant(mode: Mode) -> Grant {
         body,
         open_elsewhere: OpenMode::READ,
         is_watched: false,
+        is_in_use: false,
+        volume: None,
+        charge: Default::default(),
         is_remote: false,
     }
 }
@@ -121,6 +129,7 @@ impl Rig {
             let reply = match request {
                 Request::Hello { sent, .. } => Reply::Welcome {
                     era: 0,
+                    era_began: Default::default(),
                     sent,
                     session: SessionId(1),
                     saved,

@@ -51,7 +51,8 @@ impl Reclaimer {
                 release_idle_names(wb, prefixes, dir);
             }
             release_ignored_names(wb);
-            wb.cache.forget_finished(now);
+            wb.cache.forget_finished(wb.rt);
+            wb.cache.retain_earlier_times(|shard, batch| batch > wb.sessions[shard].stream().saved());
             release_idle_orphans(wb);
             shrink_cache(wb, &mut self.spared);
         }
@@ -64,9 +65,8 @@ pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
     let is_due = |node: &&Node| node.name_rights().len() % SPARE_NAMES == SPARE_NAMES - 1;
     let Some(node) = wb.cache.get(dir).filter(is_due) else { return };
     let (shard, rights) = (node.home(), node.name_rights());
-    let has_file =
-        |right: &NameRight| node.dir().is_some_and(|it| it.entries().within(right.range()).next().is_some());
-    let (mut in_use, mut spare): (Vec<_>, Vec<_>) = (0..rights.len()).partition(|&it| has_file(&rights[it]));
+    let (mut in_use, mut spare): (Vec<_>, Vec<_>) =
+        (0..rights.len()).partition(|&it| has_file(node, &rights[it]));
     let mut is_old = vec![false; rights.len()];
     for (indices, kept) in [(&mut in_use, NAMES_IN_USE), (&mut spare, SPARE_NAMES / 2)] {
         if let Some(excess) = indices.len().checked_sub(kept) {
@@ -85,6 +85,10 @@ pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
     wb.flush_if_full(shard);
 }
 
+fn has_file(dir: &Node, right: &NameRight) -> bool {
+    dir.dir().is_some_and(|it| it.entries().within(right.range()).next().is_some())
+}
+
 /// Whether a waiting call depends on it.
 fn is_referenced(rt: &Runtime, dir: Ino, right: &NameRight) -> bool {
     rt.waiters().has_waiter_on_names(dir, right.range())
@@ -101,12 +105,23 @@ fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
 fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
     let (now, node) = (wb.rt.now(), &wb.cache[dir]);
     let shard = node.home();
-    let is_idle = |right: &NameRight| {
+    let is_in_use = |right: &NameRight| {
         let unused_for = now.since(right.used_at());
         let is_used_elsewhere =
             || prefixes.last_use(right.range()).is_some_and(|at| now.since(at) < NAMES_IDLE);
-        unused_for >= NAMES_IDLE
-            && (unused_for >= PREFIX_IDLE || !is_used_elsewhere())
+        unused_for < NAMES_IDLE || unused_for < PREFIX_IDLE && is_used_elsewhere()
+    };
+    // While this client goes on writing here, nobody gains by its anchor or the names of its removed files. They go back together.
+    let goes_on = node.name_rights().iter().any(|right| right.mode() == Mode::Write && is_in_use(right));
+    let can_wait = |right: &NameRight| {
+        let is_spare = || right.range().is_for_one_name() && !has_file(node, right);
+        goes_on
+            && now.since(right.used_at()) < PREFIX_IDLE
+            && if right.mode() == Mode::Write { is_spare() } else { right.range().start.is_empty() }
+    };
+    let is_idle = |right: &NameRight| {
+        !is_in_use(right)
+            && !can_wait(right)
             && wb.stream(shard).is_ready(right.last_batch())
             && !is_referenced(wb.rt, dir, right)
     };
@@ -115,7 +130,10 @@ fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
         if may_release(wb, dir) {
             wb.release(dir);
         }
-    } else {
+    } else if idle.contains(&true) {
+        if goes_on {
+            wb.sessions[shard].expect_rider(wb.rt);
+        }
         let mut idle = idle.into_iter();
         wb.release_names(dir, |_, _| idle.next() == Some(true));
     }
@@ -173,6 +191,7 @@ fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Option<Ino>) {
 #[cfg(test)]
 mod tests {
     use deputy_proto::{EarlyGrantId, Grant, Seq, Span};
+    use deputy_proto::{Seq, Span};
 
     use super::*;
     use crate::fixtures::*;
@@ -235,5 +254,19 @@ mod tests {
         assert_eq!(after_reading(10..40, 1000), (true, 30));
         assert_eq!(after_reading(40..100, 2000), (true, 30));
         assert_eq!(after_reading(0..0, 11_000), (false, 30));
+    }
+
+    #[test]
+    fn an_idle_name_without_a_file_goes_back_with_the_last_in_its_directory() {
+        let mut rig = Rig::holding(dir_grant(Mode::Write, Span::Names(only("first")), &[]));
+        let (wb, mut reclaimer) = (&mut rig.writeback(), Reclaimer::default());
+        wb.rt.set_now(at(1500));
+        wb.cache.install(wb.rt, SHARD, Seq(0), dir_grant(Mode::Write, Span::Names(only("second")), &[]));
+        let held = [2500, 3500].map(|millis| {
+            wb.rt.set_now(at(millis));
+            reclaimer.on_timer(wb, &mut Prefixes::default());
+            wb.cache.get(DIR).map(|dir| dir.name_rights().len())
+        });
+        assert_eq!(held, [Some(2), None]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use deputy_proto::ServerId;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,18 @@ pub struct StoreKeys {
     pub secret_access_key: String,
     /// Temporary keys have one.
     pub session_token: Option<String>,
+}
+
+impl StoreKeys {
+    /// `None` if there is no such file: the keys then come from the usual `AWS_*` variables.
+    pub fn read(path: &Path) -> Result<Option<StoreKeys>, Error> {
+        let keys = match fs::read_to_string(path) {
+            Ok(text) => toml::from_str(&text).map(Some).map_err(|_| Problem::StoreKeys),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error.into()),
+        };
+        keys.map_err(|problem| Error::new(path, problem))
+    }
 }
 
 impl Cluster {
@@ -48,15 +60,9 @@ impl Cluster {
         self.credentials_dir().join("store.toml")
     }
 
-    /// `None` if there is no such file: the keys then come from the usual `AWS_*` variables.
-    pub fn store_keys(&self) -> Result<Option<StoreKeys>, Error> {
-        let path = self.store_keys_file();
-        let keys = match fs::read_to_string(&path) {
-            Ok(text) => toml::from_str(&text).map(Some).map_err(|_| Problem::StoreKeys),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error.into()),
-        };
-        keys.map_err(|problem| Error::new(&path, problem))
+    /// Private authorities that may have signed an S3 service's certificate.
+    pub fn store_authority_file(&self) -> PathBuf {
+        self.credentials_dir().join("store-ca.pem")
     }
 
     pub fn save_store_keys(&self, keys: &StoreKeys) -> Result<(), Error> {

@@ -4,14 +4,13 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use deputy_proto::{ClusterIdentity, ServerId, ShardId};
+use deputy_proto::{ClusterIdentity, MAX_SHARDS, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
 /// The version of the file's format.
 pub const FORMAT: u32 = 1;
-pub const MAX_SHARDS: u16 = 1024;
 
 /// Drawn at random when a cluster is made, so that no disk or node can stray into another cluster.
 pub type ClusterId = uuid::Uuid;
@@ -21,7 +20,7 @@ pub type ClusterId = uuid::Uuid;
 pub struct Cluster {
     pub version: u32,
     pub id: ClusterId,
-    /// Fixed for the cluster's life.
+    /// How many it was founded with. This never changes: the shards' logs say how many there are now.
     pub shards: u16,
     /// Copies of each shard.
     pub replicas: u16,
@@ -71,7 +70,7 @@ pub struct Server {
 pub enum Store {
     /// A directory that every node can reach.
     Directory { path: PathBuf },
-    /// A bucket of any S3 service. See [`Cluster::store_keys`].
+    /// A bucket of any S3 service. See [`Cluster::store_keys_file`].
     S3 { endpoint: Option<String>, region: String, bucket: String },
 }
 
@@ -138,10 +137,6 @@ impl Cluster {
 
     pub fn server_ids(&self) -> Vec<ServerId> {
         self.servers.iter().map(|server| server.id).collect()
-    }
-
-    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards).map(ShardId)
     }
 
     /// [`Cluster::store`], with a path that can be opened.

@@ -38,7 +38,7 @@ pub(crate) enum Problem {
     #[error("{0}")]
     Invalid(#[from] Invalid),
     // The parser's own complaint would quote the secret.
-    #[error("it must set access_key_id and secret_access_key, and nothing else")]
+    #[error("it must set access_key_id and secret_access_key, and nothing else but session_token")]
     StoreKeys,
 }
 

@@ -9,9 +9,11 @@ mod credentials;
 mod description;
 mod file;
 mod option;
+mod size;
 
 pub use address::{Address, AddressError};
 pub use credentials::StoreKeys;
-pub use description::{Cluster, ClusterId, FORMAT, Invalid, MAX_SHARDS, Server, Store};
+pub use description::{Cluster, ClusterId, FORMAT, Invalid, Server, Store};
 pub use file::{Error, FILE_NAME};
 pub use option::ClusterOption;
+pub use size::{parse_size, size_in};

@@ -24,6 +24,8 @@ pub(crate) struct Health {
     pub(crate) problems: Vec<Problem>,
     pub(crate) servers: Vec<ServerHealth>,
     pub(crate) shards: Vec<ShardHealth>,
+    /// Empty unless a server is nearly full.
+    pub(crate) largest_trees: Vec<deputy_admin::TreeSize>,
 }
 
 #[derive(Clone, Serialize)]
@@ -83,6 +85,7 @@ impl Health {
             healthy: true,
             available: true,
             problems: Vec::new(),
+            largest_trees: Vec::new(),
             servers: Vec::new(),
             shards: Vec::new(),
         }
@@ -104,9 +107,29 @@ impl Health {
             if let Some(room) = answer.as_ref().ok().and_then(|server| server.room) {
                 health.assess_room(id, room);
             }
+<<<<<<< main
             answer.iter().for_each(|server| health.assess_history(server));
+||||||| base
+=======
+            if let Some(server) = answer.as_ref().ok().filter(|it| it.connections >= it.max_connections) {
+                let what = format!(
+                    "server {id} refuses new mounts, since it has {} connections",
+                    server.connections
+                );
+                health.report(
+                    what,
+                    None,
+                    "Unmount some, or raise its --max-connections and its limit on open files",
+                );
+            }
+>>>>>>> shelf
         }
-        for shard in cluster.shard_ids() {
+        let shards = cluster.shards.max(statuses.shards().len() as u16);
+        let open =
+            statuses.leader(ShardId(0)).and_then(|(_, it)| it.core).map_or(shards, |it| it.shards.open);
+<<<<<<< main
+        for shard in (0..shards).map(ShardId) {
+            let was_available = health.available;
             health.assess_shard(shard, statuses);
             let placed = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
             if let Some(placed) = placed.filter(|placed| *placed < cluster.replicas.into()) {
@@ -121,6 +144,24 @@ impl Health {
             let advice = "Start it again with the servers' release and this cluster's cluster.toml, or raise the servers' limit (--max-connections)";
             health.report(format!("the servers refuse {node}"), None, advice);
         }
+||||||| base
+        for shard in (0..shards).map(ShardId) {
+            let was_available = health.available;
+            health.assess_shard(shard, statuses);
+        }
+=======
+        for shard in (0..shards).map(ShardId) {
+            let was_available = health.available;
+            health.assess_shard(shard, statuses);
+            if shard.0 >= open {
+                let advice = "This ends by itself once every shard has a leader and the object store takes a write. \
+                              If an override came in between, run deputy add-shards again";
+                health.report("it is being added".to_owned(), Some(shard), advice);
+                let mut marks = statuses.answers().filter_map(|it| it.shards.get(usize::from(shard.0)));
+                health.available |= was_available && marks.all(|it| !it.replica.known.has_served());
+            }
+        }
+>>>>>>> shelf
         health
     }
 
@@ -190,7 +231,14 @@ impl Health {
         let leader = statuses.leader(id).filter(|(_, leader)| has_majority(&leader.replica));
         if leader.is_none() {
             self.available = false;
-            let advice = "Calls that need it wait, and lose nothing. Bring a majority of its servers back";
+            let placement = members.map_or(&[][..], |members| &members.placement);
+            let advice = match 2 * placement.iter().filter_map(|&server| of(server)).count() > placement.len()
+            {
+                true => {
+                    "Calls that need it wait, and lose nothing. Most of its servers are up: see what each waits for"
+                }
+                false => "Calls that need it wait, and lose nothing. Bring a majority of its servers back",
+            };
             self.report("there is no leader".to_owned(), Some(id), advice);
         }
         self.available &= leader.is_none_or(|(_, it)| it.replica.waiting != Some(Waiting::StoreLease));
@@ -230,7 +278,7 @@ impl Health {
         }
         for [one, other] in statuses.differences(id) {
             let advice =
-                "Keep both disks, and run deputy fsck. See \"When replicas disagree\" in OPERATIONS.md";
+                "Keep both disks, and run deputy fsck. See \"When replicas disagree\" in docs/RECOVERY.md";
             self.report(format!("the replicas on servers {one} and {other} differ"), Some(id), advice);
         }
         leader.iter().flat_map(|(_, it)| &it.obstacles).for_each(|it| self.assess_obstacle(id, it));
@@ -265,6 +313,13 @@ impl Health {
     }
 
     fn assess_core(&mut self, shard: ShardId, core: &deputy_shard::Status) {
+        if core.is_refusing_sessions {
+            let what =
+                "new mounts are refused, since a certificate, or the shard, has all the sessions that it may";
+            let advice =
+                "Give some clients a certificate of their own (deputy issue), or end sessions (deputy evict)";
+            self.report(what.to_owned(), Some(shard), advice);
+        }
         if core.dropped_since_audit > 0 {
             let what = "a change across shards did not fit this one, so its names and files were set aside";
             let advice = "Keep the servers' logs, and run deputy fsck --repair. That also ends this warning";
@@ -338,7 +393,9 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
             "Bring the object store back; it may be full. If the server's log names an object in marks/ that \
              can't be read, mend that, or put an empty one in its place. Calls wait meanwhile, and lose nothing"
         }
-        Waiting::Election => "Bring the other servers back, or restore the network between them",
+        Waiting::Election => {
+            "If this lasts, bring back any of its servers that is down, and check the network between them"
+        }
         Waiting::Peers { .. } | Waiting::Voter { .. } => {
             "Bring that server back with the disk that it has. If that can't be done: deputy override"
         }
@@ -349,12 +406,14 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
             "Bring the object store back; it may be full. If only an object in its marks/ can't be read: deputy override"
         }
         Waiting::Era(_) => "Let the object store take a deletion or a small write; it may be full",
+        Waiting::Mandate => "Bring back the object store, or those servers",
         Waiting::Unfinished => "Run deputy override again",
         Waiting::Unformed => {
-            "Check that the disks are mounted, and start the other servers. Only a new cluster takes --form"
+            "Check that the disks are mounted, and start the other servers. Only a new cluster takes --form. \
+             If all disks were restored from before the shard was added: deputy override"
         }
         Waiting::Diverged | Waiting::Differs | Waiting::Stopped { .. } => {
-            "Keep its disk, which may have the only right copy. See \"When replicas disagree\" in OPERATIONS.md"
+            "Keep its disk, which may have the only right copy. See \"When replicas disagree\" in docs/RECOVERY.md"
         }
         Waiting::Disk => "Free some space on that disk, or replace it: a server may start with an empty one",
     })
@@ -398,6 +457,7 @@ mod tests {
         let (version, uptime, cpu, roster, client_traffic, peer_traffic) = Default::default();
         let [resident_bytes, connections, buffered_bytes, refusals, dropped_peer_messages] = [0; 5];
         deputy_admin::ServerStatus {
+            store_requests: 0,
             id,
             version,
             uptime,
@@ -405,6 +465,7 @@ mod tests {
             resident_bytes,
             room: None,
             connections,
+            max_connections: 1,
             buffered_bytes,
             refusals,
             client_traffic,
@@ -414,9 +475,35 @@ mod tests {
             has_store_gone_back: false,
             twin: None,
             refused_node: None,
+            relay_bytes: 0,
+            store_troubles: Default::default(),
             roster,
             shards: vec![shard],
         }
+    }
+
+    #[test]
+    fn a_shard_without_a_leader_asks_for_a_majority_only_if_that_is_down() {
+        for (up, is_asked) in [(1, true), (2, false)] {
+            let mut servers = Vec::from_iter((0..up).map(|id| server_with(ServerId(id), &[])));
+            for server in &mut servers {
+                server.shards[0].replica.membership.placement = [0, 1, 2].map(ServerId).into();
+            }
+            let statuses = ClusterStatus { servers: servers.into_iter().map(|it| (it.id, Ok(it))).collect() };
+            let mut health = Health::without_problems(ClusterId::default());
+            health.assess_shard(ShardId(0), &statuses);
+            assert_eq!(health.problems[0].advice.contains("Bring a majority"), is_asked);
+        }
+    }
+
+    #[test]
+    fn a_shard_that_refuses_sessions_is_unhealthy() {
+        let mut health = Health::without_problems(ClusterId::default());
+        health.assess_core(
+            ShardId(0),
+            &deputy_shard::Status { is_refusing_sessions: true, ..Default::default() },
+        );
+        assert!(!health.healthy);
     }
 
     #[test]

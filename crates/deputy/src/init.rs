@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use deputy_cluster::{Address, Cluster, FILE_NAME, MAX_SHARDS, Server, Store, StoreKeys};
+use deputy_cluster::{Address, Cluster, FILE_NAME, Server, Store, StoreKeys};
 use deputy_net::{Authority, Role};
-use deputy_proto::ServerId;
+use deputy_proto::{MAX_SHARDS, ServerId};
 
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(true)))]
@@ -32,7 +32,7 @@ pub(crate) struct Args {
 /// What `init` and `up` can both be told about a new cluster.
 #[derive(clap::Args)]
 pub(crate) struct Settings {
-    /// Parts of the tree that work in parallel, each on one core. Fixed for good [default: 1]
+    /// Parts of the tree that work in parallel, each on one core. `add-shards` adds more [default: two for each server, and at least 8; 1 for `up`]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SHARDS)))]
     shards: Option<u16>,
     /// Copies of each shard [default: 3, or the number of servers if that is less]
@@ -50,21 +50,27 @@ pub(crate) struct Settings {
     /// The bucket's region
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     s3_region: String,
-    /// The longest that a reader should wait for failed clients. Each may be silent for 0.44 of it [default: 5s]
+    /// The longest that a reader should wait for failed clients. A client that others wait for is evicted after 0.44 of this [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     recall_timeout: Option<Duration>,
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
+<<<<<<< main
     /// How long the shards serve on without the object store. Some overrides wait as long [default: 5m]
     #[arg(long, env = "DEPUTY_STORE_LEASE", value_name = "TIME", value_parser = humantime::parse_duration)]
     store_lease: Option<Duration>,
     /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
+||||||| base
+    /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
+=======
+    /// How long deduplicated contents stay in the store after their last file is removed [default: 3m]
+>>>>>>> shelf
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     shared_pack_grace: Option<Duration>,
-    /// Up to how many bytes a client takes to the servers, instead of waiting for the store [default: 32768]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=64 << 10))]
-    small_write_bytes: Option<u32>,
+    /// Writes up to this size are saved on the servers, so that their sync does not wait for the store [default: 32K]
+    #[arg(long, value_name = "SIZE", value_parser = deputy_cluster::size_in(0..=64 << 10))]
+    small_write_bytes: Option<u64>,
 }
 
 impl Settings {
@@ -76,7 +82,7 @@ impl Settings {
         cluster.reconnect_window = self.reconnect_window.unwrap_or(cluster.reconnect_window);
         cluster.store_lease = self.store_lease.unwrap_or(cluster.store_lease);
         cluster.shared_pack_grace = self.shared_pack_grace.unwrap_or(cluster.shared_pack_grace);
-        cluster.small_write_bytes = self.small_write_bytes.unwrap_or(cluster.small_write_bytes);
+        cluster.small_write_bytes = self.small_write_bytes.map_or(cluster.small_write_bytes, |it| it as u32);
         if let Some(store) = &self.store {
             cluster.store = self.parse_store(store).with_context(|| format!("--store {store}"))?;
         }
@@ -104,6 +110,11 @@ impl Settings {
     }
 }
 
+/// Each server then keeps six to eight replicas, a core each, and has more than one lead to even out its load with.
+fn default_shards(servers: usize) -> u16 {
+    (2 * servers).clamp(8, MAX_SHARDS.into()) as u16
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
     let file = args.dir.join(FILE_NAME);
     ensure!(!file.exists(), "{} exists already, and describes another cluster", file.display());
@@ -112,6 +123,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         ..Server::new(ServerId(id), address)
     });
     let mut cluster = Cluster::new(std::path::absolute(&args.dir)?, servers.collect());
+    cluster.shards = default_shards(cluster.servers.len());
     args.settings.apply(&mut cluster)?;
     prepare(&mut cluster)?;
     cluster.save(&file)?;
@@ -120,11 +132,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
     println!(
         "Wrote {file} and {credentials}/.\n\n\
          Copy these to /etc/deputy on each machine:\n  \
+<<<<<<< main
            server K   cluster.toml, {name}/server-K.pem{keys}\n  \
            a client   cluster.toml, {name}/client.pem{keys} (`deputy issue` makes each its own)\n\
          Keep {name}/authority.pem and {name}/admin.pem to yourself.\n\n\
+||||||| base
+           server K   cluster.toml, credentials/server-K.pem{keys}\n  \
+           a client   cluster.toml, credentials/client.pem{keys} (`deputy issue` makes each its own)\n\
+         Keep credentials/authority.pem and credentials/admin.pem to yourself.\n\n\
+=======
+           server K   cluster.toml, credentials/server-K.pem, credentials/client.pem{keys}\n  \
+           a client   cluster.toml, credentials/client.pem{keys} (`deputy issue` makes each its own)\n\
+         Keep credentials/authority.pem and credentials/admin.pem to yourself.\n\n\
+>>>>>>> shelf
          Then start each server, with --form this once only:\n  \
-           deputy server --id K --data /var/lib/deputy/K --form",
+           deputy server --id K --data /var/lib/deputy/K --form\n\
+         Once it logs \"listening\", stop it, and let systemd run it:\n  \
+           systemctl enable --now deputy-server@K",
         file = file.display(),
         credentials = args.dir.join(&cluster.credentials).display(),
         keys =
@@ -156,8 +180,21 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     if let (Store::S3 { .. }, Ok(access_key_id), Ok(secret_access_key)) =
         (&cluster.store, env::var("AWS_ACCESS_KEY_ID"), env::var("AWS_SECRET_ACCESS_KEY"))
     {
+<<<<<<< main
         let session_token = env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty());
         cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
+||||||| base
+        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key })?;
+=======
+        let session_token = env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty());
+        if session_token.is_some() {
+            eprintln!(
+                "The keys in {} are temporary. Replace them before they expire, or leave that file off machines that have a role.",
+                cluster.store_keys_file().display()
+            );
+        }
+        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
+>>>>>>> shelf
     }
     deputy_packs::Store::open(cluster)?.create()?;
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{CommandFactory, Parser, Subcommand};
-use deputy_admin::commands::{evict, fsck, overrule, servers, store, who};
+use deputy_admin::commands::{add_shards, evict, fsck, overrule, revoke, servers, store, upgrade, who};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
@@ -79,6 +79,26 @@ enum Command {
     /// Started by `run`
     #[command(hide = true)]
     JobMount(deputy_mount::job::daemon::Args),
+    /// Unpack an archive, as `tar -xf TAR -C DIR` does, inside the mount's daemon
+    ///
+    /// Nothing is written outside DIR: a member is refused if its path has `..` in it, or leads through a symbolic link.
+    /// Like tar, it goes on after a failure, exits with 1 then, and does not sync.
+    Unpack(deputy_mount::bulk_command::UnpackArgs),
+    /// Copy a tree to a new name, as `cp -a` does, inside the mount's daemon
+    ///
+    /// Like cp, it goes on after a failure, exits with 1 then, and does not sync.
+    Clone(deputy_mount::bulk_command::CloneArgs),
+    /// Remove a tree, as `rm -rf` does, inside the mount's daemon
+    ///
+    /// Like rm, it goes on after a failure, exits with 1 then, and does not sync.
+    Remove(deputy_mount::bulk_command::RemoveArgs),
+    /// Limit the files and bytes in a directory's tree, or list the limits with their use
+    ///
+    /// A directory gets its quota while it is empty, and the limits can be changed at any time. That takes root. Past a limit, calls
+    /// that would add to the tree fail with EDQUOT.
+    ///
+    /// With no limit given, it lists the quotas of DIR and of the directories above and below it.
+    Quota(deputy_mount::quota_command::Args),
     /// Show what a mount has lost; accept that, and go on
     ///
     /// While a mount has lost work, every change and every sync on it fails. Stop its jobs before you accept:
@@ -98,13 +118,22 @@ enum Command {
     Who(who::Args),
     /// End a client's session, and lose what it has not saved
     Evict(evict::Args),
+    /// Shut out a client's certificate for good, and lose what its mounts have not saved
+    Revoke(revoke::Args),
+    /// Add shards, on the servers that have most room
+    AddShards(add_shards::Args),
     /// Add a server, and move its share of the shards to it
     AddServer(servers::AddArgs),
     /// Put a new server in the place of another
     ReplaceServer(servers::ReplaceArgs),
     /// Move a server's shards to the others, and take it out
     RemoveServer(servers::RemoveArgs),
-    /// Let shards that would wait for good go on with a copy that is left
+    /// Show who runs which version; let the cluster use a new format
+    ///
+    /// Servers and mounts of neighbouring formats work together, so they can be replaced one at a time. Until --finish
+    /// they all keep to the older format, and any of them can go back to the older build.
+    Upgrade(upgrade::Args),
+    /// Last resort: let shards go on without servers or disks that will never return
     Override(overrule::Args),
     /// Let go of the file contents that were kept for the disks that an override passed over
     ReleasePacks(deputy_cluster::ClusterOption),
@@ -121,6 +150,9 @@ enum Command {
         /// The shell that will read the script
         shell: clap_complete::Shell,
     },
+    /// Write the manual pages into a directory
+    #[command(hide = true)]
+    Manual { dir: std::path::PathBuf },
 }
 
 impl Command {
@@ -160,15 +192,22 @@ impl Command {
                 memory::release_promptly();
                 return deputy_mount::job::daemon::run(args);
             }
+            Command::Unpack(args) => deputy_mount::bulk_command::unpack(args),
+            Command::Clone(args) => deputy_mount::bulk_command::clone(args),
+            Command::Remove(args) => deputy_mount::bulk_command::remove(args),
+            Command::Quota(args) => deputy_mount::quota_command::run(args),
             Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Who(args) => who::run(args),
             Command::Evict(args) => evict::run(args),
+            Command::Revoke(args) => revoke::run(args),
+            Command::AddShards(args) => add_shards::run(args),
             Command::AddServer(args) => servers::add(args),
             Command::ReplaceServer(args) => servers::replace(args),
             Command::RemoveServer(args) => servers::remove(args),
+            Command::Upgrade(args) => upgrade::run(args),
             Command::Override(args) => overrule::run(args),
             Command::ReleasePacks(cluster) => store::release_packs(&cluster),
             Command::AcceptStore(args) => store::accept(args),
@@ -177,6 +216,7 @@ impl Command {
                 deputy_bench::run(args)
             }
             Command::Check(args) => deputy_check::run(args, deputy_mount::job::prepare_for_mounts),
+            Command::Manual { dir } => Ok(clap_mangen::generate_to(Cli::command(), dir)?),
             Command::Completions { shell } => {
                 // Not straight to the output: the generator panics if a write fails.
                 let mut script = Vec::new();
@@ -190,6 +230,7 @@ impl Command {
 
 fn main() -> ExitCode {
     abort_on_panic();
+    deputy_net::Version::name_ours(VERSION);
     let result = if mount_helper::is_invoked() {
         mount_helper::run(mount_helper::Cli::parse()).map(|()| ExitCode::SUCCESS)
     } else {
@@ -243,6 +284,26 @@ mod tests {
     use rustix::process::{Rlimit, Signal};
 
     use super::*;
+
+    #[test]
+    fn every_size_on_the_command_line_takes_units_and_keeps_its_limits() {
+        let is_taken = |words: String| Cli::try_parse_from(words.split(' ')).is_ok();
+        for (option, good, bad) in [
+            ("server --id 0 --data d --memory-bytes", "2G", "1M"),
+            ("server --id 0 --data d --disk-bytes", "1T", "299M"),
+            ("server --id 0 --data d --buffer-bytes", "16M", "15M"),
+            ("server --id 0 --data d --checkpoint-bytes", "8K", "8X"),
+            ("up d --small-write-bytes", "64K", "65K"),
+            ("mount d --cache-mib", "1G", "5000T"),
+            ("mount d --cache-size", "1.5G", "G"),
+        ] {
+            assert_eq!(
+                [good, bad].map(|size| is_taken(format!("deputy {option} {size}"))),
+                [true, false],
+                "{option}"
+            );
+        }
+    }
 
     /// It runs itself in a second process.
     #[test]

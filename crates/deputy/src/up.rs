@@ -36,7 +36,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "U")]
     rtt_us: Option<u32>,
     // Gains that no answered change is lost. Off for its price: one job took 132 to 154 s against 4.3 to 4.8
-    // (docs/PERFORMANCE.md). Turn it on to see what delegation is worth. See journal/core-placement.md.
+    // (journal/figures-of-earlier-builds.md). Turn it on to see what delegation is worth. See journal/core-placement.md.
     /// Turn delegation off: a mount answers no change until it is saved
     #[arg(long)]
     sync: bool,

@@ -9,16 +9,17 @@ use std::time::Duration;
 use std::{io, thread};
 
 use deputy_client::{
-    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
+    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes, Ticks,
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::{Lookers, Packs};
 use deputy_proto::{Ino, Instant, LockCheck, Reply, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
-use crate::agent::{Agent, CallResult, Notice, Output};
-use crate::clock::now;
+use crate::agent::{Agent, CallResult, Notice, Output, relay_key};
+use crate::clock::{now, tick};
 use crate::mailbox::{Mailbox, Stored};
+use crate::waits::Waits;
 
 const CLIENT: ClientKey = ClientKey(0);
 /// Most calls hold the lock for less than a microsecond, and sleeping for it costs about as much as this many tries.
@@ -39,6 +40,7 @@ struct Shared {
     state: Mutex<State>,
     said_goodbye: Condvar,
     waker: Waker,
+    waits: Waits,
 }
 
 struct State {
@@ -47,13 +49,28 @@ struct State {
     last_heard: Option<ServerId>,
     /// For the first server that is heard to look for.
     early_token: Option<u64>,
-    waiting: FxHashMap<CallId, Callback>,
+    waiting: FxHashMap<CallId, Waiting>,
     stakes: Stakes,
     on_stakes: Box<dyn FnMut(Stakes) + Send>,
     wake_up: WakeUp,
+<<<<<<< main
     leaving: bool,
     /// Every session has ended, and its last notices have been passed on.
     has_left: bool,
+||||||| base
+    leaving: bool,
+=======
+    leaving: bool,
+    /// Its last notices have been handled too. Leaving may be a loss, and the process may end right afterwards.
+    has_left: bool,
+    stamps_with_ticks: bool,
+>>>>>>> shelf
+}
+
+struct Waiting {
+    done: Callback,
+    since: Instant,
+    is_sync: bool,
 }
 
 /// When the driver's thread will next look at the core.
@@ -94,11 +111,13 @@ impl Driver {
             wake_up: WakeUp::Soon,
             leaving: false,
             has_left: false,
+            stamps_with_ticks: false,
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             said_goodbye: Condvar::new(),
             waker: dialer.waker(),
+            waits: Waits::default(),
         });
         let owner = Owner { shared: shared.clone() };
         thread::Builder::new().name("driver".into()).spawn(move || shared.run(dialer, &mailbox, notices))?;
@@ -128,11 +147,12 @@ impl Driver {
         call: Call,
         later: impl FnOnce() -> F,
     ) -> Option<CallResult> {
+        let is_sync = matches!(call, Call::Fsync { .. } | Call::SyncAll);
         self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some(outcome),
             None if state.wake_up == WakeUp::Never => Some(Err(FsError::Interrupted)),
             None => {
-                state.waiting.insert(id, Box::new(later()));
+                state.waiting.insert(id, Waiting { done: Box::new(later()), since: now.instant, is_sync });
                 None
             }
         })
@@ -182,6 +202,25 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
+    /// From now on: see [`Ticks`].
+    pub fn stamp_with_ticks(&self) {
+        self.0.shared.lock().stamps_with_ticks = true;
+    }
+
+    pub fn with_ticks<T: Default>(&self, input: impl FnOnce(&mut Ticks) -> T) -> T {
+        let mut output = T::default();
+        self.with_state(|state, _| state.agent.tell(|core| output = input(core.ticks())));
+        output
+    }
+
+    pub fn stakes(&self) -> Stakes {
+        self.0.shared.lock().stakes
+    }
+
+    pub fn waits(&self) -> Waits {
+        self.0.shared.waits.clone()
+    }
+
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }
@@ -202,6 +241,8 @@ impl Driver {
         let wait = shared.said_goodbye.wait_timeout_while(shared.lock(), patience, is_pending);
         let confirmed = !wait.expect(UNPOISONED).1.timed_out();
         shared.stop();
+        let packs = shared.lock().agent.packs().clone();
+        packs.flush_disk_cache(patience);
         confirmed
     }
 
@@ -210,7 +251,8 @@ impl Driver {
         let shared = &self.0.shared;
         let mut state = shared.lock();
         // Read under the lock, so that the core never sees time go back.
-        let result = input(&mut state, now());
+        let now = state.read_clocks();
+        let result = input(&mut state, now);
         state.update_stakes();
         if let WakeUp::At(planned) = state.wake_up
             && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
@@ -253,13 +295,17 @@ impl Shared {
             if state.wake_up == WakeUp::Never {
                 let abandoned = std::mem::take(&mut state.waiting);
                 drop(state);
-                return abandoned.into_values().for_each(|done| done(Err(FsError::Interrupted)));
+                return abandoned.into_values().for_each(|it| (it.done)(Err(FsError::Interrupted)));
             }
             state.feed(&mut dialer, mailbox);
             state.update_stakes();
             while let Some(output) = state.agent.poll() {
                 if let Output::Done { id, .. } = &output {
-                    callbacks.push(state.waiting.remove(id).expect("only a waiting call ends"));
+                    let Waiting { done, since, is_sync } =
+                        state.waiting.remove(id).expect("only a waiting call ends");
+                    let waits = if is_sync { &self.waits.syncs } else { &self.waits.calls };
+                    waits.observe(now().instant.since(since).as_secs_f64());
+                    callbacks.push(done);
                 }
                 outputs.push(output);
             }
@@ -272,6 +318,10 @@ impl Shared {
             for output in outputs.drain(..) {
                 match output {
                     Output::Send { server, shard, request } => dialer.send(CLIENT, server, shard, &request),
+                    Output::Relay { server, shard, request } => {
+                        dialer.send(relay_key(CLIENT), server, shard, &request)
+                    }
+                    Output::EndRelaying => dialer.hang_up(relay_key(CLIENT)),
                     Output::Done { outcome, .. } => callbacks.next().expect("one for each")(outcome),
                     Output::Notice(notice) => notices(notice),
                 }
@@ -288,6 +338,14 @@ impl Shared {
 
 impl State {
     #[inline]
+    fn read_clocks(&mut self) -> Now {
+        if self.stamps_with_ticks {
+            self.agent.tell(|core| core.ticks().set(tick()));
+        }
+        now()
+    }
+
+    #[inline]
     fn update_stakes(&mut self) {
         let stakes = self.agent.core().stakes();
         if std::mem::replace(&mut self.stakes, stakes) != stakes {
@@ -303,7 +361,7 @@ impl State {
     }
 
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
-        let now = now();
+        let now = self.read_clocks();
         while let Some(event) = dialer.poll_event() {
             if let DialEvent::Reply { server, .. } = event {
                 self.last_heard = Some(server);
@@ -324,19 +382,21 @@ impl State {
                 }
                 _ => {}
             }
-            self.agent.tell(|core| match event {
+             match event {
                 DialEvent::Reply { server, shard, reply, .. } => {
                     tracing::trace!(%shard, ?reply);
-                    core.on_reply(now, server, shard, reply)
+                    self.agent.on_reply(now, server, shard, reply)
                 }
+                DialEvent::Disconnected { client, .. } | DialEvent::Receiving { client, .. }
+                    if client != CLIENT => {}
                 DialEvent::Disconnected { server, reason, .. } => {
                     tracing::debug!(%server, %reason, "disconnected");
-                    core.on_disconnect(now, server);
+                    self.agent.tell(|core| core.on_disconnect(now, server));
                 }
-                DialEvent::Receiving { server, .. } => core.on_receiving(now, server),
-                DialEvent::Servers(servers) => core.set_servers(servers),
+                DialEvent::Receiving { server, .. } => self.agent.tell(|core| core.on_receiving(now, server)),
+                DialEvent::Servers(servers) => self.agent.tell(|core| core.set_servers(servers)),
                 DialEvent::Store(_) => {}
-            });
+            }
         }
         while let Some((_, answer)) = mailbox.take() {
             match answer {

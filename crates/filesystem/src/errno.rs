@@ -29,6 +29,11 @@ pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Exhausted if is_lock => Errno::NOLCK,
         FsError::Exhausted | FsError::NoSpace | FsError::XattrsFull => Errno::NOSPC,
         FsError::NotAtEnd => NOT_AT_END,
+        FsError::Revoked => Errno::KEYREVOKED,
+        FsError::WrongVersion => Errno::PROTONOSUPPORT,
+        FsError::Busy => Errno::BUSY,
+        FsError::CrossesEdge => Errno::XDEV,
+        FsError::OverQuota => Errno::DQUOT,
         FsError::TextBusy => Errno::TXTBSY,
         FsError::Lost | FsError::StalePage | FsError::Unreadable => Errno::IO,
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
-use deputy_kernel_cache::{Essentials, NodeId, Settle, Ticket, Tid};
-use deputy_proto::{Ino, Instant, Name};
+use deputy_kernel_cache::{Dentry, Essentials, NodeId, Settle, Ticket, Tid};
+use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::errno::Result;
@@ -45,6 +45,8 @@ pub enum Job {
     LowerSize(Ino, Ticket),
     /// Makes [`Kernel::pass_lock_in_turn`], and then drops the place for its thread's id.
     Witness(NodeId, Arc<OnceLock<Tid>>),
+    EndUnlink(Ino),
+    EndAppend(Ino),
     WatchRecipients,
 }
 
@@ -62,6 +64,9 @@ pub trait ClientCore {
 
 /// What the daemon can do to the kernel, other than replying.
 pub trait Kernel {
+    /// Whether it shows programs only a tree that the client core has claimed, and so keeps every name that it is given.
+    fn is_claimed(&self) -> bool;
+
     /// Whether it may be let map files for writing.
     fn allows_stores(&self) -> bool;
 
@@ -108,15 +113,38 @@ pub trait Kernel {
     /// It has no more copies of pages that wait to be written back. `None` if that can't be told.
     fn most_copied_pages(&self) -> Option<u64>;
 
+    /// The same for the page at `offset`. The thread that does it is put in `dropper` first.
+    async fn drop_page(&self, node: NodeId, offset: u64, dropper: Arc<OnceLock<Tid>>);
+
+    /// `FUSE_NOTIFY_INVAL_ENTRY`, and drops the directory's listing. It blocks its thread until the directory's lock is free, as only
+    /// a bulk command can afford.
+    async fn forget_name(&self, dir: NodeId, name: Name);
+
     /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64);
+    /// The thread that does so puts its id in `raiser` first.
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64, raiser: Arc<OnceLock<Tid>>);
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
     /// Fails with `ESTALE` if the kernel has no such inode.
     async fn own_stat(&self, node: NodeId) -> Result<Cached>;
 
+    /// Stats a name from a thread of the daemon's, whose requests are served as any program's. The future may be dropped.
+    async fn own_lookup(&self, dentry: Dentry) -> Result<()>;
+
+    /// References to the pages that are being written back with the bytes `range`, [part by part](crate::by_page).
+    async fn keep_pages(&self, node: NodeId, range: Range<u64>) -> Result<Vec<Arc<dyn KeptPage>>>;
+
+    /// What each has by now.
+    async fn read_kept(&self, pages: Vec<Arc<dyn KeptPage>>) -> Result<Vec<Bytes>>;
+
+    /// For any directory that it has under that name.
+    async fn mounted_at(&self, name: Name) -> Mounted;
+
     /// The size that the kernel has, with no request.
     async fn cached_size(&self, node: NodeId) -> Result<u64>;
+
+    /// The same, for an inode about which a request is waiting. It never blocks.
+    fn cached_progress(&self, node: NodeId) -> Result<Progress>;
 
     /// Sends the daemon a setattr that changes nothing, once the inode's lock is free. The future may be dropped.
     async fn own_setattr(&self, node: NodeId) -> Result<()>;
@@ -135,11 +163,42 @@ pub trait PageHold: Send {
     fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()>;
 }
 
+/// One of a file's pages, which the kernel may have dropped since.
+pub trait KeptPage: Send + Sync {
+    /// Only its host calls this.
+    fn read(&self) -> std::io::Result<Bytes>;
+}
+
+/// Where other file systems are mounted, as seen from one directory. The greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mounted {
+    Nowhere,
+    Below,
+    On,
+}
+
 /// The kernel's own copy of an inode's attributes.
 #[derive(Clone, Copy, Debug)]
 pub struct Cached {
     pub essentials: Essentials,
     pub links: u32,
+}
+
+/// Enough of an inode's attributes to tell them from those before any change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+    pub perm: u16,
+    pub links: u32,
+    /// Zero unless it is a regular file.
+    pub size: u64,
+}
+
+impl Progress {
+    pub fn of(&Attr { kind, mtime, ctime, perm, nlink: links, size, .. }: &Attr) -> Progress {
+        Progress { mtime, ctime, perm, links, size: if kind == Kind::File { size } else { 0 } }
+    }
 }
 
 /// What the flags of a single write say about appending.
@@ -198,6 +257,12 @@ pub trait Callers {
     /// Whether that system call is seen to be one that starts over at `ESTALE`, and needs its second pass for nothing else.
     async fn has_pass_to_spare(&self, thread: Tid) -> bool;
 
+    /// Whether that system call is a rename, or can't be read.
+    async fn may_be_renaming(&self, thread: Tid) -> bool;
+
+    /// Whether that system call has `RENAME_EXCHANGE`, if it can be read.
+    async fn is_exchanging(&self, thread: Tid) -> Option<bool>;
+
     /// Whether the lookup that it waits for is seen to be about a dentry that the kernel has.
     async fn is_revalidating(&self, thread: Tid) -> bool;
 
@@ -219,6 +284,10 @@ pub trait Callers {
     /// Those of the write that it waits in, which begins at `offset`.
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
 
+    /// All the bytes of that write, if it is seen to append more than the `sent` ones, and is promised to be whole. `has_flag` says
+    /// that its descriptor has `O_APPEND`.
+    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Option<Bytes>;
+
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
     /// It waits until the thread is killed, and fails if the look does.
     async fn lock_from_end(&self, thread: Tid) -> Result<Option<FromEnd>>;
@@ -239,6 +308,12 @@ pub trait Callers {
     /// files. There are none if the call is hidden. It waits until the thread is killed, and fails if the look does.
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>>;
 
+    /// Whether some process can read `ino`, which it may have merely mapped.
+    async fn may_have_descriptor(&self, ino: Ino) -> bool;
+
+    /// Of those into the pages that hold `range`, other than the ones that [`mapped_buffers`](Self::mapped_buffers) will show.
+    async fn direct_read_into(&self, ino: Ino, range: Range<u64>) -> DirectRead;
+
     /// Whether it is seen to sleep in a drop of pages, which unlike a cut changes none.
     fn is_dropping_pages(&self, thread: Tid) -> bool;
 
@@ -251,6 +326,9 @@ pub trait Callers {
     /// Whether it is the daemon's own, in [`Kernel::own_stat`] or [`Kernel::own_setattr`].
     fn is_own(&self, thread: Tid) -> bool;
 
+    /// Whether it is any of the daemon's, as in [`Kernel::own_lookup`]. This takes much longer.
+    fn is_daemons(&self, thread: Tid) -> bool;
+
     /// How long it has run in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
     /// It fails if that can't be told.
     fn run_time(&self, thread: Tid) -> Result<Option<Duration>>;
@@ -262,4 +340,28 @@ pub struct MappedBuffer {
     pub bytes: Range<usize>,
     pub ino: Ino,
     pub offset: u64,
+}
+
+/// What has been seen of direct reads into a file's pages. The greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DirectRead {
+    /// To keep the pages would break that.
+    NoSignButLease,
+    /// There may be one all the same: `/proc` shows nothing of a thread that is awake, for one.
+    NoSign,
+    /// One may have ended a moment ago, or the mount can't see any.
+    Over,
+    /// A process has the means for one that no thread waits for.
+    MayBeSubmitted,
+    /// Its thread waits for some page's lock or write-back.
+    AwaitsPage,
+    /// Its thread is awake, so it may as well be in no such read.
+    Unseen,
+    UnderWay,
+}
+
+impl DirectRead {
+    pub(crate) fn is_sign(self) -> bool {
+        self > DirectRead::NoSign && self != DirectRead::Unseen
+    }
 }

@@ -2,7 +2,7 @@
 
 use deputy_client::Handle;
 use deputy_kernel_cache::{NodeId, Sending};
-use deputy_proto::{Attr, Ino};
+use deputy_proto::{Attr, Birth, Ino};
 
 use crate::errno::Result;
 
@@ -14,6 +14,10 @@ pub struct Cacheable<T> {
 }
 
 impl<T> Cacheable<T> {
+    pub(crate) fn untracked(reply: T) -> Cacheable<T> {
+        Cacheable { reply, receipt: Receipt::default() }
+    }
+
     pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Cacheable<U> {
         Cacheable { reply: change(self.reply), receipt: self.receipt }
     }
@@ -39,6 +43,10 @@ pub struct AttrReply {
     pub ino: Ino,
     pub attr: Attr,
     pub holes: u64,
+    /// Only a getattr is sure to have it.
+    pub birth: Birth,
+    /// Whether it has an endless timeout, or else none.
+    pub is_lasting: bool,
 }
 
 /// `struct fuse_entry_out`
@@ -62,4 +70,6 @@ pub struct OpenReply {
     pub is_direct: bool,
     /// `FOPEN_KEEP_CACHE`
     pub keeps_pages: bool,
+    /// `FOPEN_NOFLUSH`
+    pub skips_flush: bool,
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use deputy_proto::Ino;
 
 use crate::ancestry::Ancestry;
-use crate::summary::{Inbound, mismatch};
-use crate::{Entry, Summary, Violation};
+use crate::quotas::Charges;
+use crate::summary::{Inbound, Outbound, mismatch};
+use crate::{Summary, Violation};
 
 #[derive(Clone, Debug)]
 pub struct Findings {
@@ -22,12 +23,16 @@ pub fn join(summaries: &[Summary]) -> Findings {
     let mut violations: Vec<_> = summaries.iter().flat_map(|of| &of.violations).cloned().collect();
     let outbound = || summaries.iter().flat_map(|of| &of.outbound).filter(|it| is_settled(it.entry.ino));
 
-    let mut names: BTreeMap<Ino, Vec<&Entry>> = BTreeMap::new();
-    outbound().for_each(|it| names.entry(it.entry.ino).or_default().push(&it.entry));
+    let mut names: BTreeMap<Ino, Vec<&Outbound>> = BTreeMap::new();
+    let mut charges = Charges::of_all(summaries.iter().map(|of| &of.charges));
+    outbound().for_each(|it| names.entry(it.entry.ino).or_default().push(it));
     for inbound in summaries.iter().flat_map(|of| &of.inbound).filter(|it| is_settled(it.ino)) {
-        check_names(inbound, &names.remove(&inbound.ino).unwrap_or_default(), &mut violations);
+        let names = names.remove(&inbound.ino).unwrap_or_default();
+        names.iter().for_each(|it| charges.compare(&it.entry, &it.charge, &inbound.charge));
+        check_names(inbound, &names, &mut violations);
     }
-    violations.extend(names.into_values().flatten().cloned().map(Violation::Dangling));
+    violations.extend(charges.violations());
+    violations.extend(names.into_values().flatten().map(|it| Violation::Dangling(it.entry.clone())));
 
     let tops: BTreeMap<Ino, Ino> = outbound().filter_map(|it| Some((it.entry.ino, it.top?))).collect();
     let mut ancestry = Ancestry::new(|dir| tops.get(&dir).copied());
@@ -52,9 +57,9 @@ pub fn join(summaries: &[Summary]) -> Findings {
 }
 
 /// `entries` are the inode's names on other shards.
-fn check_names(inbound: &Inbound, entries: &[&Entry], violations: &mut Vec<Violation>) {
-    let &Inbound { ino, kind, parent, expected, found } = inbound;
-    violations.extend(entries.iter().filter_map(|entry| mismatch(entry, kind, parent)));
+fn check_names(inbound: &Inbound, entries: &[&Outbound], violations: &mut Vec<Violation>) {
+    let &Inbound { ino, kind, parent, expected, found, .. } = inbound;
+    violations.extend(entries.iter().filter_map(|it| mismatch(&it.entry, kind, parent)));
     match found.saturating_add(entries.len() as u32) {
         0 => violations.push(Violation::Orphan(ino)),
         found if found != expected => violations.push(Violation::NameCount { ino, expected, found }),

@@ -6,6 +6,7 @@
 mod ancestry;
 mod inspection;
 mod join;
+mod quotas;
 mod repairs;
 mod summary;
 mod tally;

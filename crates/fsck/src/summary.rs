@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use deputy_namespace::{Dir, Inode, Namespace};
-use deputy_proto::{Ino, Kind, Residence, ShardId};
+use deputy_proto::{Charge, Ino, Kind, Residence, ShardId};
 use deputy_shard::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::Ancestry;
+use crate::quotas::{Charges, recount};
 use crate::tally::Tally;
 use crate::{Entry, Violation};
 
@@ -28,6 +29,7 @@ pub struct Summary {
     pub(crate) forwards: Vec<(Ino, ShardId)>,
     /// Inodes about which other shards' snapshots may rightly disagree with this one.
     pub(crate) unsettled: BTreeSet<Ino>,
+    pub(crate) charges: Charges,
 }
 
 /// An entry whose inode is not on this shard.
@@ -36,6 +38,8 @@ pub(crate) struct Outbound {
     pub(crate) entry: Entry,
     /// For a directory, its highest ancestor on this shard, if the way there is settled.
     pub(crate) top: Option<Ino>,
+    /// The one that its inode should have.
+    pub(crate) charge: Charge,
 }
 
 /// An inode with fewer names on this shard than it should have in all.
@@ -46,6 +50,7 @@ pub(crate) struct Inbound {
     pub(crate) parent: Option<Ino>,
     pub(crate) expected: u32,
     pub(crate) found: u32,
+    pub(crate) charge: Charge,
 }
 
 impl Summary {
@@ -63,6 +68,7 @@ impl Summary {
             relocated: Vec::new(),
             forwards: tree.forwards().collect(),
             unsettled: moved,
+            charges: Charges::of(tree),
         };
         let has_root = tree.get(Ino::ROOT).is_some_and(|root| root.dir().is_some() && root.attr.nlink > 0);
         if tree.shard() == Ino::ROOT.origin() && !has_root {
@@ -77,6 +83,7 @@ impl Summary {
         }
         summary.check_ancestry(tree);
         summary.check_numbers(snapshot);
+        recount(tree).into_iter().for_each(|violation| summary.report(violation));
         summary
     }
 
@@ -87,7 +94,7 @@ impl Summary {
     }
 
     fn check_entries(&mut self, tree: &Namespace, ino: Ino, inode: &Inode, dir: &Dir, names: &mut Tally) {
-        let mut subdirs = 0;
+        let (mut subdirs, charge) = (0, tree.charge_below(ino));
         for entry in Entry::all_in(ino, dir) {
             self.entries += 1;
             subdirs += u32::from(entry.kind == Kind::Dir);
@@ -95,10 +102,11 @@ impl Summary {
                 self.report(Violation::BadName(entry.clone()));
             }
             let Some(child) = tree.get(entry.ino) else {
-                self.outbound.push(Outbound { entry, top: None });
+                self.outbound.push(Outbound { entry, top: None, charge: charge.clone() });
                 continue;
             };
             names.add(entry.ino);
+            self.charges.compare(&entry, &charge, &tree.charge_of(entry.ino));
             if let Some(violation) = mismatch(&entry, child.attr.kind, child.dir().map(|dir| dir.parent)) {
                 self.report(violation);
             }
@@ -123,6 +131,7 @@ impl Summary {
                 parent: inode.dir().map(|dir| dir.parent),
                 expected,
                 found,
+                charge: snapshot.namespace().charge_of(ino),
             });
         }
         if ino.origin() != self.shard {

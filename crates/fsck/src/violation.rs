@@ -3,7 +3,7 @@
 use std::fmt;
 
 use deputy_namespace::Dir;
-use deputy_proto::{Extent, Ino, Kind, Name, ServerId, ShardId, Target};
+use deputy_proto::{Amount, Extent, Ino, Kind, Name, ServerId, ShardId, Target};
 use serde::{Deserialize, Serialize};
 
 /// A name in a directory, and the inode that it points to.
@@ -64,6 +64,13 @@ pub enum Violation {
     BadExtent { ino: Ino, extent: Extent },
     #[error("inode {ino}: {} bytes from {} cannot be read from pack {}: {why}", extent.len, extent.offset, extent.pack)]
     Unreadable { ino: Ino, extent: Extent, why: String },
+    #[error("{entry} and that directory disagree about whether it counts for the quota of directory {top}")]
+    Mischarged { top: Ino, entry: Entry },
+    #[error(
+        "shard {shard} counts {} files and {} bytes for the quota of directory {top}, and has {} and {}",
+        counted.files, counted.bytes, found.files, found.bytes
+    )]
+    Miscounted { top: Ino, shard: ShardId, counted: Amount, found: Amount },
     #[error("the replicas of shard {shard} on servers {one} and {other} differ at the same point in its log")]
     ReplicasDiffer { shard: ShardId, one: ServerId, other: ServerId },
 }

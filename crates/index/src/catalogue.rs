@@ -7,16 +7,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Retired, Stock, Whereabouts, probe};
+use deputy_proto::{Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, Stock, Whereabouts, probe};
 use rustc_hash::FxHashMap;
 
-/// Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
+use crate::config::Config;
+
+/// In all partitions together. Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
 const MAX_CHUNKS: usize = 1 << 22;
-/// While clients are being sent to a pack, it is read through this often.
+/// While clients are being sent to a pack, it is read through this often at most.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Catalogue {
-    grace: Duration,
+    config: Config,
     packs: BTreeMap<PackId, Entry>,
     /// For a hash's prefix, a pack and a place in its list.
     chunks: FxHashMap<u64, (PackId, u32)>,
@@ -48,6 +50,14 @@ struct List {
     asked_bytes: u64,
     scrubbed_at: Instant,
     has_been_used_since: bool,
+    /// What listings showed of it when it was last found sound.
+    verified: Option<PackStamp>,
+    /// What the latest one showed.
+    listed: Option<PackStamp>,
+    /// Questions with a lower number than this may be sent to it.
+    vouched_at: u64,
+    /// Roll calls with a lower number than this may have missed it.
+    written_at: u64,
 }
 
 impl List {
@@ -68,24 +78,32 @@ impl List {
 }
 
 impl Catalogue {
-    pub(crate) fn new(grace: Duration) -> Catalogue {
-        Catalogue { grace, packs: BTreeMap::new(), chunks: FxHashMap::default(), unread: Vec::new() }
+    pub(crate) fn new(config: Config) -> Catalogue {
+        Catalogue { config, packs: BTreeMap::new(), chunks: FxHashMap::default(), unread: Vec::new() }
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.chunks.len() >= MAX_CHUNKS
+        self.chunks.len() >= MAX_CHUNKS / usize::from(self.config.partitions())
     }
 
     pub(crate) fn has(&self, hash: &ChunkHash) -> bool {
         self.chunks.contains_key(&hash.prefix())
     }
 
-    pub(crate) fn find(&mut self, now: Instant, hash: &ChunkHash) -> Option<Whereabouts> {
+    pub(crate) fn pack_of(&self, hash: &ChunkHash) -> Option<PackId> {
+        self.chunks.get(&hash.prefix()).map(|&(pack, _)| pack)
+    }
+
+    /// For the `question` with that number.
+    pub(crate) fn find(&mut self, now: Instant, question: u64, hash: &ChunkHash) -> Option<Whereabouts> {
         let &(pack, at) = self.chunks.get(&hash.prefix())?;
         let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) else {
             return None;
         };
         let chunk = Some(list.chunks[at as usize].0).filter(|chunk| chunk.hash == *hash)?;
+        if list.vouched_at < question {
+            return Some(Whereabouts::Coming);
+        }
         if list.note_asked(at as usize) {
             *useful_at = now;
         }
@@ -112,16 +130,56 @@ impl Catalogue {
         }
     }
 
-    pub(crate) fn take_due_scrubs(&mut self, now: Instant) -> impl Iterator<Item = PackId> {
-        self.packs.iter_mut().filter_map(move |(&pack, entry)| match &mut entry.stage {
+    fn open(&mut self, pack: PackId) -> Option<&mut List> {
+        if let Stage::Open(list) = &mut self.packs.get_mut(&pack)?.stage { Some(list) } else { None }
+    }
+
+    /// The roll call with this `number` has found `pack`. Returns false if it must be verified again.
+    pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) -> bool {
+        let Some(list) = self.open(pack) else { return true };
+        list.listed = Some(stamp);
+        let is_unchanged = list.verified == list.listed || probe::planted(probe::Bug::IgnoreRollCall);
+        if is_unchanged {
+            list.vouched_at = list.vouched_at.max(number);
+        }
+        is_unchanged
+    }
+
+    /// The store has just confirmed `pack`. With a stamp, that is as good as a roll call with this `number`.
+    pub(crate) fn on_written(&mut self, pack: PackId, number: u64) {
+        if let Some(list) = self.open(pack) {
+            list.written_at = number;
+            list.vouched_at = if list.verified.is_some() { number } else { 0 };
+        }
+    }
+
+    /// Whether clients are being sent to `pack`, and it was written before the roll call with this `number` began.
+    pub(crate) fn should_be_in(&mut self, pack: PackId, number: u64) -> bool {
+        self.open(pack).is_some_and(|list| list.written_at < number)
+    }
+
+    /// The stamp that a checkup which begins now would verify, unless that has been.
+    pub(crate) fn unverified_stamp(&mut self, pack: PackId) -> Option<PackStamp> {
+        self.open(pack).filter(|list| list.listed != list.verified)?.listed
+    }
+
+    pub(crate) fn on_verified(&mut self, pack: PackId, stamp: PackStamp) {
+        self.open(pack).into_iter().for_each(|list| list.verified = Some(stamp));
+    }
+
+    /// The pack in use that was read through longest ago, if that is due again, and its size.
+    pub(crate) fn take_due_scrub(&mut self, now: Instant) -> Option<(PackId, u64)> {
+        let due = self.packs.iter_mut().filter_map(|(&pack, entry)| match &mut entry.stage {
             Stage::Open(list)
                 if list.has_been_used_since && now.since(list.scrubbed_at) >= SCRUB_INTERVAL =>
             {
-                (list.scrubbed_at, list.has_been_used_since) = (now, false);
-                Some(pack)
+                Some((pack, list))
             }
             _ => None,
-        })
+        });
+        let (pack, list) = due.min_by_key(|(_, list)| list.scrubbed_at)?;
+        (list.scrubbed_at, list.has_been_used_since) = (now, false);
+        Some((pack, list.bytes))
     }
 
     /// `pack` is being written.
@@ -139,6 +197,10 @@ impl Catalogue {
         }
     }
 
+    pub(crate) fn pack_count(&self) -> usize {
+        self.packs.len()
+    }
+
     pub(crate) fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }
@@ -149,7 +211,13 @@ impl Catalogue {
         Some(pack)
     }
 
-    pub(crate) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
+    pub(crate) fn on_listed(
+        &mut self,
+        now: Instant,
+        pack: PackId,
+        list: Option<Vec<Chunk>>,
+        verified: Option<PackStamp>,
+    ) {
         let Some(entry) = self.packs.get_mut(&pack).filter(|it| matches!(it.stage, Stage::Expected)) else {
             return;
         };
@@ -157,12 +225,22 @@ impl Catalogue {
             entry.stage = Stage::Unread;
             return;
         };
-        for (at, chunk) in (0..).zip(&list) {
+        for (at, chunk) in (0..).zip(&list).filter(|(_, chunk)| self.config.owns(chunk)) {
             self.chunks.entry(chunk.hash.prefix()).or_insert((pack, at));
         }
         let bytes = list.iter().map(|chunk| u64::from(chunk.len)).sum();
         let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
-        let list = List { chunks, bytes, asked_bytes: 0, scrubbed_at: now, has_been_used_since: false };
+        let list = List {
+            chunks,
+            bytes,
+            asked_bytes: 0,
+            scrubbed_at: now,
+            has_been_used_since: false,
+            verified,
+            listed: None,
+            vouched_at: 0,
+            written_at: 0,
+        };
         (entry.stage, entry.useful_at) = (Stage::Open(list), now);
     }
 
@@ -193,8 +271,8 @@ impl Catalogue {
             if is_lost && !retired.contains(pack) {
                 lost.push((pack, entry.list()));
             }
-            if is_lost || retired.contains(pack) || now.since(entry.useful_at) >= self.grace {
-                entry.withdraw(now + self.grace / 3, pack, &mut self.chunks);
+            if is_lost || retired.contains(pack) || now.since(entry.useful_at) >= self.config.grace {
+                entry.withdraw(now + self.config.grace / 3, pack, &mut self.chunks);
             }
             if matches!(entry.stage, Stage::Unread) && entry.has_been_in_store {
                 self.unread.push(pack);

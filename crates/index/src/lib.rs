@@ -1,4 +1,5 @@
-//! The index of hashes: which bytes the cluster has, and where. One shard's leader keeps it, in memory alone.
+//! One [partition](deputy_proto::partition_of) of the index of hashes: which bytes the cluster has, and where. A shard's leader keeps
+//! it, in memory alone. It writes shared packs of its own, and needs no other partition.
 //!
 //! It touches no socket, file, thread or clock. Of the shard it knows only its leader's number, and that it can [retire](Output::Retire) packs.
 //!
@@ -8,39 +9,64 @@
 //!
 //! A new leader first reads the lists of the shared packs. Until then it calls no bytes new, and copies none.
 //!
-//! Damage to a shared pack would spread to every new file with those bytes. So `inspections` has them read before each answer,
-//! and `repairs` has what is damaged mended.
+//! The first batch to ask for a chunk uploads it, and others wait for as long as `uploaders` says.
+//!
+//! Damage to a shared pack would spread to every new file with those bytes. So `roll_calls` has it listed before each answer,
+//! and `repairs` has it read through now and then, and mended if it is damaged.
 
 mod catalogue;
-mod inspections;
+mod config;
 mod messages;
 mod repairs;
+mod roll_calls;
 mod sightings;
+mod uploaders;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Checkup, Chunk, ChunkHash, ConnId, Health, Instant, PackId, Retired, Stock, Whereabouts};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{
+    Checkup, Chunk, ChunkHash, ConnId, Health, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, Stock,
+    Whereabouts,
+};
 
 use self::catalogue::Catalogue;
-use self::inspections::Inspections;
+pub use self::config::Config;
 pub use self::messages::{Event, IndexJob, Output};
 use self::repairs::Repairs;
+use self::roll_calls::{Question, RollCalls};
 use self::sightings::Sightings;
+use self::uploaders::Uploaders;
 
-/// Each holds a pack in the server's memory.
 const MAX_JOBS: usize = 16;
+/// Each holds a pack in the server's memory, and that may have all partitions.
+const MAX_COPIES: usize = 4;
+/// While a copy is under way, the next begins this much later, and takes all offers that fit. That makes for fewer packs.
+const COPY_INTERVAL: Duration = Duration::from_millis(100);
+/// Each pack lengthens roll calls and censuses. So for a crowd, copies begin this far apart for each pack that there is, up to a limit.
+const GATHERING_PER_PACK: Duration = Duration::from_millis(1);
+const MAX_GATHERING: Duration = Duration::from_millis(500);
+const MAX_COPY_BYTES: u64 = 8 << 20;
+const MAX_COPY_SOURCES: usize = 32;
+/// All numbers of a leader's packs have as many digits, so a prefix of a name selects a thousand.
+const FIRST_NUMBER: u64 = 1_000_000_000;
 /// A new leader that has not read all lists by then goes on with what it has. It may be unable to reach the store.
 const MAX_READING: Duration = Duration::from_secs(10);
 
 /// Call [`poll_output`](Index::poll_output) until it returns `None`, after `new` and after each event.
 pub struct Index {
+    config: Config,
     sightings: Sightings,
+    uploaders: Uploaders,
     catalogue: Catalogue,
-    inspections: Inspections,
+    roll_calls: RollCalls,
     repairs: Repairs,
-    /// The shared packs that jobs are under way for, each with the private one that is being copied to it.
-    jobs: Vec<(PackId, Option<PackId>)>,
+    /// What the checkup under way verifies, if it finds its pack sound.
+    verifying: Option<(PackId, PackStamp)>,
+    /// The shared packs that jobs are under way for, each with the private ones that are being copied to it.
+    jobs: Vec<(PackId, Vec<PackId>)>,
+    copied_at: Instant,
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
     reading: Option<Reading>,
@@ -54,16 +80,22 @@ struct Reading {
 }
 
 impl Index {
-    /// For the shard's `leader`th leader. A shared pack may be of little use for `grace` before it is withdrawn.
-    pub fn new(now: Instant, leader: u64, first_number: u64, grace: Duration) -> Index {
+    /// For the shard's `leader`th leader. It numbers its packs from `base` on, which must differ widely between two histories
+    /// that both have such a leader.
+    pub fn new(now: Instant, leader: u64, base: u64, config: Config) -> Index {
+        let first_number = FIRST_NUMBER + base.next_multiple_of(1000);
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
         Index {
-            sightings: Sightings::default(),
-            catalogue: Catalogue::new(grace),
-            inspections: Inspections::new(leader),
+            config,
+            sightings: Sightings::new(config.partitions()),
+            uploaders: Uploaders::new(config.patience),
+            catalogue: Catalogue::new(config),
+            roll_calls: RollCalls::new(leader),
             repairs: Repairs::default(),
+            verifying: None,
             jobs: Vec::new(),
-            next_name: PackId::shared(leader as u32, first_number).signed(),
+            copied_at: now,
+            next_name: PackId::shared_in(config.partition, leader as u32, first_number).signed(),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
         }
@@ -72,12 +104,18 @@ impl Index {
     pub fn handle(&mut self, now: Instant, event: Event<'_>) {
         match event {
             Event::Find { conn, asker, hashes } => self.find(now, (conn, asker), hashes),
-            Event::Offer { pack, chunks } => self.offer(pack, chunks),
+            Event::Offer { pack, chunks } => {
+                self.uploaders.on_offered(now, pack.whole());
+                self.offer(pack, chunks)
+            }
             Event::Suspect(pack) => self.repairs.suspect(pack),
-            Event::Listed { pack, list } => self.on_listed(now, pack, list),
+            Event::StillUploading { batch, bytes } => self.uploaders.on_heard(now, batch, bytes),
+            Event::Listed { pack, list, stamp } => self.on_listed(now, pack, list, stamp),
             Event::SharedPacks(packs) => self.on_shared_packs(now, packs),
             Event::Checked { pack, health } => self.on_checked(now, pack, health),
-            Event::Inspected { number, health } => self.on_inspected(now, number, health),
+            Event::Called { number, stamps } => self.on_called(now, number, stamps),
+            Event::Timed { number } => self.uploaders.on_tested(now, number),
+            Event::Tick => self.uploaders.forget_the_silent(now),
             Event::Stock { stock, retired } => self.take_stock(now, stock, retired),
         }
         self.start_jobs(now);
@@ -89,7 +127,7 @@ impl Index {
 
     /// Whether the job under way for `pack` is to write it.
     pub fn is_writing(&self, pack: PackId) -> bool {
-        self.jobs.iter().any(|&(it, from)| it == pack && from.is_some())
+        self.jobs.iter().any(|(it, from)| *it == pack && !from.is_empty())
     }
 
     /// The server is short of memory.
@@ -113,23 +151,75 @@ impl Index {
     }
 
     fn find(&mut self, now: Instant, (conn, asker): (ConnId, PackId), hashes: &[ChunkHash]) {
+        let question = Question { number: self.roll_calls.next_number(), conn, asker, hashes: hashes.into() };
         if self.is_reading(now) && !hashes.iter().all(|hash| self.catalogue.has(hash)) {
-            let whereabouts = vec![Whereabouts::Unread; hashes.len()];
-            return self.outputs.push_back(Output::Found { conn, asker, whereabouts });
+            return self.put_off(question);
         }
+        let pack_of = |hash| {
+            self.catalogue
+                .pack_of(hash)
+                .or_else(|| self.sightings.may_come(asker, hash).then_some(self.next_name))
+        };
+        let mut packs = Vec::from_iter(hashes.iter().filter_map(pack_of));
+        packs.dedup();
+        if packs.is_empty() {
+            self.answer(now, question);
+        } else if self.roll_calls.is_full() {
+            self.put_off(question);
+        } else {
+            self.roll_calls.hold(question, packs);
+        }
+    }
+
+    fn put_off(&mut self, Question { conn, asker, hashes, .. }: Question) {
+        self.outputs.push_back(Output::Found {
+            conn,
+            asker,
+            whereabouts: vec![Whereabouts::Unread; hashes.len()],
+        });
+    }
+
+    fn answer(&mut self, now: Instant, Question { number, conn, asker, hashes }: Question) {
+        let mut has_claimed = false;
         let find = |hash| {
-            self.catalogue.find(now, hash).unwrap_or_else(|| match self.sightings.ask(now, asker, hash) {
-                Whereabouts::Unknown if self.repairs.need(hash) => Whereabouts::Wanted,
-                answer => answer,
+            self.catalogue.find(now, number, hash).unwrap_or_else(|| {
+                let is_uploading = |batch| self.uploaders.is_worth_waiting_for(now, batch);
+                let (answer, is_claim) = self.sightings.ask(asker, hash, is_uploading);
+                has_claimed |= is_claim;
+                if answer == Whereabouts::Unknown && self.repairs.need(hash) {
+                    Whereabouts::Wanted
+                } else {
+                    answer
+                }
             })
         };
-        let answers = hashes.iter().map(find).collect();
-        let found = hashes.iter().filter_map(|hash| self.catalogue.locate(hash));
-        self.inspections.answer((conn, asker), answers, found, &mut self.outputs);
+        let whereabouts = hashes.iter().map(find).collect();
+        if has_claimed {
+            self.uploaders.on_claimed(now, asker);
+        }
+        self.outputs.push_back(Output::Found { conn, asker, whereabouts });
+    }
+
+    fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
+        let Some((packs, questions)) = self.roll_calls.end(number) else { return };
+        let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
+        for (pack, stamp) in packs.into_iter().zip(stamps) {
+            match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
+                Some(stamp) if self.catalogue.on_present(pack, number, stamp) => {}
+                Some(_) => self.repairs.suspect(pack),
+                None if self.catalogue.should_be_in(pack, number) => {
+                    probe::reached("a roll call missed a shared pack");
+                    self.repairs.suspect(pack);
+                    self.on_damaged(now, pack, self.catalogue.list(pack));
+                }
+                None => {}
+            }
+        }
+        questions.into_iter().for_each(|question| self.answer(now, question));
     }
 
     fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
-        chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
+        chunks.retain(|chunk| self.config.owns(chunk) && !self.catalogue.has(&chunk.hash));
         if pack.is_resident() {
             return self.sightings.disclaim(pack, &chunks);
         }
@@ -141,70 +231,121 @@ impl Index {
     }
 
     fn start_jobs(&mut self, now: Instant) {
-        self.inspections.start(&mut self.outputs);
-        if let Some((pack, known)) = self.repairs.start_checkup() {
-            let list = known.unwrap_or_else(|| self.catalogue.list(pack));
-            let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
-            let spares = spares.filter(|&(other, _)| other != pack).collect();
-            self.outputs.push_back(Output::Check(Checkup { pack, list, spares }));
+        self.outputs.extend(self.roll_calls.start(now).map(Output::RollCall));
+        let number = self.roll_calls.next_number();
+        self.outputs
+            .extend(self.uploaders.start_test(now, number).map(|bytes| Output::TimeStore { number, bytes }));
+        self.start_checkup(now);
+        while self.jobs.len() < MAX_JOBS
+            && let Some(pack) = self.catalogue.next_unread()
+        {
+            self.jobs.push((pack, Vec::new()));
+            self.outputs.push_back(Output::Job(IndexJob::ReadList(pack)));
         }
-        while self.jobs.len() < MAX_JOBS {
-            let job = if let Some(pack) = self.catalogue.next_unread() {
-                self.jobs.push((pack, None));
-                IndexJob::ReadList(pack)
-            } else if !self.is_reading(now)
-                && let Some((from, mut chunks)) = self.sightings.next_wanted()
-            {
-                chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
-                if chunks.is_empty() || self.catalogue.is_full() {
-                    self.sightings.withdraw(from);
-                    continue;
-                }
-                let to = self.next_name;
-                self.next_name.batch = to.batch.next();
-                self.catalogue.expect(now, to);
-                self.jobs.push((to, Some(from)));
-                IndexJob::Copy { from, to, chunks }
-            } else {
-                return;
-            };
-            self.outputs.push_back(Output::Job(job));
+        if !self.is_reading(now) {
+            let is_due = self.has_gathered(now);
+            // A full copy has nothing to wait for. If it did, the interval would limit how much is shared in a second.
+            while self.jobs.len() < MAX_COPIES
+                && (is_due || self.sightings.wanted_count() >= MAX_COPY_SOURCES)
+                && self.start_copy(now)
+            {}
         }
     }
 
+    fn has_gathered(&self, now: Instant) -> bool {
+        let pause = now.since(self.copied_at);
+        let gathering = MAX_GATHERING.min(GATHERING_PER_PACK * self.catalogue.pack_count() as u32);
+        (self.jobs.is_empty() || pause >= COPY_INTERVAL)
+            && (pause >= gathering || !self.roll_calls.is_crowded())
+    }
+
+    fn start_checkup(&mut self, now: Instant) {
+        let Some((pack, known)) = self.repairs.start_checkup(now, || self.catalogue.take_due_scrub(now))
+        else {
+            return;
+        };
+        self.verifying = self.catalogue.unverified_stamp(pack).map(|stamp| (pack, stamp));
+        let looks_abroad = known.iter().flatten().any(|chunk| !self.config.owns(chunk));
+        let list = known.unwrap_or_else(|| self.catalogue.list(pack));
+        let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
+        let spares = spares.filter(|&(other, _)| other != pack).collect();
+        self.outputs.push_back(Output::Check(Checkup { pack, list, spares, looks_abroad }));
+    }
+
+    /// Returns false if there is nothing to copy.
+    fn start_copy(&mut self, now: Instant) -> bool {
+        let size = |chunks: &[Chunk]| chunks.iter().map(|chunk| u64::from(chunk.len)).sum::<u64>();
+        let (mut from, mut count, mut bytes) = (Vec::new(), 0, 0);
+        while from.len() < MAX_COPY_SOURCES
+            && let Some((source, mut chunks)) = self.sightings.next_wanted(|more| {
+                count == 0 || count + more.len() <= MAX_CHUNKS && bytes + size(more) <= MAX_COPY_BYTES
+            })
+        {
+            chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
+            if chunks.is_empty() || self.catalogue.is_full() {
+                self.sightings.withdraw(source);
+            } else {
+                (count, bytes) = (count + chunks.len(), bytes + size(&chunks));
+                from.push((source, chunks));
+            }
+        }
+        if from.is_empty() {
+            return false;
+        }
+        let to = self.next_name;
+        (self.next_name.batch, self.copied_at) = (to.batch.next(), now);
+        self.catalogue.expect(now, to);
+        self.jobs.push((to, from.iter().map(|&(source, _)| source).collect()));
+        self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
+        true
+    }
+
     /// A job has ended, with the shared pack's list or in failure. It may have been an earlier leader's.
-    fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
+    fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
         let Some(at) = self.jobs.iter().position(|&(it, _)| it == pack) else { return };
         let (_, from) = self.jobs.swap_remove(at);
+        let is_written = !from.is_empty() && list.is_some();
         from.into_iter().for_each(|from| self.sightings.withdraw(from));
         self.repairs.on_shared(list.as_deref().unwrap_or_default());
-        self.catalogue.on_listed(now, pack, list);
+        self.catalogue.on_listed(now, pack, list, stamp);
+        if is_written {
+            self.catalogue.on_written(pack, self.roll_calls.next_number());
+            self.outputs.push_back(Output::Verified { pack, stamp });
+        }
     }
 
     fn on_checked(&mut self, now: Instant, pack: PackId, health: Health) {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
-        self.repairs.on_checked(pack, health, |chunk| self.catalogue.has(&chunk.hash));
+        self.repairs.on_checked(pack, &health, |chunk| self.catalogue.has(&chunk.hash));
+        match (health, self.verifying.take_if(|(it, _)| *it == pack)) {
+            (Health::Damaged(list), _) => self.on_damaged(now, pack, list),
+            (Health::Sound, Some((_, stamp))) => {
+                probe::reached("verified a shared pack that had changed");
+                self.catalogue.on_verified(pack, stamp);
+                self.outputs.push_back(Output::Verified { pack, stamp: Some(stamp) });
+            }
+            // Those who wait for it would do so for ever.
+            (Health::Unknown, Some(_)) => self.catalogue.condemn(now, pack),
+            (Health::Sound | Health::Unknown, None) => {}
+        }
     }
 
-    fn on_inspected(&mut self, now: Instant, number: u64, health: Health) {
-        if let (Some(pack), Health::Damaged(_)) =
-            (self.inspections.end(number, &health, &mut self.outputs), health)
-        {
-            self.repairs.note_damaged(pack, self.catalogue.list(pack));
-            self.catalogue.condemn(now, pack);
-        }
+    fn on_damaged(&mut self, now: Instant, pack: PackId, list: Vec<Chunk>) {
+        let is_mixed = list.iter().any(|chunk| !self.config.owns(chunk));
+        self.repairs.note_damaged(now, pack, list, is_mixed);
+        self.catalogue.condemn(now, pack);
     }
 
     fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) {
         for (pack, list) in self.catalogue.take_stock(now, stock, retired) {
-            self.repairs.note_damaged(pack, list);
+            self.on_damaged(now, pack, list);
         }
+        self.repairs.on_round();
         self.note_names();
         // A new leader may have heard of the damage before it heard of the pack.
         self.repairs.damaged().for_each(|pack| self.catalogue.condemn(now, pack));
-        self.repairs.scrub(self.catalogue.take_due_scrubs(now));
         let due = self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared));
         self.outputs.extend(due.map(Output::Retire));
     }

@@ -1,7 +1,7 @@
 //! What the index is told, and what it asks for.
 
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Health, Inspection, PackId, Retired, Stock, Whereabouts,
+    Checkup, Chunk, ChunkHash, ConnId, Health, PackId, PackStamp, Retired, RollCall, Stock, Whereabouts,
 };
 
 #[derive(Debug)]
@@ -10,17 +10,23 @@ pub enum Event<'a> {
     Find { conn: ConnId, asker: PackId, hashes: &'a [ChunkHash] },
     /// A client says that it has stored these `chunks` in `pack`.
     Offer { pack: PackId, chunks: Vec<Chunk> },
+    /// A client says that this batch is still uploading, so many `bytes`.
+    StillUploading { batch: PackId, bytes: u32 },
     /// Somebody could not read this pack.
     Suspect(PackId),
-    /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed.
-    Listed { pack: PackId, list: Option<Vec<Chunk>> },
+    /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed, and the stamp under which it was verified, if any.
+    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp> },
     /// Ends an [`Output::ListSharedPacks`], with those that are not retired.
     SharedPacks(Vec<PackId>),
     /// Ends an [`Output::Check`].
     Checked { pack: PackId, health: Health },
-    /// Ends an [`Output::Inspect`].
-    Inspected { number: u64, health: Health },
-    /// All shared packs that a collector has found in the store. Without this none is ever retired.
+    /// Ends an [`Output::RollCall`], with the stamp of each pack that is there, unless it failed.
+    Called { number: u64, stamps: Option<Vec<Option<PackStamp>>> },
+    /// Ends an [`Output::TimeStore`], whether or not that has worked.
+    Timed { number: u64 },
+    /// Time has passed.
+    Tick,
+    /// All of this partition's packs that a collector has found in the store. Without this none is ever retired.
     Stock { stock: &'a [Stock], retired: &'a Retired },
 }
 
@@ -36,8 +42,17 @@ pub enum Output {
     Job(IndexJob),
     ListSharedPacks,
     Check(Checkup),
-    /// It must be read with no cache.
-    Inspect(Inspection),
+    RollCall(RollCall),
+    /// Write an object of this size, and delete it.
+    TimeStore {
+        number: u64,
+        bytes: u32,
+    },
+    /// Log that the store has confirmed `pack`, and that it was sound with this `stamp`.
+    Verified {
+        pack: PackId,
+        stamp: Option<PackStamp>,
+    },
     /// Log that no batch may point into these any more. It may be dropped: the next stock brings it again.
     Retire(Retired),
 }
@@ -45,11 +60,10 @@ pub enum Output {
 /// Work in the object store that ends with the list of a shared pack's chunks.
 #[derive(Debug)]
 pub enum IndexJob {
-    /// Write the shared pack `to`, with those `chunks` of `from` that really have their hashes.
+    /// Write the shared pack `to`, with those chunks `from` each private pack that really have their hashes.
     Copy {
-        from: PackId,
+        from: Vec<(PackId, Vec<Chunk>)>,
         to: PackId,
-        chunks: Vec<Chunk>,
     },
     ReadList(PackId),
 }

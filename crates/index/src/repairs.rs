@@ -1,24 +1,29 @@
 //! Which shared pack to check next, and what the damaged ones should hold.
 //!
-//! A server checks a pack when anybody has failed to read it, and now and then while clients are being sent to it. A damaged
+//! A server checks a pack when anybody has failed to read it, when a listing shows it changed, and now and then while clients are being sent to it. A damaged
 //! one leaves the catalogue, so the next client with those bytes uploads them. Once they are in another shared pack, the
 //! damaged one is checked again, and mended from that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use deputy_proto::{Chunk, ChunkHash, Health, PackId, probe};
+use deputy_proto::{Chunk, ChunkHash, Health, Instant, PackId, probe};
 
 /// Beyond these, more reports are ignored, and the oldest damaged pack is left as it is.
 const MAX_SUSPECTS: usize = 1024;
 const MAX_DAMAGED: usize = 256;
+/// What scrubbing may read, in each partition. A small pack counts as this much too.
+const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
+/// No word comes when other partitions share the chunks of a damaged pack. So it is checked again, ever less often.
+const MIN_RETRY: Duration = Duration::from_secs(5);
+const MAX_RETRY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Repairs {
     /// One at a time, so that no client can make a server read much.
     under_way: Option<PackId>,
     suspects: BTreeSet<PackId>,
-    /// These come after the suspects.
-    routine: BTreeSet<PackId>,
+    scrub_at: Instant,
     damaged: BTreeMap<PackId, Damaged>,
 }
 
@@ -28,6 +33,9 @@ struct Damaged {
     prefixes: BTreeSet<u64>,
     /// It has been reported again, or its checkup has failed.
     is_due: bool,
+    found_at: Instant,
+    /// Only if it has chunks of other partitions.
+    retry_at: Option<Instant>,
 }
 
 impl Damaged {
@@ -40,30 +48,48 @@ impl Repairs {
     pub(crate) fn suspect(&mut self, pack: PackId) {
         if let Some(damaged) = self.damaged.get_mut(&pack) {
             damaged.is_due = true;
-        } else if pack.is_shared() && self.suspects.len() < MAX_SUSPECTS {
+        } else if pack.is_shared() && self.under_way != Some(pack) && self.suspects.len() < MAX_SUSPECTS {
             self.suspects.insert(pack);
         }
     }
 
-    /// Once in each round of the collector, which also paces the checkups of damaged packs.
-    pub(crate) fn scrub(&mut self, packs: impl Iterator<Item = PackId>) {
+    /// Each round of the collector paces the checkups of damaged packs.
+    pub(crate) fn on_round(&mut self) {
         let due =
             self.damaged.iter_mut().filter_map(|(&pack, it)| std::mem::take(&mut it.is_due).then_some(pack));
-        self.routine.extend(packs.chain(due));
+        self.suspects.extend(due);
     }
 
-    /// The pack to check now, with its list if it is known to be damaged.
-    pub(crate) fn start_checkup(&mut self) -> Option<(PackId, Option<Vec<Chunk>>)> {
+    /// The pack to check now, with its list if it is known to be damaged. `due` gives the next to scrub, and its size.
+    pub(crate) fn start_checkup(
+        &mut self,
+        now: Instant,
+        due: impl FnOnce() -> Option<(PackId, u64)>,
+    ) -> Option<(PackId, Option<Vec<Chunk>>)> {
         if self.under_way.is_some() {
             return None;
         }
-        let pack = self.suspects.pop_first().or_else(|| self.routine.pop_first())?;
+        let pack = self.suspects.pop_first().or_else(|| self.next_routine(now, due))?;
         self.under_way = Some(pack);
         Some((pack, self.damaged.get(&pack).map(|it| it.list.clone())))
     }
 
+    fn next_routine(&mut self, now: Instant, due: impl FnOnce() -> Option<(PackId, u64)>) -> Option<PackId> {
+        if now < self.scrub_at {
+            return None;
+        }
+        let retry = self.damaged.iter_mut().find(|(_, it)| it.retry_at.is_some_and(|at| at <= now));
+        let retry = retry.map(|(&pack, it)| {
+            it.retry_at = Some(now + (now.since(it.found_at) / 2).clamp(MIN_RETRY, MAX_RETRY));
+            (pack, it.list.iter().map(|chunk| u64::from(chunk.len)).sum())
+        });
+        let (pack, bytes) = retry.or_else(due).unzip();
+        self.scrub_at = now + Duration::from_secs(bytes.unwrap_or(1).div_ceil(SCRUBBED_BYTES_PER_SECOND));
+        pack
+    }
+
     /// The checkup may have been an earlier leader's.
-    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health, has_spare: impl Fn(&Chunk) -> bool) {
+    pub(crate) fn on_checked(&mut self, pack: PackId, health: &Health, has_spare: impl Fn(&Chunk) -> bool) {
         self.under_way.take_if(|it| *it == pack);
         match health {
             Health::Sound if self.damaged.remove(&pack).is_some() => probe::reached("mended a shared pack"),
@@ -72,17 +98,24 @@ impl Repairs {
                 if !self.damaged.contains_key(&pack) && list.iter().any(has_spare) {
                     self.suspects.insert(pack);
                 }
-                self.note_damaged(pack, list);
             }
             Health::Unknown if self.damaged.contains_key(&pack) => self.suspect(pack),
             Health::Sound | Health::Unknown => {}
         }
     }
 
-    pub(crate) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
+    /// It `is_mixed` if its list has chunks of other partitions.
+    pub(crate) fn note_damaged(&mut self, now: Instant, pack: PackId, list: Vec<Chunk>, is_mixed: bool) {
         if !list.is_empty() {
             let prefixes = list.iter().map(|chunk| chunk.hash.prefix()).collect();
-            self.damaged.insert(pack, Damaged { list, prefixes, is_due: false });
+            let retry_at = is_mixed.then_some(now + MIN_RETRY);
+            self.damaged.entry(pack).or_insert(Damaged {
+                list,
+                prefixes,
+                is_due: false,
+                found_at: now,
+                retry_at,
+            });
         }
         if self.damaged.len() > MAX_DAMAGED
             && let Some((oldest, _)) = self.damaged.pop_first()

@@ -3,19 +3,18 @@
 //! Most bytes are never seen again, so the older half of all this is forgotten whenever the newer half is full.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Whereabouts};
+use deputy_proto::{Chunk, ChunkHash, PackId, Whereabouts};
 
-/// A generation takes about 100 bytes for each.
+/// In all partitions together. A generation takes about 100 bytes for each.
 const CHUNKS_PER_GENERATION: usize = 1 << 19;
-/// More than these are not kept by a server that is full.
-const FEW_CHUNKS: usize = 1 << 15;
-/// For how long others are told to wait for a client that was told to upload.
-const CLAIM_LIFETIME: Duration = Duration::from_secs(3);
+/// A server that is full keeps no more than this share of a generation.
+const FEW: usize = 16;
+/// After so many claims or offers have come to nothing, nobody waits for the chunk. They might all have to upload it in turn.
+const MAX_LETDOWNS: u8 = 3;
 
-#[derive(Default)]
 pub(crate) struct Sightings {
+    generation_chunks: usize,
     newer: Generation,
     older: Generation,
 }
@@ -41,12 +40,17 @@ impl Generation {
 struct Sighting {
     /// The whole pack of the batch that claimed the chunk, or the pack that was offered with it.
     pack: PackId,
-    claimed_until: Instant,
+    is_claim: bool,
     /// Whether another batch has had the same chunk.
     is_repeated: bool,
+    letdowns: u8,
 }
 
 impl Sighting {
+    fn is_promising(self) -> bool {
+        self.letdowns < MAX_LETDOWNS
+    }
+
     /// For the batch that has claimed the chunk.
     fn answer(self) -> Whereabouts {
         if self.is_repeated { Whereabouts::Wanted } else { Whereabouts::Unknown }
@@ -60,20 +64,40 @@ struct Offer {
 }
 
 impl Sightings {
-    pub(crate) fn ask(&mut self, now: Instant, asker: PackId, hash: &ChunkHash) -> Whereabouts {
-        let mut claim = Sighting { pack: asker, claimed_until: now + CLAIM_LIFETIME, is_repeated: false };
+    pub(crate) fn new(partitions: u16) -> Sightings {
+        let (newer, older) = Default::default();
+        Sightings { generation_chunks: CHUNKS_PER_GENERATION / usize::from(partitions), newer, older }
+    }
+
+    /// Whether the chunk may be coming from any batch but `asker`. If it is on offer, it is wanted from now on.
+    pub(crate) fn may_come(&mut self, asker: PackId, hash: &ChunkHash) -> bool {
+        self.latest(hash).is_some_and(|it| it.pack.whole() != asker && (it.is_claim || self.want(it.pack)))
+    }
+
+    /// Also returns whether `asker` has newly claimed the chunk. `is_uploading` says whether another batch's claim stands.
+    pub(crate) fn ask(
+        &mut self,
+        asker: PackId,
+        hash: &ChunkHash,
+        mut is_uploading: impl FnMut(PackId) -> bool,
+    ) -> (Whereabouts, bool) {
+        let mut claim = Sighting { pack: asker, is_claim: true, is_repeated: false, letdowns: 0 };
         match self.latest(hash) {
             None => {}
-            Some(own) if own.pack.whole() == asker && !own.pack.is_resident() => return own.answer(),
-            Some(other) if self.want(other.pack) => return Whereabouts::Coming,
-            Some(other) if now < other.claimed_until => {
-                self.note(hash, Sighting { is_repeated: true, ..other });
-                return Whereabouts::Coming;
+            Some(own) if own.pack.whole() == asker && !own.pack.is_resident() => {
+                return (own.answer(), false);
             }
-            Some(_) => claim.is_repeated = true,
+            Some(other) if self.want(other.pack) && other.is_promising() => {
+                return (Whereabouts::Coming, false);
+            }
+            Some(other) if other.is_claim && other.is_promising() && is_uploading(other.pack) => {
+                self.note(hash, Sighting { is_repeated: true, ..other });
+                return (Whereabouts::Coming, false);
+            }
+            Some(other) => (claim.is_repeated, claim.letdowns) = (true, other.letdowns.saturating_add(1)),
         }
         self.note(hash, claim);
-        claim.answer()
+        (claim.answer(), true)
     }
 
     /// The chunks are in a resident pack, which can't be copied. So they are not coming, and whoever has them next uploads them.
@@ -82,10 +106,7 @@ impl Sightings {
             if self.latest(&chunk.hash).is_none_or(|it| {
                 (it.pack.shard, it.pack.session) == (pack.shard, pack.session) && !self.is_on_offer(it.pack)
             }) {
-                self.note(
-                    &chunk.hash,
-                    Sighting { pack, claimed_until: Instant::default(), is_repeated: false },
-                );
+                self.note(&chunk.hash, Sighting { pack, is_claim: false, is_repeated: false, letdowns: 0 });
             }
         }
     }
@@ -97,13 +118,15 @@ impl Sightings {
         }
         let mut is_repeated = false;
         chunks.retain(|chunk| {
-            match self.latest(&chunk.hash) {
+            let latest = self.latest(&chunk.hash);
+            let mut letdowns = latest.map_or(0, |it| it.letdowns);
+            match latest {
                 None => {}
                 Some(own) if own.pack.whole() == pack.whole() => is_repeated |= own.is_repeated,
                 Some(other) if self.want(other.pack) => return false,
-                Some(_) => is_repeated = true,
+                Some(_) => (is_repeated, letdowns) = (true, letdowns.saturating_add(1)),
             }
-            self.note(&chunk.hash, Sighting { pack, claimed_until: Instant::default(), is_repeated: false });
+            self.note(&chunk.hash, Sighting { pack, is_claim: false, is_repeated: false, letdowns });
             true
         });
         if !chunks.is_empty() {
@@ -115,12 +138,16 @@ impl Sightings {
         }
     }
 
-    /// It stays on offer, so that its chunks are still coming, until it is withdrawn.
-    pub(crate) fn next_wanted(&mut self) -> Option<(PackId, Vec<Chunk>)> {
-        [&mut self.older, &mut self.newer].into_iter().find_map(|generation| {
-            let pack = generation.wanted.pop_front()?;
-            Some((pack, std::mem::take(&mut generation.offers.get_mut(&pack)?.chunks)))
+    /// The next offer to copy, if it `fits`. It stays on offer, so that its chunks are still coming, until it is withdrawn.
+    pub(crate) fn next_wanted(&mut self, fits: impl Fn(&[Chunk]) -> bool) -> Option<(PackId, Vec<Chunk>)> {
+        [&mut self.older, &mut self.newer].into_iter().find_map(|Generation { wanted, offers, .. }| {
+            let pack = wanted.pop_front_if(|pack| offers.get(pack).is_none_or(|it| fits(&it.chunks)))?;
+            Some((pack, std::mem::take(&mut offers.get_mut(&pack)?.chunks)))
         })
+    }
+
+    pub(crate) fn wanted_count(&self) -> usize {
+        self.newer.wanted.len() + self.older.wanted.len()
     }
 
     pub(crate) fn withdraw(&mut self, pack: PackId) {
@@ -141,8 +168,8 @@ impl Sightings {
 
     /// Only new sightings push out old ones, and none come while writes fail for want of memory.
     pub(crate) fn forget_if_many(&mut self) {
-        if self.newer.chunks() + self.older.chunks() > FEW_CHUNKS {
-            *self = Sightings::default();
+        if self.newer.chunks() + self.older.chunks() > self.generation_chunks / FEW {
+            (self.newer, self.older) = Default::default();
         }
     }
 
@@ -155,7 +182,7 @@ impl Sightings {
     }
 
     fn note(&mut self, hash: &ChunkHash, sighting: Sighting) {
-        if self.newer.chunks() >= CHUNKS_PER_GENERATION {
+        if self.newer.chunks() >= self.generation_chunks {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.latest.insert(hash.prefix(), sighting);
@@ -168,10 +195,10 @@ mod tests {
 
     #[test]
     fn a_full_server_forgets_them_only_if_they_take_much_memory() {
-        let (mut sightings, hash) = (Sightings::default(), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
-        for (count, is_kept) in [(100, true), (2 * FEW_CHUNKS, false)] {
+        let (mut sightings, hash) = (Sightings::new(1), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
+        for (count, is_kept) in [(100, true), (2 * CHUNKS_PER_GENERATION / FEW, false)] {
             for n in 0..count {
-                sightings.ask(Instant::default(), PackId::shared(1, 0), &hash(n));
+                sightings.ask(PackId::shared(1, 0), &hash(n), |_| true);
             }
             sightings.forget_if_many();
             assert_eq!(sightings.latest(&hash(0)).is_some(), is_kept);

@@ -13,6 +13,8 @@
 //! The rename has the directory's lock until then. So each lookup of the old name that was read before its answer is a
 //! revalidation, and is given the same node. That is no stale answer, since its caller came in before another mount could use the name.
 //!
+//! An exchange leaves no name free to show whether it has been made. So it shuts both parents from its start.
+//!
 //! Steps 2 and 3 go by how threads look in `/proc`, which can mislead. So a later lookup that finds the name absent is given that
 //! node too, if its thread's stack shows a revalidation. Before 6.14 that may come with the old parent and the new name.
 
@@ -20,7 +22,6 @@ use std::collections::BTreeMap;
 
 use deputy_client::CallId;
 use deputy_proto::{Ino, Instant};
-use rustc_hash::FxHashMap;
 
 use crate::nodes::{Nodes, Occupants};
 use crate::recipients::{Recipient, Recipients};
@@ -30,12 +31,18 @@ use crate::request::{Dentry, NodeId, SILENCE};
 pub(crate) struct Departures {
     /// Whether the kernel needs any of this.
     pub(crate) are_needed: bool,
-    /// By old parent, the latest.
-    latest: FxHashMap<NodeId, Departure>,
+    /// Those that are not known to be filed. Each has its old parent locked, so only the halves of an exchange share one.
+    latest: Vec<Departure>,
     /// By old name and the time of the answer, for lookups that are slow to end.
     answered: BTreeMap<(Dentry, Instant), (NodeId, Ino)>,
+<<<<<<< main
     /// By each name that a late revalidation may come with, the latest, and when it was answered.
     left: BTreeMap<Dentry, ((NodeId, Ino), Instant)>,
+||||||| base
+=======
+    /// By each name that a late revalidation may come with, the latest.
+    left: BTreeMap<Dentry, (NodeId, Ino, Instant)>,
+>>>>>>> shelf
 }
 
 #[derive(Clone)]
@@ -50,6 +57,7 @@ struct Departure {
 #[derive(Clone, Copy)]
 enum Stage {
     Asked(CallId),
+    Exchanging,
     Shut,
     Answered,
 }
@@ -75,34 +83,74 @@ pub enum OldName {
         node: NodeId,
         ino: Ino,
     },
+    /// It is one name of an exchange whose outcome is not known yet.
+    Exchanging,
     /// It revalidates the dentry of this directory.
     Of(NodeId, Ino),
 }
 
 impl Departures {
-    pub(crate) fn begin(&mut self, nodes: &Nodes, rename: CallId, source: &Occupants, from: &Dentry) {
+    /// Without a `rename`, it is half of an exchange.
+    pub(crate) fn begin(&mut self, nodes: &Nodes, rename: Option<CallId>, source: &Occupants, from: &Dentry) {
         let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
+<<<<<<< main
             let elsewhere = nodes.possible_places(node).filter(|&at| at != from).cloned().collect();
             let departure =
                 Departure { from: from.clone(), dir: (node, ino), elsewhere, stage: Stage::Asked(rename) };
             self.latest.insert(from.parent, departure);
+||||||| base
+            let departure = Departure { from: from.clone(), dir: (node, ino), stage: Stage::Asked(rename) };
+            self.latest.insert(from.parent, departure);
+=======
+            let departure = Departure {
+                from: from.clone(),
+                dir: (node, ino),
+                stage: rename.map_or(Stage::Exchanging, Stage::Asked),
+            };
+            self.latest.push(departure);
+>>>>>>> shelf
         }
     }
 
+    /// A rename has the lock of `dir`, so the earlier ones there have been filed.
+    pub(crate) fn lock(&mut self, dir: NodeId) {
+        self.latest.retain(|it| it.from.parent != dir);
+    }
+
     pub(crate) fn fail(&mut self, from: &Dentry) {
-        self.latest.remove(&from.parent);
+        self.latest.retain(|it| it.from != *from);
     }
 
     /// The rename is about to be answered.
+<<<<<<< main
     pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
         self.refill(to);
         if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
+||||||| base
+    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry) {
+        if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
+=======
+    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
+        self.refill(to);
+        if let Some(departure @ Departure { stage: Stage::Shut, .. }) =
+            self.latest.iter_mut().find(|it| it.from == *from)
+        {
+>>>>>>> shelf
             departure.stage = Stage::Answered;
             self.answered.insert((from.clone(), now), departure.dir);
+<<<<<<< main
             let names = [from.clone(), Dentry { parent: from.parent, name: to.name.clone() }];
             let names = names.into_iter().filter(|it| it != to && !departure.elsewhere.contains(it));
             self.left.extend(names.map(|it| (it, (departure.dir, now))));
+||||||| base
+=======
+            let (node, ino) = departure.dir;
+            let torn = Dentry { parent: from.parent, name: to.name.clone() };
+            self.left.extend(
+                [from.clone(), torn].into_iter().filter(|it| it != to).map(|it| (it, (node, ino, now))),
+            );
+>>>>>>> shelf
         }
     }
 
@@ -113,17 +161,20 @@ impl Departures {
 
     /// The kernel has moved the dentry at `from`.
     pub(crate) fn filed(&mut self, from: &Dentry) {
-        let is_over = |it: &Departure| it.from == *from && matches!(it.stage, Stage::Answered);
-        if self.latest.get(&from.parent).is_some_and(is_over) {
-            self.latest.remove(&from.parent);
-        }
+        self.latest.retain(|it| it.from != *from || !matches!(it.stage, Stage::Answered));
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.answered.retain(|&(_, answered), _| now.since(answered) < SILENCE);
+<<<<<<< main
         self.left.retain(|_, &mut (_, answered)| now.since(answered) < SILENCE);
+||||||| base
+=======
+        self.left.retain(|_, &mut (.., answered)| now.since(answered) < SILENCE);
+>>>>>>> shelf
     }
 
+<<<<<<< main
     pub(crate) fn shut(
         &mut self,
         recipients: &Recipients,
@@ -138,15 +189,40 @@ impl Departures {
         }
         departure.stage = Stage::Shut;
         Some(recipients.searching(from.parent))
+||||||| base
+    pub(crate) fn shut(&mut self, recipients: &Recipients, from: &Dentry) -> Option<Vec<Recipient>> {
+        let departure = self.latest.get_mut(&from.parent)?;
+        matches!(departure.stage, Stage::Asked(_)).then(|| {
+            departure.stage = Stage::Shut;
+            recipients.searching(from.parent)
+        })
+=======
+    pub(crate) fn shut(
+        &mut self,
+        recipients: &Recipients,
+        from: &Dentry,
+        moved: Ino,
+    ) -> Option<Vec<Recipient>> {
+        let departure = self.latest.iter_mut().find(|it| it.from == *from)?;
+        // Another mount had put something else under that name, so the dentry is stale and must go.
+        if departure.dir.1 != moved {
+            self.fail(from);
+            return None;
+        }
+        matches!(departure.stage, Stage::Asked(_) | Stage::Exchanging).then(|| {
+            departure.stage = Stage::Shut;
+            recipients.searching(from.parent)
+        })
+>>>>>>> shelf
     }
 
     pub(crate) fn admission(&self, recipients: &Recipients, dir: NodeId) -> Admission {
-        let Some(Departure { from, stage, .. }) = self.latest.get(&dir) else {
+        let Some(Departure { from, stage, .. }) = self.latest.iter().find(|it| it.from.parent == dir) else {
             return Admission::Open;
         };
         match *stage {
             Stage::Asked(rename) => Admission::Unknown { rename, from: from.clone() },
-            Stage::Shut => Admission::Shut(Vec::new()),
+            Stage::Exchanging | Stage::Shut => Admission::Shut(Vec::new()),
             Stage::Answered => {
                 let renamers = recipients.renaming(from);
                 if renamers.is_empty() { Admission::Open } else { Admission::Shut(renamers) }
@@ -155,7 +231,14 @@ impl Departures {
     }
 
     pub(crate) fn lately_left(&self, dentry: &Dentry) -> Option<(NodeId, Ino)> {
+<<<<<<< main
         self.left.get(dentry).map(|&(dir, _)| dir)
+||||||| base
+        let all = self.answered.range((dentry.clone(), Instant::default())..);
+        all.take_while(|((from, _), _)| from == dentry).last().map(|(_, &dir)| dir)
+=======
+        self.left.get(dentry).map(|&(node, ino, _)| (node, ino))
+>>>>>>> shelf
     }
 
     pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {
@@ -164,11 +247,12 @@ impl Departures {
         if let Some((_, &(node, ino))) = later.find(|&(&(_, answered), _)| read < answered) {
             return OldName::Of(node, ino);
         }
-        match latest.get(&dentry.parent).filter(|departure| departure.from == *dentry) {
+        match latest.iter().find(|departure| departure.from == *dentry) {
             Some(&Departure { stage: Stage::Asked(rename), dir: (node, ino), .. }) => {
                 OldName::Unknown { rename, node, ino }
             }
             Some(&Departure { stage: Stage::Shut, dir: (node, ino), .. }) => OldName::Of(node, ino),
+            Some(Departure { stage: Stage::Exchanging, .. }) => OldName::Exchanging,
             _ => OldName::No,
         }
     }

@@ -9,7 +9,7 @@
 //! But attributes have no timeout, so a thread that got through asks about that node next.
 //!
 //! After an `rmdir`, or a rename onto a directory, the kernel marks the node that it looked up as removed, and never again
-//! finds anything in it. So the call must not succeed if another mount has since moved that directory away. A rename
+//! finds anything in it. So the call must not succeed if another mount has since moved that directory away. It
 //! is then made to start over, and is given a *decoy* for its target: a new node, which nobody else is told of.
 //! A `rename` must keep its second pass for that, so it gets no try at a move. Under its own locks, most would fail anyway.
 //! Nor does any other call that makes a name: an `open` needs its second pass if it loses the race for that name, and the others
@@ -107,7 +107,8 @@ impl Moves {
                 .location(id)
                 .is_some_and(|location| location.dentries().all(|at| at.parent == dentry.parent))
         };
-        let here = nodes.of(ino).filter(is_here).find(|&id| nodes.is_usable(id));
+        let newest = nodes.newest_at(dentry).filter(|&id| nodes.ino(id) == ino);
+        let here = newest.into_iter().chain(nodes.of(ino)).filter(is_here).find(|&id| nodes.is_usable(id));
         if let Some(node) = here {
             // It keeps its old name for as long as the reply is not filed, and a rename that has found it there moves it.
             let old = nodes.location(node).and_then(|it| it.dentries().find(|&at| at != dentry).cloned());

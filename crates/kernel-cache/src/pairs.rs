@@ -3,7 +3,7 @@
 //! If both find one inode, it reports success and does nothing. If only one finds a directory, it refuses. Its locks keep
 //! this mount's changes from coming between the two, but not another's, which may have made that very rename. So such a target
 //! is shown only if the source is seen to have stood still. Otherwise it is *hidden*: told that the new name is free, the
-//! kernel sends the rename, and the client core decides it at one moment.
+//! kernel sends the rename, and the client core decides it at one moment. An exchange needs a target, and is given a stand-in.
 //!
 //! A lookup does not say what it is for. But attributes have no timeout, so the kernel asks for a directory's before it
 //! follows a path through it. Only a rename looks up two names with no getattr between them.
@@ -18,7 +18,8 @@ use crate::request::{Dentry, NodeId, Request, SILENCE, Tid};
 #[derive(Clone, Debug)]
 pub struct Source {
     pub dentry: Dentry,
-    stat: Stat,
+    pub(crate) node: NodeId,
+    pub stat: Stat,
 }
 
 impl Source {
@@ -43,7 +44,9 @@ pub(crate) struct Pairs {
     /// What each thread has found first since its last getattr, and when.
     firsts: FxHashMap<Tid, (Source, Instant)>,
     /// The source of each thread whose latest lookup was a rename's second, and the directory that that lookup was in.
-    sources: FxHashMap<Tid, (Stat, NodeId, Instant)>,
+    sources: FxHashMap<Tid, (Source, NodeId, Instant)>,
+    /// The threads whose renames are to be refused at their second lookups, if the first has found that node.
+    barred: FxHashMap<Tid, (NodeId, Instant)>,
 }
 
 impl Pairs {
@@ -52,24 +55,33 @@ impl Pairs {
         self.firsts.get(&thread).map(|(source, _)| source).filter(|source| source.dentry != *dentry)
     }
 
-    pub(crate) fn looked_up(&mut self, request: Request, dentry: &Dentry, found: Option<&Stat>) {
+    pub(crate) fn looked_up(&mut self, request: Request, dentry: &Dentry, found: Option<(NodeId, &Stat)>) {
         if !request.thread.is_visible() {
             return;
         }
-        if let Some(&Source { stat, .. }) = self.source(request.thread, dentry) {
-            self.sources.insert(request.thread, (stat, dentry.parent, request.began));
+        if let Some(source) = self.source(request.thread, dentry).cloned() {
+            self.sources.insert(request.thread, (source, dentry.parent, request.began));
             return;
         }
         self.sources.remove(&request.thread);
-        match found.map(|&stat| Source { dentry: dentry.clone(), stat }) {
+        match found.map(|(node, &stat)| Source { dentry: dentry.clone(), node, stat }) {
             Some(source) => self.firsts.insert(request.thread, (source, request.began)),
             None => self.firsts.remove(&request.thread),
         };
     }
 
     /// The source and its new parent, if the thread has looked up both names of a rename.
-    pub(crate) fn both(&self, thread: Tid) -> Option<(Stat, NodeId)> {
-        self.sources.get(&thread).map(|&(source, parent, _)| (source, parent))
+    pub(crate) fn both(&self, thread: Tid) -> Option<(&Source, NodeId)> {
+        self.sources.get(&thread).map(|(source, parent, _)| (source, *parent))
+    }
+
+    pub(crate) fn bar(&mut self, now: Instant, thread: Tid, source: NodeId) {
+        self.barred.insert(thread, (source, now));
+    }
+
+    pub(crate) fn is_barred(&self, thread: Tid, dentry: &Dentry) -> bool {
+        let is_source = |node| self.source(thread, dentry).is_some_and(|source| source.node == node);
+        self.barred.get(&thread).is_some_and(|&(node, _)| is_source(node))
     }
 
     pub(crate) fn arrived(&mut self, thread: Tid) {
@@ -78,10 +90,12 @@ impl Pairs {
 
     pub(crate) fn asked_for_attributes(&mut self, thread: Tid) {
         self.firsts.remove(&thread);
+        self.barred.remove(&thread);
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.firsts.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
+        self.barred.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
         self.sources.retain(|_, (.., asked)| now.since(*asked) < SILENCE);
     }
 }

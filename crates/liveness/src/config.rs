@@ -40,6 +40,11 @@ impl Config {
         self.recall_timeout * 9 / 50
     }
 
+    /// One that has not done so for this long has missed its turn.
+    pub(crate) fn overdue_after(&self) -> Duration {
+        self.recall_timeout * 6 / 25
+    }
+
     /// A client that is being served speaks well within this time, to renew its lease.
     pub(crate) fn longest_renewal_gap(&self) -> Duration {
         self.recall_timeout * 3 / 10

@@ -1,10 +1,10 @@
 //! Gives holders more time, or has them evicted, on what the `watchdog` and `holdups` make of the evidence.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deputy_proto::{
-    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Progress, RecallTimer, Reply, SessionId,
-    ShardId,
+    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Progress, RecallTimer, Reply, SessionId, probe,
 };
 
 use crate::Liveness;
@@ -70,7 +70,7 @@ impl Liveness {
     /// Ends an [`Output::TestStore`].
     pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
         for (session, older_than) in self.holdups.on_store_tested(now, test, has_passed) {
-            self.outputs.push_back(Output::Tell { session, reply: Reply::Overtaken { older_than } });
+            self.outputs.push_back(Output::Say { session, reply: Reply::Overtaken { older_than } });
         }
     }
 
@@ -87,7 +87,11 @@ impl Liveness {
             let span = if is_far_holder { patience * 3 / 2 } else { patience };
             self.timers.set(Timer::Regrouping(session), self.clock.now() + span);
         }
+        if let Some(session) = shard.session_on(conn).filter(|&it| self.roll.is_quiet(it)) {
+            self.expect(session);
+        }
         self.audience.on_disconnect(conn);
+        self.earshot.on_disconnect(conn);
     }
 
     /// A recall or its answer may be held up on the way. That does not help a holder that has long been silent or late.
@@ -120,6 +124,31 @@ impl Liveness {
         }
     }
 
+    /// This server is too slow to lead, so a holder's silence may be its own fault. It leaves verdicts to its successor, if that comes soon.
+    pub fn on_relieved(&mut self) {
+        self.timers.start(Timer::Relieved, self.clock.now());
+    }
+
+    /// Most of the shard's servers were down until the lease clock was `at` this time.
+    pub fn on_cold_start(&mut self, at: Instant) {
+        self.timers.start(Timer::ColdStart, at);
+    }
+
+    /// After a cold start, every client greets every shard at once. If they are a crowd, that is a *storm*: recalls and answers
+    /// are held up where no queue here shows it, even those of clients that are back. So no holder uses up its patience.
+    /// That is logged, since the lead is likely to move on.
+    pub(crate) fn extend_through_storm(&mut self, shard: &impl ShardView) {
+        let now = self.clock.now();
+        if self.audience.has_crowd() && self.timers.is_running(Timer::ColdStart, now) {
+            self.timers.start(Timer::Storm, now);
+        }
+        if self.timers.is_running(Timer::Storm, now) && !self.timers.is_running(Timer::StormPause, now) {
+            self.timers.start(Timer::StormPause, now);
+            let timer = RecallTimer::starting(now, self.config.patience());
+            self.outputs.extend(shard.holders().map(|session| Output::Extend { session, timer }));
+        }
+    }
+
     /// Whether the holder of a wanted lock should be asked to show that it is alive. Says yes only every so often for one session.
     pub fn may_inquire_after(&mut self, session: SessionId) -> bool {
         let (now, pause) = (self.clock.now(), Timer::InquiryPause(session));
@@ -137,7 +166,10 @@ impl Liveness {
 
     /// The same, but not on an operator's word.
     pub fn evict_for(&mut self, session: SessionId, reason: EvictionReason) -> bool {
-        self.leases.get_mut(&session).map(|lease| lease.doom(reason)).is_some()
+        let Some(lease) = self.leases.get_mut(&session) else { return false };
+        lease.doom(reason);
+        self.doomed.insert(session);
+        true
     }
 
     /// Ends an [`Output::Forfeit`].
@@ -150,9 +182,13 @@ impl Liveness {
     pub fn on_gave_up(&mut self, session: SessionId, mount: MountKey) {
         let (now, patience) = (self.clock.now(), self.config.patience());
         if self.leases.get(&session).is_some_and(|lease| now.since(lease.renewed_at()) >= patience) {
-            let others = (0..self.config.shards).map(ShardId).filter(|&to| to != self.config.shard);
-            self.outputs.extend(others.map(|to| Output::Note { to, note: Note::GaveUp { mount } }));
+            self.tell_shards(&Note::GaveUp { mount });
         }
+    }
+
+    pub(crate) fn on_given_up_elsewhere(&mut self, mount: MountKey) {
+        self.on_silent_elsewhere(Some(mount));
+        self.timers.start(Timer::GivenUp(mount), self.clock.now());
     }
 
     /// Whether the session has let a patience pass already, here or on another shard.
@@ -173,8 +209,23 @@ impl Liveness {
         }
     }
 
-    /// Has those of `sessions` evicted whose time is up. Each tick does so for all.
+    /// Has an overdue session judged when its silence alone may be too long, and every so often after that.
+    pub(crate) fn await_abandonment(&mut self, session: SessionId) {
+        let (timer, Some(lease)) = (Timer::Abandoned(session), self.leases.get(&session)) else { return };
+        let soonest = lease.heard_at() + self.config.reconnect_window.min(watchdog::SHORT_WINDOW);
+        let now = self.clock.now();
+        self.timers.set(timer, if soonest > now { soonest } else { now + self.timers.span(timer) });
+    }
+
+    /// Has those of `sessions` evicted whose time is up. Each tick does so for all that have a recall.
     pub fn judge(&mut self, sessions: impl IntoIterator<Item = SessionId>, shard: &impl ShardView) {
+        let sessions = BTreeSet::from_iter(sessions);
+        for &session in &sessions {
+            if self.roll.is_quiet(session) && shard.recall_timer(session).is_some() {
+                probe::reached("recalled from a quiet session");
+                self.expect(session);
+            }
+        }
         let watchdog = Watchdog {
             config: &self.config,
             now: self.clock.now(),
@@ -192,7 +243,7 @@ impl Liveness {
                 None => {}
             }
         }
-        if needs_witness && self.hears_clients() {
+        if needs_witness && !self.earshot.is_lull(self.clock.now()) {
             self.outputs.push_back(Output::Hail);
         }
     }

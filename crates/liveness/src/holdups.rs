@@ -50,6 +50,10 @@ impl Holdups {
         }
     }
 
+    pub(crate) fn set_shards(&mut self, shards: u16) {
+        self.peers.shards = shards;
+    }
+
     /// Weighs the report of a holder whose oldest recall has this `timer`. It may have another shard pinged.
     pub(crate) fn weigh(
         &mut self,

@@ -127,6 +127,11 @@ impl Lease {
         }
     }
 
+    /// It has been quiet, so its silence counts only from `time` on.
+    pub(crate) fn excuse_until(&mut self, time: Instant) {
+        (self.heard_at, self.renewed_at) = (self.heard_at.max(time), self.renewed_at.max(time));
+    }
+
     pub(crate) fn on_held_up(&mut self, now: Instant) {
         self.held_up_at = Some(now);
     }

@@ -10,11 +10,13 @@
 //! | `lease` | The promise to each session, and the clock that it is made by |
 //! | `watchdog` | Who is evicted, and when |
 //! | `holdups` | What a holder gains by reporting progress, or a wait for the store (`store_watch`) or another shard (`peer_watch`) |
+//! | `attendance` | Who is expected to speak, and who is quiet |
 //! | `earshot` | Whether any client can be heard |
 //! | `reach` | Whether clients can reach this server, or another |
 //!
 //! The core's own methods are in `renewals` and `evictions`.
 
+mod attendance;
 mod config;
 mod earshot;
 mod evictions;
@@ -33,9 +35,12 @@ mod watchdog;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{ConnId, Instant, Note, Principal, Request, ServerId, SessionId, ShardId};
+use deputy_proto::{
+    Attendance, ConnId, Distance, Instant, Note, Principal, Progress, Request, ServerId, SessionId, ShardId,
+};
 use rustc_hash::FxHashMap;
 
+use self::attendance::Roll;
 pub use self::config::Config;
 use self::earshot::Earshot;
 use self::holdups::Holdups;
@@ -56,6 +61,8 @@ const LONG_WAIT: Duration = Duration::from_millis(500);
 const BLOCKED_QUEUE_WAIT: Duration = Duration::from_secs(20);
 /// After a stall this long, a distant client may give up on the leader before its next reply can arrive.
 const LONG_STALL: Duration = Duration::from_secs(2);
+/// Clients that are told of a new leader by the old one, or by its death, have come by then.
+const FIRST_HERALD: Duration = Duration::from_millis(150);
 
 /// It lasts for one leader's term. After each call that takes `&mut self`, call [`poll_output`](Liveness::poll_output) until it
 /// returns `None`. A `now` that is passed in is the real time. One that comes out is the lease clock's.
@@ -73,8 +80,9 @@ pub struct Liveness {
     clock: LeaseClock,
     /// One for each live session.
     leases: FxHashMap<SessionId, Lease>,
-    /// Those whose [`Timer::Promise`] has expired.
-    unleased: BTreeSet<SessionId>,
+    roll: Roll,
+    /// Those that are to be evicted when their leases end.
+    doomed: BTreeSet<SessionId>,
     /// How long requests wait in the server before they get to the leader.
     queue_wait: Duration,
 }
@@ -93,15 +101,24 @@ impl Liveness {
             outputs: VecDeque::new(),
             clock: LeaseClock::starting_at(start, now, config.longest_lap()),
             leases: FxHashMap::default(),
-            unleased: BTreeSet::new(),
+            roll: Roll::default(),
+            doomed: BTreeSet::new(),
             queue_wait: Duration::ZERO,
         };
         for session in shard.sessions() {
             let deadline = shard.recall_timer(session).map(|timer| timer.deadline);
             liveness.add_lease(session, deadline.unwrap_or(shard.leases_end()));
+            // No log says which were sentries.
+            liveness.timers.start(Timer::Sentry(session), start);
         }
+        liveness.timers.start(Timer::Herald(FIRST_HERALD), start);
         lookout.take_seekers().for_each(|holder| liveness.on_holder_back(holder, shard));
         liveness
+    }
+
+    pub fn set_shards(&mut self, shards: u16) {
+        self.config.shards = shards;
+        self.holdups.set_shards(shards);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -117,8 +134,11 @@ impl Liveness {
         shard: &impl ShardView,
     ) {
         self.audience.on_request(now, conn, request, &mut self.timers);
+        if let Request::Hello { label, .. } = request {
+            self.earshot.on_label(conn, label);
+        }
         match *request {
-            Request::Hello { resume: None, in_touch_for, .. } => {
+            Request::Hello { resume: None, in_touch_for, .. } if self.earshot.is_witness(conn) => {
                 self.earshot.on_newcomer(self.clock.now(), in_touch_for)
             }
             Request::Hello { resume: Some(session), .. }
@@ -131,14 +151,16 @@ impl Liveness {
                     .for_each(|it| it.set_out_of_touch(holder.is_none()));
                 holder.into_iter().for_each(|holder| self.on_holder_back(holder, shard))
             }
-            // A client renews only while it hears replies. Anything else may come from one that we can't reach.
             Request::Renew { sent, progress, distance } => {
-                self.earshot.on_client(self.clock.now(), &mut self.timers);
-                if let Some(session) = shard.session_on(conn) {
-                    self.outputs
-                        .push_back(Output::Prove { session, renewal: Renewal { conn, sent, distance } });
-                    self.on_progress(session, (progress, distance), shard);
-                }
+                self.on_renewal(now, Renewal { conn, sent, distance, is_routine: false }, progress, shard)
+            }
+            Request::RoutineRenew { sent } => {
+                let renewal = Renewal { conn, sent, distance: Distance::Near, is_routine: true };
+                self.on_renewal(now, renewal, Progress::Done, shard)
+            }
+            Request::Attend(Attendance::Astray) if !self.earshot.is_witness(conn) => {}
+            Request::Attend(attendance) => {
+                shard.session_on(conn).into_iter().for_each(|it| self.on_attendance(it, attendance, shard))
             }
             _ => {}
         }
@@ -154,11 +176,13 @@ impl Liveness {
                     self.earshot.on_newcomer(time, Duration::ZERO);
                 }
                 if let Some(mount) = shard.mount_of(txn.session).filter(|_| has_evicted) {
-                    self.timers.start(Timer::GivenUp(mount), time);
+                    self.on_given_up_elsewhere(mount);
                 }
                 return false;
             }
-            Note::GaveUp { mount } => drop(self.timers.start(Timer::GivenUp(mount), time)),
+            Note::GaveUp { mount } => self.on_given_up_elsewhere(mount),
+            Note::Silent { mount } => self.on_silent_elsewhere(mount),
+            Note::Elected { term } => self.on_elected_elsewhere(from, term),
             Note::Ping if shard.is_stalled(now) => {}
             Note::Ping => {
                 let note = Note::Serving { wait: self.wait(now, shard) };
@@ -176,21 +200,31 @@ impl Liveness {
         while let Some(timer) = self.timers.pop_expired(Clock::Real, now) {
             self.audience.on_expired(timer);
         }
+        let (mut abandoned, mut silent_sentries) = (Vec::new(), Vec::new());
         while let Some(timer) = self.timers.pop_expired(Clock::Lease, self.clock.now()) {
-            if let Timer::Promise(session) = timer {
-                self.unleased.insert(session);
+            match timer {
+                Timer::Due(session) => self.on_overdue(session, shard),
+                Timer::Sentry(session) => silent_sentries.push(session),
+                Timer::Abandoned(session) => {
+                    abandoned.push(session);
+                    self.await_abandonment(session);
+                }
+                Timer::Herald(pause) => self.announce_election(pause, shard),
+                _ => {}
             }
         }
         self.holdups.tick(self.clock.read_at(), &mut self.outputs);
-        if !self.hears_clients() {
+        self.take_attendance(&silent_sentries, shard);
+        if self.earshot.is_lull(self.clock.now()) {
             self.extend_through_lull(shard);
         }
-        self.judge(Vec::from_iter(self.unleased.iter().copied()), shard);
+        self.extend_through_storm(shard);
+        self.judge(shard.holders().chain(self.doomed.clone()).chain(abandoned), shard);
     }
 
     /// Whether any client has been heard lately.
     pub fn hears_clients(&self) -> bool {
-        !self.earshot.is_lull(self.clock.now())
+        self.earshot.hears_any(self.clock.now())
     }
 
     /// Whether this server's own writes to the store fail or hang. It tries only while a holder waits for an upload.
@@ -251,18 +285,23 @@ impl Liveness {
 
     /// Whether leadership should move because so many clients are `stranded`.
     pub fn is_out_of_reach(&mut self, now: Instant, stranded: usize) -> bool {
-        self.audience.is_outnumbered_by(now, stranded, &mut self.timers)
-            || stranded > 0 && self.queue_wait >= BLOCKED_QUEUE_WAIT
+        stranded > 0
+            && (self.queue_wait >= BLOCKED_QUEUE_WAIT
+                || self.call_roll(now) && self.audience.is_outnumbered_by(now, stranded, &mut self.timers))
     }
 
     /// Whether `successor`, where so many clients are `stranded`, would serve more of them than this server does.
     /// It finds out while this keeps being called.
     pub fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
-        self.audience.is_outdone_by(now, successor, stranded, &mut self.timers, &mut self.outputs)
+        self.call_roll(now)
+            && self.audience.is_outdone_by(now, successor, stranded, &mut self.timers, &mut self.outputs)
     }
 
     /// Whether the clients could follow the leadership to `successor`. It finds out while this keeps being called.
     pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
+        if !self.call_roll(now) {
+            return Reachability::Unknown;
+        }
         self.audience.reach(now, successor, &mut self.timers, &mut self.outputs)
     }
 }

@@ -8,8 +8,8 @@ pub enum Output {
         conn: ConnId,
         reply: Reply,
     },
-    /// A reply for a session, which is dropped if that is not connected.
-    Tell {
+    /// A reply that a session has not asked for. It is dropped if that is not connected.
+    Say {
         session: SessionId,
         reply: Reply,
     },
@@ -33,6 +33,10 @@ pub enum Output {
         session: SessionId,
         timer: RecallTimer,
     },
+    /// It has missed a renewal.
+    Overdue {
+        session: SessionId,
+    },
     /// Its lease has ended. Log that it loses its read rights, then call [`on_forfeited`](crate::Liveness::on_forfeited).
     Forfeit {
         session: SessionId,
@@ -51,6 +55,8 @@ pub struct Renewal {
     /// By the client's clock.
     pub sent: Instant,
     pub distance: Distance,
+    /// Its proof may wait for the next heartbeats.
+    pub is_routine: bool,
 }
 
 /// One write to the object store, to see whether it works. Several may be under way.

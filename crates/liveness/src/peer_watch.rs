@@ -13,7 +13,7 @@ use crate::timer::{Timer, TimerTable};
 
 pub(crate) struct PeerWatch {
     own: ShardId,
-    shards: u16,
+    pub(crate) shards: u16,
     /// For each that has been pinged, how long it last said that requests queue there.
     waits: BTreeMap<ShardId, Duration>,
 }

@@ -81,7 +81,7 @@ impl Audience {
             now
         });
         // A client that can send but not receive goes on sending, but not renewals.
-        if matches!(request, Request::Renew { .. }) {
+        if matches!(request, Request::Renew { .. } | Request::RoutineRenew { .. }) {
             *heard_at = now;
         }
         if let Request::Hello { sent, .. } = *request {
@@ -110,9 +110,13 @@ impl Audience {
             timers.start(Timer::Settling, now);
         }
         while self.arrivals.pop_front_if(|at| now.since(*at) >= timers.span(Timer::Settling)).is_some() {}
-        if self.arrivals.len() < CROWD {
+        if !self.has_crowd() {
             timers.start(Timer::Crowd, now);
         }
+    }
+
+    pub(crate) fn has_crowd(&self) -> bool {
+        self.arrivals.len() >= CROWD
     }
 
     pub(crate) fn on_expired(&mut self, timer: Timer) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{ConnId, Distance, Instant, Reply, SessionId};
+use deputy_proto::{ConnId, Distance, Instant, Progress, Reply, SessionId};
 
 use crate::Liveness;
 use crate::lease::Lease;
@@ -25,13 +25,36 @@ impl Liveness {
         if !self.leases.contains_key(&session) {
             self.add_lease(session, now + self.config.patience());
         }
+        self.expect(session);
         let lease = self.leases.get_mut(&session).expect("it has one by now").on_greeted(now);
         unless_lapsed(lease, session, shard)
     }
 
     pub(crate) fn add_lease(&mut self, session: SessionId, promised_until: Instant) {
         self.leases.insert(session, Lease::new(self.clock.now(), promised_until));
-        self.timers.set(Timer::Promise(session), promised_until);
+        self.expect(session);
+    }
+
+    /// A client renews only while it hears replies. Anything else may come from one that we can't reach.
+    pub(crate) fn on_renewal(
+        &mut self,
+        now: Instant,
+        renewal: Renewal,
+        progress: Progress,
+        shard: &impl ShardView,
+    ) {
+        if self.earshot.is_lull(self.clock.now()) {
+            // Those who have just called themselves stranded may only have got through to another server first.
+            self.timers.start(Timer::Settling, now);
+        }
+        if self.earshot.is_witness(renewal.conn) {
+            self.earshot.on_client(self.clock.now(), &mut self.timers);
+        }
+        if let Some(session) = shard.session_on(renewal.conn) {
+            self.expect(session);
+            self.outputs.push_back(Output::Prove { session, renewal });
+            self.on_progress(session, (progress, renewal.distance), shard);
+        }
     }
 
     /// Ends an [`Output::Prove`]. `is_prompt` says whether the shard [was so](Liveness::is_prompt) until the proof came.
@@ -39,7 +62,7 @@ impl Liveness {
     pub fn renew(
         &mut self,
         session: SessionId,
-        Renewal { conn, sent, distance }: Renewal,
+        Renewal { conn, sent, distance, .. }: Renewal,
         is_prompt: bool,
         shard: &impl ShardView,
     ) -> bool {
@@ -50,8 +73,6 @@ impl Liveness {
         if !(distance == Distance::Late && is_prompt) {
             let deadline = shard.recall_timer(session).map(|timer| timer.deadline);
             lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
-            self.timers.set(Timer::Promise(session), lease.promised_until());
-            self.unleased.remove(&session);
         }
         lease.set_distance(distance);
         let lease = unless_lapsed(lease.on_heard(now), session, shard);
@@ -62,8 +83,8 @@ impl Liveness {
     /// The log has ended the session, for whatever reason.
     pub fn on_ended(&mut self, session: SessionId) {
         self.leases.remove(&session);
-        self.unleased.remove(&session);
-        self.timers.stop(Timer::Promise(session));
+        self.doomed.remove(&session);
+        self.expect_no_more(session);
     }
 
     /// By when the session has stopped using its rights, unless it is renewed. `None` if there is no such session.
@@ -71,9 +92,10 @@ impl Liveness {
         self.leases.get(&session).map(Lease::promised_until)
     }
 
-    /// For how long the session has neither greeted nor renewed.
+    /// For how long the session has neither greeted nor renewed, though it should have.
     pub fn silence(&self, session: SessionId) -> Option<Duration> {
-        self.leases.get(&session).map(|lease| self.clock.now().since(lease.heard_at()))
+        let silence = self.clock.now().since(self.leases.get(&session)?.heard_at());
+        Some(if self.roll.is_quiet(session) { Duration::ZERO } else { silence })
     }
 
     /// What the session said of itself in its last renewal.

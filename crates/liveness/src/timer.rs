@@ -20,12 +20,30 @@ pub(crate) enum Clock {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Timer {
-    /// Until it ends, nothing may be taken from the session. From then on the session is judged at each tick.
-    Promise(SessionId),
+    /// The session should have renewed by then. One that is quiet has none.
+    Due(SessionId),
+    /// Other shards are told then that its mount is silent.
+    Sentry(SessionId),
+    /// An overdue session may have been silent for too long by then, though nobody needs what it holds.
+    Abandoned(SessionId),
+    /// A session has lately become overdue, so it matters whether others can be heard.
+    Witnesses,
+    /// The pause before a new leader has quiet clients told of it.
+    Herald(Duration),
+    /// The pause before sentries are told again of another shard's election.
+    NewsPause(ShardId),
     /// The session is spared, because it has had to find a new leader or make a new connection, or is on a slow route.
     Regrouping(SessionId),
     /// The same for all sessions, after this leader has stalled. Even one that was given up may have come back meanwhile.
     AllRegrouping,
+    /// This leader has been found slow, and is about to hand over.
+    Relieved,
+    /// This leader, or an earlier one, has lately begun an era.
+    ColdStart,
+    /// A crowd has lately been coming back from that.
+    Storm,
+    /// The pause before the log is told again that holders have used no patience in it.
+    StormPause,
     /// The holder's latest report protects it.
     Reprieve(SessionId),
     /// The holder is not blamed for a slow upload, since this leader has lately been relaying its packs.
@@ -57,6 +75,8 @@ pub(crate) enum Timer {
     DelayMemory,
     /// The pause between two signs of life to clients. It is well within the time after which they give up on a silent leader.
     KeepAlivePause,
+    /// How long quiet clients have to show that they reach this server.
+    RollCall,
     /// How long clients have to reach a successor.
     Poll(ServerId),
     /// The pause before they are asked again.
@@ -73,15 +93,26 @@ pub(crate) enum Timer {
 }
 
 impl Timer {
-    /// The clock that it goes by, and how long it runs when it is [started](TimerTable::start). A promise and a reprieve are
+    /// The clock that it goes by, and how long it runs when it is [started](TimerTable::start). A reprieve is
     /// always [set](TimerTable::set) instead, to an end that depends on the holder's recalls.
     fn row(self, config: &Config) -> (Clock, Duration) {
         use Clock::{Lease, Real};
         let millis = Duration::from_millis;
         match self {
-            Timer::Promise(_) | Timer::Regrouping(_) | Timer::Reprieve(_) => (Lease, config.patience()),
+            Timer::Due(_) => (Lease, config.overdue_after()),
+            Timer::Sentry(_) => (Lease, config.longest_renewal_gap()),
+            Timer::Abandoned(_) => (Lease, millis(1000)),
+            Timer::Witnesses => (Lease, config.recall_timeout),
+            Timer::Herald(pause) => (Lease, pause),
+            Timer::NewsPause(_) => (Lease, millis(100)),
+            Timer::RollCall => (Real, millis(250)),
+            Timer::Regrouping(_) | Timer::Reprieve(_) => (Lease, config.patience()),
             Timer::Relaying(_) => (Lease, config.patience() / 2),
             Timer::AllRegrouping => (Lease, FINDING_A_LEADER + config.patience()),
+            Timer::Relieved => (Lease, config.longest_silence()),
+            Timer::ColdStart => (Lease, millis(15_000)),
+            Timer::Storm => (Lease, millis(5000)),
+            Timer::StormPause => (Lease, config.renewal_interval()),
             Timer::InquiryPause(_) => (Lease, millis(200)),
             Timer::GivenUp(_) => (Lease, config.recall_timeout),
             Timer::Returning => (Lease, millis(2000)),
@@ -103,8 +134,8 @@ impl Timer {
     fn kept_for(self, config: &Config) -> Duration {
         match self {
             // A verdict still needs a witness from after these.
-            Timer::Regrouping(_) | Timer::Reprieve(_) => config.recall_timeout,
-            Timer::AllRegrouping | Timer::Returning | Timer::PingAnswer(_) => Duration::MAX,
+            Timer::Regrouping(_) | Timer::Reprieve(_) | Timer::Relieved => config.recall_timeout,
+            Timer::AllRegrouping | Timer::Returning | Timer::Storm | Timer::PingAnswer(_) => Duration::MAX,
             _ => Duration::ZERO,
         }
     }

@@ -10,10 +10,13 @@ pub trait ShardView {
     fn time(&self) -> Instant;
     /// When every lease has ended that the leaders in the log may have given.
     fn leases_end(&self) -> Instant;
+    /// That of the last leader in the log, as in its welcomes.
+    fn term(&self) -> u64;
 
     /// The live ones.
     fn sessions(&self) -> impl Iterator<Item = SessionId>;
     fn session_on(&self, conn: ConnId) -> Option<SessionId>;
+    fn is_connected(&self, session: SessionId) -> bool;
     fn is_owned_by(&self, session: SessionId, who: Principal) -> bool;
     fn mount_of(&self, session: SessionId) -> Option<MountKey>;
     /// Whether it has yet to acknowledge a forfeit.

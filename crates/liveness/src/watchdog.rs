@@ -17,7 +17,7 @@ use crate::timer::{FINDING_A_LEADER, Timer, TimerTable};
 use crate::view::ShardView;
 
 /// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
-const SHORT_WINDOW: Duration = Duration::from_secs(45);
+pub(crate) const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
 /// What a finding goes by.
 pub(crate) struct Watchdog<'a, S> {
@@ -105,12 +105,14 @@ impl<S: ShardView> Watchdog<'_, S> {
             false => silent_since.max(self.earshot.working_since()) + self.config.longest_silence(),
         };
         let just_back = lease.returned_at().map(|at| at + patience).unwrap_or_default();
-        let due = timer.deadline.max(end_of(Timer::Reprieve(session))).min(hopeless_from.max(just_back));
+        let relieved = end_of(Timer::Relieved).min(timer.since + self.config.longest_silence());
+        let spared = end_of(Timer::Reprieve(session)).max(relieved);
+        let due = timer.deadline.max(spared).min(hopeless_from.max(just_back));
 
         // However many leaders and connections come and go, a recall that shows no progress lasts one recall timeout.
         let may_regroup = !is_given_up || lease.returned_at().is_some();
         let own = if may_regroup { end_of(Timer::Regrouping(session)) } else { Instant::default() };
         let regrouped = own.max(end_of(Timer::AllRegrouping)).min(timer.since + self.config.recall_timeout);
-        due.max(regrouped).max(end_of(Timer::Returning) + patience)
+        due.max(regrouped).max(end_of(Timer::Returning).max(end_of(Timer::Storm)) + patience)
     }
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use deputy_liveness::{Config, Liveness, Lookout, Output, Reachability, ShardView};
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Principal, Progress, RecallTimer, Request,
-    ServerId, SessionId, ShardId,
+    Attendance, ConnId, Distance, EvictionReason, Instant, MountKey, Note, Principal, Progress, RecallTimer,
+    Request, ServerId, SessionId, ShardId,
 };
 
 const CONFIG: Config = Config {
@@ -38,6 +39,12 @@ impl ShardView for FakeShard {
     }
     fn session_on(&self, conn: ConnId) -> Option<SessionId> {
         Some(SessionId(conn.0 as u32))
+    }
+    fn is_connected(&self, _: SessionId) -> bool {
+        true
+    }
+    fn term(&self) -> u64 {
+        1
     }
     fn is_owned_by(&self, _: SessionId, _: Principal) -> bool {
         true
@@ -86,6 +93,7 @@ struct Rig {
     now: Instant,
     evictions: Vec<(SessionId, EvictionReason, Instant)>,
     hails: usize,
+    notes: Vec<Note>,
 }
 
 impl Rig {
@@ -93,7 +101,8 @@ impl Rig {
     fn new() -> Rig {
         let shard = FakeShard::default();
         let liveness = Liveness::new(CONFIG, Instant(0), &mut Lookout::new(CONFIG), &shard);
-        let mut rig = Rig { liveness, shard, now: Instant(0), evictions: Vec::new(), hails: 0 };
+        let mut rig =
+            Rig { liveness, shard, now: Instant(0), evictions: Vec::new(), hails: 0, notes: Vec::new() };
         rig.run(10 * SECOND, &[HOLDER, WAITER]);
         rig
     }
@@ -127,6 +136,7 @@ impl Rig {
                 }
                 Output::Evict { session, reason } => self.evictions.push((session, reason, self.now)),
                 Output::Hail => self.hails += 1,
+                Output::Note { note, .. } => self.notes.push(note),
                 _ => {}
             }
         }
@@ -182,5 +192,26 @@ fn clients_get_their_whole_time_to_reach_a_successor_again_only_after_three_seco
         };
         assert_eq!([TICK, SECOND].map(&mut poll_after), [Reachability::Unknown; 2]);
         assert_eq!(poll_after(pause), expected);
+    }
+}
+
+/// A quiet session can hold a right whose grant it never got.
+#[test]
+fn a_quiet_holder_whose_sentry_has_long_been_silent_gets_no_patience() {
+    for (bug, evictions) in [(None, 1), (Some(Bug::HideSilentSentry), 0)] {
+        probe::plant(bug);
+        let [mut there, mut here] = [Attendance::Sentry, Attendance::Quiet].map(|attendance| {
+            let (mut rig, from) = (Rig::new(), (ConnId(HOLDER.0.into()), Principal(0)));
+            rig.liveness.on_request(rig.now, from, &Request::Attend(attendance), &rig.shard);
+            rig.run(2 * SECOND, &[WAITER]);
+            rig
+        });
+        for note in there.notes.drain(..) {
+            here.liveness.on_note(here.now, ShardId(1), note, &here.shard);
+        }
+        here.run(10 * SECOND, &[WAITER]);
+        here.shard.recall = Some(RecallTimer::starting(here.now, CONFIG.patience()));
+        here.run(2 * TICK, &[WAITER]);
+        assert_eq!(here.evictions.len(), evictions);
     }
 }

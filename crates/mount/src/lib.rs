@@ -3,7 +3,7 @@
 //! The client core decides everything about the tree, and `deputy-filesystem` what to tell the kernel. What is left here is I/O:
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
-//! - [`serve`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
+//! - [`filesystem`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
 //! - [`job`] is `deputy run`, which gives one job a mount of its own. [`visits`] are its changes on any other.
 //!
@@ -13,6 +13,7 @@ mod command;
 mod control;
 pub mod job;
 mod kernel;
+mod limits;
 mod load;
 mod loss;
 mod metrics;
@@ -27,5 +28,7 @@ mod view;
 mod visits;
 
 pub use command::{Args, is_running, run};
+pub use control::bulk::command as bulk_command;
+pub use control::bulk::quota as quota_command;
 pub use control::{has_daemon, loss as loss_command};
 pub use loss::ledger::has_left_work;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use deputy_driver::Waits;
 use deputy_packs::Packs;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, prometheus_text};
@@ -15,11 +16,19 @@ use crate::shell::Mount;
 pub(crate) fn page(mount: &'static Mount, packs: Packs) -> impl Fn() -> String {
     let mut registry = Registry::with_prefix("deputy_mount");
     registry.register_collector(Box::new(Figures { mount, packs }));
+    let Waits { calls, syncs } = mount.host().driver.waits();
+    registry.register("wait_seconds", "Calls other than syncs that waited for a server or the store", calls);
+    registry.register("sync_seconds", "Syncs that had to wait", syncs);
     move || {
         let mut page = String::new();
         prometheus_text::encode(&mut page, &registry).expect("writing to a string cannot fail");
         page
     }
+}
+
+pub(crate) fn problems(mount: &Mount) -> Vec<String> {
+    let has_lost = mount.host().driver.counters().lost_records > 0;
+    Vec::from_iter(has_lost.then(|| "it has lost work, and is read-only: see `deputy loss`".to_owned()))
 }
 
 struct Figures {
@@ -51,10 +60,12 @@ impl Collector for Figures {
             ("hashed_bytes", "Contents that were looked for in the cluster", core.hashed_bytes),
             ("found_bytes", "Contents that the cluster had already", core.found_bytes),
             ("uploaded_bytes", "Contents sent to the object store", packs.uploaded_bytes),
+            ("relayed_bytes", "Contents sent to the object store through a server", core.relayed_bytes),
             ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
+            ("loaded_bytes", "Contents read from the disk cache", packs.loaded_bytes),
             ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
             ("store_retries", "Attempts that found the object store away or full", packs.retries),
-            ("store_repeats", "Slow calls to the object store that were made again", packs.repeats),
+            ("store_repeats", "Slow reads of the object store that were made again", packs.repeats),
             ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),
         ];
         let levels = [

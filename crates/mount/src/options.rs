@@ -7,6 +7,7 @@ use std::path::{PathBuf, absolute};
 use std::time::Duration;
 
 use deputy_cluster::ClusterOption;
+use deputy_packs::DiskCacheSettings;
 use serde::{Deserialize, Serialize};
 
 use self::environment::Environment;
@@ -20,7 +21,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "FILE")]
     pub(crate) credentials: Option<PathBuf>,
     // Gains that a crash or an eviction loses no answered change. Off for its price: one job took 132 to 154 s against
-    // 4.3 to 4.8 (docs/PERFORMANCE.md). Turn it on for programs that never sync, and can't be run again. See
+    // 4.3 to 4.8 (journal/figures-of-earlier-builds.md). Turn it on for programs that never sync, and can't be run again. See
     // journal/core-placement.md.
     /// Answer no change until it is saved
     #[arg(long)]
@@ -42,9 +43,16 @@ pub(crate) struct Options {
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
     #[arg(long)]
     pub(crate) no_follow: bool,
-    /// Memory for file contents read from the object store, in MiB
+    /// Memory for file contents read from the object store, in MiB unless it ends in K, M, G or T
     #[arg(long, value_name = "MIB", default_value_t = (deputy_packs::DEFAULT_CACHE_BYTES >> 20) as u32)]
+    #[arg(value_parser = parse_mib)]
     pub(crate) cache_mib: u32,
+    /// Where this machine keeps file contents, for all its mounts and jobs
+    #[arg(long, env = "DEPUTY_CACHE_DIR", value_name = "DIR", default_value = "/var/cache/deputy")]
+    pub(crate) cache_dir: PathBuf,
+    /// The size of the cache in --cache-dir; 0 turns it off
+    #[arg(long, env = "DEPUTY_CACHE_SIZE", value_name = "SIZE", default_value = "20G", value_parser = deputy_cluster::parse_size)]
+    pub(crate) cache_size: u64,
     /// How long umount and SIGTERM wait for pending changes to be saved
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     pub(crate) save_timeout: Duration,
@@ -52,12 +60,24 @@ pub(crate) struct Options {
     pub(crate) environment: Environment,
 }
 
+fn parse_mib(text: &str) -> Result<u32, String> {
+    text.parse().or_else(|_| {
+        deputy_cluster::parse_size(text)?.div_ceil(1 << 20).try_into().map_err(|_| "it is too large".into())
+    })
+}
+
 impl Options {
+    pub(crate) fn disk_cache(&self) -> Option<DiskCacheSettings> {
+        (self.cache_size > 0)
+            .then(|| DiskCacheSettings { dir: self.cache_dir.clone(), limit_bytes: self.cache_size })
+    }
+
     /// The same, for a process in any directory.
     pub(crate) fn made_absolute(&self) -> io::Result<Options> {
         let cluster = ClusterOption { path: absolute(&self.cluster.path)? };
         Ok(Options {
             cluster,
+            cache_dir: absolute(&self.cache_dir)?,
             credentials: self.credentials.as_ref().map(absolute).transpose()?,
             ..self.clone()
         })

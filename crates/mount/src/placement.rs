@@ -3,7 +3,7 @@
 //! A program and the reader take turns, so they need only one core. Left alone, the scheduler
 //! wakes each on an idle core of its own, which costs several times what the request does. It leaves
 //! a program where it is only if that core counts as idle, so we follow it there as `SCHED_IDLE`.
-//! The program may still be taken away by any core that falls idle. The reader notices that by itself, and moves again.
+//! The program may still be woken on another core, or taken by one that falls idle. The reader notices that by itself, and moves again.
 //!
 //! Any other work on that core starves the reader, perhaps while it holds a lock. So a guard, at ordinary
 //! priority and with no lock, ends the following when an alarm goes off that the reader keeps putting back. It waits
@@ -121,7 +121,7 @@ impl Placement {
 
     /// For the reader when others want it too, and before it starts a thread, which would inherit its core and its priority.
     pub(crate) fn stop_following(&self) {
-        if self.core.swap(NOWHERE, SeqCst) != NOWHERE {
+        if self.is_following() && self.core.swap(NOWHERE, SeqCst) != NOWHERE {
             self.restore();
         }
     }

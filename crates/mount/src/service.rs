@@ -31,8 +31,10 @@ pub(crate) struct Setting {
     pub(crate) view: View,
     pub(crate) label: String,
     pub(crate) restrictions: Restrictions,
-    /// Whether only a job's processes can reach it, if this is one of them.
+    /// Whether only a job's processes can reach it, if this is one of them. It is the same for all services of a process.
     pub(crate) is_secluded: bool,
+    /// Whether programs will reach only a tree that it has claimed.
+    pub(crate) is_claimed: bool,
     pub(crate) is_for_job: bool,
     /// Called at each new loss, and when one can be accepted that could not be before. It must not wait.
     pub(crate) on_loss: Box<dyn Fn() + Send + Sync>,
@@ -56,6 +58,8 @@ pub(crate) struct Service {
     pub(crate) visits: &'static Visits,
     pub(crate) connection: Connection,
     pub(crate) packs: Packs,
+    /// As its sessions have it.
+    pub(crate) label: String,
     pub(crate) transport: Transport,
     /// Whether every change is saved before it is answered.
     pub(crate) synchronous: bool,
@@ -79,9 +83,17 @@ impl Service {
         let setting: &'static Setting = Box::leak(Box::new(setting));
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
+<<<<<<< main
         let Choice { transport, deafness, needs_filter } = choose_transport(setting.is_secluded);
+||||||| base
+        let Choice { transport, deafness } = choose_transport(setting.is_secluded);
+=======
+        static CHOICE: OnceLock<Choice> = OnceLock::new();
+        let &Choice { transport, ref deafness } =
+            CHOICE.get_or_init(|| choose_transport(setting.is_secluded));
+>>>>>>> shelf
         let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
-        let caveat = deafness.map(|why| {
+        let caveat = deafness.as_ref().map(|why| {
             format!(
                 "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
                  before Linux 6.18 only the jobs of `deputy run` delegate ({why})"
@@ -89,24 +101,55 @@ impl Service {
         });
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
+<<<<<<< main
         let credentials = credentials(options, cluster)?;
         let store = Store::open_as(cluster, &credentials)?;
         store.check_rights(!setting.restrictions.read_only)?;
         let packs = Packs::new(store, (options.cache_mib as usize) << 20);
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));
+||||||| base
+        let packs = Packs::new(Store::open(cluster)?, (options.cache_mib as usize) << 20);
+=======
+        // A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
+        static PACKS: OnceLock<Packs> = OnceLock::new();
+        let (store, cache_bytes) = (Store::open(cluster)?, (options.cache_mib as usize) << 20);
+        let packs = PACKS
+            .get_or_init(|| {
+                let packs = Packs::with_disk_cache(store, cache_bytes, options.disk_cache());
+                packs.watch_store();
+                packs
+            })
+            .clone();
+>>>>>>> shelf
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
+        let credentials = credentials(options, cluster)?;
+        let label = full_label(&setting.label, &credentials);
         let driver = Driver::start(
+<<<<<<< main
             configure(options, cluster, &setting.label, synchronous),
             dialer(options, cluster, &credentials)?,
+||||||| base
+            configure(options, cluster, &setting.label, synchronous),
+            dialer(options, cluster)?,
+=======
+            configure(options, cluster, label.clone(), synchronous),
+            dialer(options, cluster, &credentials)?,
+>>>>>>> shelf
             packs.clone(),
             move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
+<<<<<<< main
         if !setting.restrictions.read_only {
             packs.show_a_token();
         }
         let host = Linux::new(driver, slot, path, allows_stores)?;
+||||||| base
+        let host = Linux::new(driver, slot, path, allows_stores)?;
+=======
+        let host = Linux::new(driver, slot, path, allows_stores, setting.is_claimed)?;
+>>>>>>> shelf
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
@@ -128,7 +171,7 @@ impl Service {
             options: options.made_absolute()?,
             is_for_job: setting.is_for_job,
         };
-        control::serve(connection.device(), mount.host().driver.clone(), ledger, profile)?;
+        control::serve(connection.device(), mount, ledger, profile)?;
         if !options.no_follow
             && let Err(error) = mount.host().placement.start(mount.host().device().as_fd())
         {
@@ -137,7 +180,16 @@ impl Service {
         thread::Builder::new().name("session".into()).spawn(move || on_end(session.run()))?;
         let proof = mount.host().own_calls().prove(connection.root());
         proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
+<<<<<<< main
         Ok(Service { mount, departure, ledger, visits, connection, packs, transport, synchronous, caveat })
+||||||| base
+        Ok(Service { mount, departure, ledger, connection, packs, transport, synchronous, caveat })
+=======
+        if setting.is_claimed {
+            mount.host().own_calls().keep_anchor(connection.root())?;
+        }
+        Ok(Service { mount, departure, ledger, connection, packs, label, transport, synchronous, caveat })
+>>>>>>> shelf
     }
 }
 
@@ -154,13 +206,18 @@ pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restricti
     format!("cluster={},subdir=/{subdir}{given}", cluster.id)
 }
 
-fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: bool) -> Config {
+fn full_label(label: &str, credentials: &Credentials) -> String {
+    let suffix = credentials.name().map(|name| name.suffix()).unwrap_or_default();
+    label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES - suffix.len())].to_owned() + &suffix
+}
+
+fn configure(options: &Options, cluster: &Cluster, label: String, synchronous: bool) -> Config {
     let config = Config {
         synchronous,
         has_kernel: true,
         closes_late: true,
         max_resident_bytes: cluster.small_write_bytes,
-        ..Config::new(cluster.shards, cluster.server_ids(), label.to_owned())
+        ..Config::new(cluster.shards, cluster.server_ids(), label)
     };
     match options.hold_records.map(u32::from) {
         Some(held) => Config {

@@ -21,10 +21,12 @@ impl<V> Default for CowMap<V> {
 }
 
 impl<V: Clone> CowMap<V> {
+    #[inline]
     pub fn get(&self, key: u64) -> Option<&V> {
         self.buckets[bucket_of(key)].as_ref()?.get(&key)
     }
 
+    #[inline]
     pub fn get_mut(&mut self, key: u64) -> Option<&mut V> {
         Arc::make_mut(self.buckets[bucket_of(key)].as_mut()?).get_mut(&key)
     }
@@ -59,6 +61,7 @@ impl<V: Clone> CowMap<V> {
 }
 
 /// Fibonacci hashing, which is unrelated to the hash used inside a bucket.
+#[inline]
 fn bucket_of(key: u64) -> usize {
     (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - BUCKET_BITS)) as usize
 }

@@ -16,6 +16,8 @@ pub enum Effect<'a> {
     },
     Linked {
         target: Target,
+        /// It has no name so far.
+        is_first: bool,
         time: Timestamp,
     },
     Unlinked {
@@ -84,11 +86,17 @@ pub fn effects(change: &Change) -> impl Iterator<Item = Effect<'_>> {
 #[inline]
 fn nth_effect(change: &Change, index: usize) -> Option<Effect<'_>> {
     match *change {
-        Change::Link { ref place, target, time } => match index {
-            0 => Some(Effect::Entry { place, was: None, now: Some(target), time }),
-            1 => Some(Effect::Linked { target, time }),
-            _ => None,
-        },
+        Change::Link { ref place, target, time } | Change::FirstLink { ref place, target, time } => {
+            match index {
+                0 => Some(Effect::Entry { place, was: None, now: Some(target), time }),
+                1 => Some(Effect::Linked {
+                    target,
+                    is_first: matches!(change, Change::FirstLink { .. }),
+                    time,
+                }),
+                _ => None,
+            }
+        }
         Change::Unlink { ref place, removed, time } => match index {
             0 => Some(Effect::Entry { place, was: Some(removed.target), now: None, time }),
             1 => Some(Effect::Unlinked { removed, time }),
@@ -106,6 +114,14 @@ fn nth_effect(change: &Change, index: usize) -> Option<Effect<'_>> {
             3 => replaced.map(|removed| Effect::Unlinked { removed, time }),
             _ => None,
         },
+        Change::Exchange { ref sides, time } => {
+            let ((place, target), (other, comer)) = (&sides[index % 2], &sides[1 - index % 2]);
+            match index {
+                0 | 1 => Some(Effect::Entry { place, was: Some(*target), now: Some(*comer), time }),
+                2 | 3 => Some(Effect::Renamed { target: *target, from: place.dir, to: other.dir, time }),
+                _ => None,
+            }
+        }
         Change::Relocate { dir, home, parent, ref attr, ref xattrs, ref entries } => {
             (index == 0).then_some(Effect::Relocated { dir, home, parent, attr, xattrs, entries })
         }

@@ -14,7 +14,7 @@ use triomphe::Arc;
 pub struct Inode {
     pub attr: Attr,
     pub access: Access,
-    contents: Contents,
+    pub(crate) contents: Contents,
 }
 
 const _: () = assert!(size_of::<Inode>() == 80);
@@ -35,8 +35,13 @@ pub(crate) fn entry_bytes(name: &[u8]) -> u64 {
     (name.len() as u64 + 12) * 3 / 2
 }
 
+/// The part of that which a checkpoint is sure to do without. The rest also covers the few bytes by which a row can exceed its inode.
+pub(crate) fn entry_gap_bytes(name: &[u8]) -> u64 {
+    name.len() as u64 / 2 + 2
+}
+
 /// The shard's notes on an inode. They are kept here because nearly every inode has a writer.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     /// Who may write the whole inode. Nobody, if that session has ended or is [`Access::NOBODY`].
     pub writer: SessionId,
@@ -57,7 +62,7 @@ pub struct Dir {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Contents {
+pub(crate) enum Contents {
     None,
     /// One extent at offset 0, as most files have, with its fields spread out to fit in place.
     Small {
@@ -70,6 +75,13 @@ enum Contents {
     Large(Arc<Extents>),
     Dir(Arc<Dir>),
     Symlink(Arc<Bytes>),
+}
+
+impl Contents {
+    pub(crate) fn small(&self) -> Option<Extent> {
+        let &Contents::Small { shard, session, batch, pack_offset, len } = self else { return None };
+        Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset })
+    }
 }
 
 impl Dir {
@@ -113,6 +125,12 @@ impl Inode {
             }
     }
 
+    pub(crate) fn gap_bytes(&self) -> u64 {
+        self.dir().map_or(0, |dir| {
+            DIR_BYTES + dir.entries.iter().map(|(name, _)| entry_gap_bytes(name)).sum::<u64>()
+        })
+    }
+
     /// About what its entries, extents or target take on the wire.
     pub fn body_bytes(&self) -> usize {
         match &self.contents {
@@ -124,14 +142,8 @@ impl Inode {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        let (small, large) = match &self.contents {
-            &Contents::Small { shard, session, batch, pack_offset, len } => {
-                (Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }), None)
-            }
-            Contents::Large(extents) => (None, Some(extents.iter())),
-            _ => (None, None),
-        };
-        small.into_iter().chain(large.into_iter().flatten())
+        let large = if let Contents::Large(extents) = &self.contents { Some(extents.iter()) } else { None };
+        self.contents.small().into_iter().chain(large.into_iter().flatten())
     }
 
     /// How many of a file's bytes are in no extent.

@@ -7,6 +7,8 @@
 mod cow_map;
 mod effect;
 mod inode;
+mod rows;
+mod stamps;
 mod table;
 mod trail;
 mod tree;
@@ -15,4 +17,6 @@ mod undo;
 pub use cow_map::CowMap;
 pub use effect::{Effect, Scope, effects, portion};
 pub use inode::{Access, Dir, Inode};
-pub use tree::{InvalidChange, Namespace};
+pub use rows::Rows;
+pub use stamps::StampPage;
+pub use tree::{BirthPage, InvalidChange, Namespace};

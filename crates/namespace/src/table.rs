@@ -81,10 +81,15 @@ impl Table {
         Some(inode)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (Ino, &Inode)> {
-        self.pages.iter().flat_map(|(number, page)| {
-            let numbers = (0..PAGE_SLOTS).map(move |slot| Ino(number * PAGE_SLOTS + slot));
-            numbers.filter(|&ino| page.present & bit(ino) != 0).zip(&page.inodes)
+    /// The inodes of each page.
+    pub(crate) fn pages(&self) -> impl Iterator<Item = impl Iterator<Item = (Ino, &Inode)>> {
+        self.pages.iter().map(|(number, page)| {
+            let mut left = page.present;
+            page.inodes.iter().map(move |inode| {
+                let ino = Ino(number * PAGE_SLOTS + u64::from(left.trailing_zeros()));
+                left &= !bit(ino);
+                (ino, inode)
+            })
         })
     }
 }

@@ -1,15 +1,25 @@
 //! The tree, and the rules that keep it one.
 
+mod births;
+mod exits;
+mod quotas;
+
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Attr, Change, Edit, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, PackId,
-    Place, Reference, SessionId, Settings, ShardId, Target, Timestamp, Usage, Xattrs,
+    Amount, Attr, Change, Charge, Edit, Expiry, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES,
+    MAX_XATTR_BYTES, PackId, Place, Reference, Removal, SessionId, Settings, ShardId, Target, Timestamp,
+    Usage, Volume, Xattrs,
 };
 
-use crate::inode::{entry_bytes, xattr_bytes};
+pub use self::births::BirthPage;
+use self::quotas::Quotas;
+use crate::inode::{entry_bytes, entry_gap_bytes, xattr_bytes};
+use crate::rows::Rows;
+use crate::stamps::{StampPage, Stamps};
 use crate::table::Table;
 use crate::trail::Trail;
 use crate::undo::{Undo, UndoLog};
@@ -50,6 +60,12 @@ pub struct Namespace {
     inodes: Table,
     /// Apart from the inodes, since few have any.
     xattrs: CowMap<Xattrs>,
+    stamps: Stamps,
+    /// `None` until the shard has to do with one.
+    quotas: Option<Quotas>,
+    /// The directories whose attributes have an [`Expiry`], by when that is due.
+    expiries: Arc<BTreeSet<(Option<Timestamp>, Ino)>>,
+    births: CowMap<BirthPage>,
     /// Where directories that were born here have gone.
     forwards: CowMap<ShardId>,
     usage: Usage,
@@ -68,6 +84,10 @@ impl Namespace {
             shard,
             inodes: Table::default(),
             xattrs: CowMap::default(),
+            stamps: Stamps::default(),
+            quotas: None,
+            expiries: Arc::default(),
+            births: CowMap::default(),
             forwards: CowMap::default(),
             usage: Usage::default(),
             undo: UndoLog::default(),
@@ -106,7 +126,12 @@ impl Namespace {
 
     /// Every inode, in an order that differs between replicas.
     pub fn iter(&self) -> impl Iterator<Item = (Ino, &Inode)> {
-        self.inodes.iter()
+        self.inodes.pages().flatten()
+    }
+
+    /// The same for a checkpoint.
+    pub fn rows(&self) -> impl Iterator<Item = Rows<'_>> {
+        self.inodes.pages().map(Rows::of)
     }
 
     pub fn access_mut(&mut self, ino: Ino) -> Option<&mut Access> {
@@ -149,8 +174,8 @@ impl Namespace {
 
     fn restore(&mut self, step: Undo) -> Option<()> {
         match step {
-            Undo::Inode(ino, Some(inode)) => drop(self.inodes.insert(ino, inode)),
-            Undo::Inode(ino, None) => drop(self.inodes.remove(ino)),
+            Undo::Inode(ino, Some(inode)) => drop(self.keeping_exits(ino, |it| it.inodes.insert(ino, inode))),
+            Undo::Inode(ino, None) => drop(self.keeping_exits(ino, |it| it.inodes.remove(ino))),
             Undo::Header(ino, attr, access) => {
                 let inode = self.inodes.get_mut(ino)?;
                 (inode.attr, inode.access) = (attr, access);
@@ -158,7 +183,9 @@ impl Namespace {
             Undo::Entry(place, target, attr) => {
                 let inode = self.inodes.get_mut(place.dir)?;
                 inode.attr = attr;
+                let undone = inode.dir()?.entries.get(&place.name);
                 inode.dir_mut()?.set_entry(&place.name, target);
+                self.on_entry_changed(place.dir, undone, target);
             }
             Undo::Parent(dir, parent) => self.inodes.get_mut(dir)?.dir_mut()?.parent = parent,
             Undo::Extents(ino, range, old) => self.inodes.get_mut(ino)?.change_extents(|extents| {
@@ -166,6 +193,10 @@ impl Namespace {
                 old.into_iter().for_each(|extent| extents.put(extent));
             }),
             Undo::Xattrs(ino, xattrs) => self.put_xattrs(ino, xattrs),
+            Undo::Stamp(ino, volume) => self.stamps.set(ino, volume),
+            Undo::Charge(ino, charge) => self.store_charge(ino, charge),
+            Undo::Counted(charge, amount) => self.quotas.as_mut()?.count(&charge, -amount),
+            Undo::Birth(ino, birth) => self.store_birth(ino, birth),
             Undo::Forward(dir, home) => self.set_forward(dir, home),
         }
         Some(())
@@ -193,10 +224,31 @@ impl Namespace {
         }
     }
 
+    /// For a repair, which nothing rolls back.
+    pub fn correct_parent(&mut self, dir: Ino, stale: Ino, parent: Ino) {
+        let is_remote = self.get(parent).is_none();
+        let Some(inode) = self.inodes.get_mut(dir) else { return };
+        if let Some(dir) = inode.dir_mut().filter(|dir| dir.parent == stale) {
+            dir.parent = parent;
+            inode.access.is_remote |= is_remote;
+        }
+    }
+
+    /// Takes the name of the directory `child` out of `dir`, and leaves that directory as it is.
+    pub fn disown(&mut self, dir: Ino, child: Ino) {
+        let (Some(inode), target) = (self.get(dir), Target { ino: child, kind: Kind::Dir }) else { return };
+        let entry = inode.dir().and_then(|it| it.entries.iter().find(|(_, named)| *named == target));
+        if let Some(name) = entry.and_then(|(name, _)| deputy_proto::Name::new(name)) {
+            let (place, time) = (&Place { dir, name }, inode.attr.ctime.next());
+            _ = self.change_entry(place, Some(target), None, time);
+        }
+    }
+
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
         self.usage.inodes += 1;
         self.usage.tree_bytes += inode.tree_bytes();
+        self.usage.gap_bytes += inode.gap_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
         self.trail.gain(inode.extents());
         let old = self.inodes.insert(ino, inode);
@@ -206,11 +258,14 @@ impl Namespace {
 
     /// Takes an inode out, with no check. Losing its last name does not do this: it may still be open.
     pub fn remove(&mut self, ino: Ino) {
-        if let Some(old) = self.inodes.remove(ino) {
+        if let Some(old) = self.keeping_exits(ino, |it| it.inodes.remove(ino)) {
             self.uncount(&old);
             note_effect(&mut self.effects, ino, &old);
+            self.discharge(ino, &old.attr);
             self.undo.push(|| Undo::Inode(ino, Some(old)));
             self.put_xattrs(ino, Xattrs::default());
+            self.put_stamp(ino, None);
+            self.put_birth(ino, None);
         }
     }
 
@@ -218,6 +273,7 @@ impl Namespace {
         self.trail.lose(inode.extents());
         self.usage.inodes -= 1;
         self.usage.tree_bytes -= inode.tree_bytes();
+        self.usage.gap_bytes -= inode.gap_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
     }
 
@@ -246,11 +302,50 @@ impl Namespace {
             return;
         }
         self.usage.tree_bytes = self.usage.tree_bytes + xattr_bytes(&new) - xattr_bytes(&old);
+        Expiry::of(&old).inspect(|old| _ = Arc::make_mut(&mut self.expiries).remove(&(old.due, ino)));
+        Expiry::of(&new).inspect(|new| _ = Arc::make_mut(&mut self.expiries).insert((new.due, ino)));
+        let changes_charge_below = self.index_quota(ino, &old, &new);
         self.undo.push(|| Undo::Xattrs(ino, old));
-        match new.is_empty() {
-            true => drop(self.xattrs.remove(ino.0)),
-            false => *self.xattrs.get_or_default(ino.0) = new,
+        let store = |tree: &mut Namespace| match new.is_empty() {
+            true => drop(tree.xattrs.remove(ino.0)),
+            false => *tree.xattrs.get_or_default(ino.0) = new,
+        };
+        if changes_charge_below { self.keeping_exits(ino, store) } else { store(self) }
+    }
+
+    #[inline]
+    pub fn volume(&self, ino: Ino) -> Option<Volume> {
+        self.stamps.get(ino).copied()
+    }
+
+    pub fn stamp(&mut self, inodes: &[Ino], volume: Volume) -> Result<(), InvalidChange> {
+        inodes.iter().try_for_each(|&ino| {
+            require(self.get(ino).is_some(), InvalidChange::Missing(ino))?;
+            self.put_stamp(ino, Some(volume));
+            Ok(())
+        })
+    }
+
+    #[inline]
+    fn put_stamp(&mut self, ino: Ino, new: Option<Volume>) {
+        let old = self.volume(ino);
+        if old != new {
+            self.undo.push(|| Undo::Stamp(ino, old));
+            self.stamps.set(ino, new);
         }
+    }
+
+    /// Those that have no time yet come first.
+    pub fn expiries(&self) -> impl Iterator<Item = (Option<Timestamp>, Ino)> {
+        self.expiries.iter().copied()
+    }
+
+    pub fn stamp_pages(&self) -> impl Iterator<Item = (u64, &StampPage)> {
+        self.stamps.0.iter()
+    }
+
+    pub fn restore_stamps(&mut self, number: u64, page: StampPage) {
+        *self.stamps.0.get_or_default(number) = page;
     }
 
     pub fn forward(&self, dir: Ino) -> Option<ShardId> {
@@ -263,9 +358,12 @@ impl Namespace {
 
     pub fn set_forward(&mut self, dir: Ino, home: Option<ShardId>) {
         self.undo.push(|| Undo::Forward(dir, self.forwards.get(dir.0).copied()));
-        match home {
-            Some(home) => *self.forwards.get_or_default(dir.0) = home,
-            None => drop(self.forwards.remove(dir.0)),
+        self.keeping_exits(dir, |tree| match home {
+            Some(home) => *tree.forwards.get_or_default(dir.0) = home,
+            None => drop(tree.forwards.remove(dir.0)),
+        });
+        if home.is_none() && self.get(dir).is_none() {
+            self.charge_forward(dir, Charge::default());
         }
     }
 
@@ -281,8 +379,8 @@ impl Namespace {
         link: &Bytes,
         pack: PackId,
     ) -> Result<(), InvalidChange> {
-        let entry = Effect::Entry { place, was: None, now: Some(target), time };
-        self.check_effect(&entry)?;
+        let is_nameless = place.is_nameless() && target.kind == Kind::File;
+        require(is_nameless || place.name.is_entry(), InvalidChange::OutOfRange(place.dir))?;
         check_contents(target, settings, edits)?;
         require(link.len() <= MAX_LINK_BYTES, InvalidChange::OutOfRange(target.ino))?;
         require(self.get(target.ino).is_none(), InvalidChange::Duplicate(target.ino))?;
@@ -291,10 +389,65 @@ impl Namespace {
         let mut inode = Inode::new(Attr::new(target.kind, settings), access, place.dir, link);
         if target.kind == Kind::File {
             inode.edit(edits, pack, |_, _| ());
+            inode.attr.nlink = u32::from(!place.is_nameless());
         }
+        let earlier_effects = self.effects;
         note_effect(&mut self.effects, target.ino, &inode);
+        if !is_nameless {
+            self.change_entry(place, None, Some(target), time)
+                .inspect_err(|_| self.effects = earlier_effects)?;
+        }
         self.insert(target.ino, inode);
-        self.apply_effect(&entry, pack.session);
+        self.put_stamp(target.ino, self.volume(place.dir));
+        self.charge_new(target.ino, place.dir);
+        Ok(())
+    }
+
+    /// Unlinks and removes a file that has no other name, that `session` writes and that nobody else knows of. Nearly half of all
+    /// changes are such, and this spares them the general way. Returns false, having changed nothing, if this one is not.
+    pub fn remove_private(
+        &mut self,
+        session: SessionId,
+        place: &Place,
+        removed: Removal,
+        time: Timestamp,
+    ) -> bool {
+        let Removal { target, retained } = removed;
+        let is_private = |Inode { attr, access, .. }: &Inode| {
+            access.writer == session && !access.is_known && attr.nlink == 1 && attr.kind == target.kind
+        };
+        let is_unlinked = !retained
+            && target.kind != Kind::Dir
+            && self.get(target.ino).is_some_and(is_private)
+            && self.change_entry(place, Some(target), None, time).is_ok();
+        if is_unlinked {
+            self.apply_effect(&Effect::Unlinked { removed, time }, session);
+            self.remove(target.ino);
+        }
+        is_unlinked
+    }
+
+    /// Checks an [`Effect::Entry`], but for the form of its name, and applies it.
+    fn change_entry(
+        &mut self,
+        place: &Place,
+        was: Option<Target>,
+        now: Option<Target>,
+        time: Timestamp,
+    ) -> Result<(), InvalidChange> {
+        let &Place { dir: ino, ref name } = place;
+        let inode = self.inodes.get_mut(ino).ok_or(InvalidChange::Missing(ino))?;
+        require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
+        let dir = inode.dir_mut().ok_or(InvalidChange::WrongKind(ino))?;
+        require(dir.entries.exchange(name, was, now), InvalidChange::WrongEntry(ino))?;
+        self.undo.push(|| Undo::Entry(place.clone(), was, inode.attr));
+        let recount = |total, bytes| total + now.map_or(0, |_| bytes) - was.map_or(0, |_| bytes);
+        self.usage.tree_bytes = recount(self.usage.tree_bytes, entry_bytes(name));
+        self.usage.gap_bytes = recount(self.usage.gap_bytes, entry_gap_bytes(name));
+        was.inspect(|old| inode.attr.entry_removed(old.kind, time));
+        now.inspect(|new| inode.attr.entry_added(new.kind, time));
+        note_effect(&mut self.effects, ino, inode);
+        self.on_entry_changed(ino, was, now);
         Ok(())
     }
 
@@ -324,6 +477,10 @@ impl Namespace {
             self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
         }
         note_effect(&mut self.effects, ino, inode);
+        self.recount(ino, || Amount::of(&old));
+        if settings.atime != old.atime {
+            self.keep_birth(ino, old.atime);
+        }
         Ok(())
     }
 
@@ -393,12 +550,15 @@ impl Namespace {
     /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
     pub fn apply(&mut self, change: &Change, scope: Scope, session: SessionId) {
         scope.effects(change).for_each(|effect| self.apply_effect(&effect, session));
-        if let Some((place, target)) = change.named()
-            && scope != Scope::Local
-            && self.get(place.dir).is_none()
-            && let Some(access) = self.access_mut(target.ino)
-        {
-            access.is_remote = true;
+        if scope == Scope::Local {
+            return;
+        }
+        for (place, target) in change.named() {
+            if self.get(place.dir).is_none()
+                && let Some(access) = self.access_mut(target.ino)
+            {
+                access.is_remote = true;
+            }
         }
     }
 
@@ -408,7 +568,8 @@ impl Namespace {
             return require(self.get(ino).is_none(), InvalidChange::Duplicate(ino));
         }
         let inode = self.get(ino).ok_or(InvalidChange::Missing(ino))?;
-        require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
+        let is_nameless = matches!(effect, Effect::Linked { is_first: true, .. });
+        require((inode.attr.nlink == 0) == is_nameless, InvalidChange::Removed(ino))?;
         let is_a = |kind| require(inode.attr.kind == kind, InvalidChange::WrongKind(ino));
         let is_empty =
             || require(inode.dir().is_none_or(|dir| dir.entries.is_empty()), InvalidChange::NotEmpty(ino));
@@ -445,30 +606,35 @@ impl Namespace {
                     self.put_xattrs(dir, xattrs.clone());
                 }
             } else if dir.origin() == self.shard {
+                let charge = self.charge_of(dir);
                 self.remove(dir);
                 self.set_forward(dir, Some(home));
+                self.charge_forward(dir, charge);
                 for (_, target) in entries {
                     self.access_mut(target.ino).into_iter().for_each(|access| access.is_remote = true);
                 }
             }
             return;
         }
+        if let Effect::Entry { place, was, now, time } = *effect {
+            return self.change_entry(place, was, now, time).expect("it has been checked");
+        }
         let ino = effect.subject();
         let Some(inode) = self.inodes.get_mut(ino) else { return };
-        self.undo.push(|| match *effect {
-            Effect::Entry { place, was, .. } => Undo::Entry(place.clone(), was, inode.attr),
-            _ => Undo::Header(ino, inode.attr, inode.access),
-        });
+        self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
         match *effect {
-            Effect::Entry { place, was, now, time } => {
-                inode.dir_mut().expect("checked to be a directory").set_entry(&place.name, now);
-                let bytes = |target: Option<Target>| target.map_or(0, |_| entry_bytes(&place.name));
-                self.usage.tree_bytes = self.usage.tree_bytes + bytes(now) - bytes(was);
-                was.inspect(|old| inode.attr.entry_removed(old.kind, time));
-                now.inspect(|new| inode.attr.entry_added(new.kind, time));
+            Effect::Linked { is_first: true, time, .. } => {
+                inode.attr.linked(time);
+                note_effect(&mut self.effects, ino, inode);
+                return self.recount(ino, || Amount::NOTHING);
             }
             Effect::Linked { time, .. } => inode.attr.linked(time),
-            Effect::Unlinked { time, .. } => inode.attr.unlinked(time),
+            Effect::Unlinked { time, .. } => {
+                inode.attr.unlinked(time);
+                note_effect(&mut self.effects, ino, inode);
+                let before = Amount::taken_by(&inode.attr);
+                return self.recount(ino, || before);
+            }
             Effect::Renamed { to, time, .. } => {
                 inode.attr.changed(time);
                 if let Some(dir) = inode.dir_mut() {
@@ -476,7 +642,7 @@ impl Namespace {
                     dir.parent = to;
                 }
             }
-            Effect::Relocated { .. } => unreachable!("handled above"),
+            Effect::Entry { .. } | Effect::Relocated { .. } => unreachable!("handled above"),
         }
         note_effect(&mut self.effects, ino, inode);
     }
@@ -507,7 +673,10 @@ fn file_bytes(attr: &Attr) -> u64 {
 /// The checks that need no state, and that no single effect could make.
 fn check_shape(change: &Change, scope: Scope) -> Result<(), InvalidChange> {
     match *change {
-        Change::Link { target, .. } => {
+        Change::Exchange { sides: [(ref one, first), (ref other, second)], .. } => {
+            require(one != other && first.ino != second.ino, InvalidChange::WrongEntry(other.dir))
+        }
+        Change::Link { target, .. } | Change::FirstLink { target, .. } => {
             require(target.kind != Kind::Dir, InvalidChange::WrongKind(target.ino))
         }
         Change::Unlink { .. } => Ok(()),

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use deputy_proto::{Attr, Extent, Ino, Place, ShardId, Target, Xattrs};
+use deputy_proto::{Amount, Attr, Birth, Charge, Extent, Ino, Place, ShardId, Target, Volume, Xattrs};
 
 use crate::{Access, Inode};
 
@@ -23,6 +23,11 @@ pub(crate) enum Undo {
     /// The extents that overlapped a range, whole.
     Extents(Ino, Range<u64>, Vec<Extent>),
     Xattrs(Ino, Xattrs),
+    Stamp(Ino, Option<Volume>),
+    Charge(Ino, Option<Charge>),
+    /// What was added to these accounts.
+    Counted(Charge, Amount),
+    Birth(Ino, Option<Birth>),
     Forward(Ino, Option<ShardId>),
 }
 

@@ -4,13 +4,14 @@
 
 use std::path::Path;
 
+use deputy_proto::CertificateName;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
 
 use crate::credentials::{CredentialError, Credentials, read_secret, write_secret};
-use crate::role::Role;
+use crate::role::{Role, dns_name_of};
 
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
 
@@ -46,8 +47,17 @@ impl Authority {
 
     /// Credentials with a fresh key, and so a fresh principal.
     pub fn issue(&self, role: Role) -> Result<Credentials, CredentialError> {
+        self.sign(role, vec![role.dns_name()])
+    }
+
+    /// A client's. All of one name are one principal.
+    pub fn issue_named(&self, name: &CertificateName) -> Result<Credentials, CredentialError> {
+        self.sign(Role::Client, vec![Role::Client.dns_name(), dns_name_of(name)])
+    }
+
+    fn sign(&self, role: Role, dns_names: Vec<String>) -> Result<Credentials, CredentialError> {
         let key = generate_key()?;
-        let mut params = CertificateParams::new([role.dns_name()])?;
+        let mut params = CertificateParams::new(dns_names)?;
         params.distinguished_name.push(DnType::CommonName, format!("Deputy {role}"));
         params.is_ca = IsCa::ExplicitNoCa;
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);

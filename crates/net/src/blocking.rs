@@ -85,6 +85,10 @@ impl BlockingLink {
             if let Some(frame) = self.link.next_frame(limit)? {
                 return Ok(Some(parse(frame)?));
             }
+            if self.link.is_readable() {
+                // On a link that carries data one way, the kernel would answer each read with a packet. It soon forgets this.
+                rustix::net::sockopt::set_tcp_quickack(&self.link, false).map_err(io::Error::from)?;
+            }
             if self.link.fill(&mut self.scratch)? {
                 self.transit += mem::take(&mut waited);
                 continue;

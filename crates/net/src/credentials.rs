@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, time};
 
-use deputy_proto::{ClusterIdentity, Principal};
+use deputy_proto::{CertificateName, ClusterIdentity, Principal};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
@@ -16,7 +16,7 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::role::{Role, identify};
+use crate::role::{Role, identify, name_in};
 use crate::signatures::{Signature, SigningKey, signer};
 
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +45,7 @@ pub struct Credentials {
     cluster: ClusterIdentity,
     authority: Arc<RootCertStore>,
     key: Arc<SigningKey>,
+    name: Option<CertificateName>,
     pub(crate) dialling: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -92,6 +93,10 @@ impl Credentials {
         signer(signature, message, &self.authority, FIXED_DATE)
     }
 
+    pub fn name(&self) -> Option<&CertificateName> {
+        self.name.as_ref()
+    }
+
     pub(crate) fn from_pem(pem: String) -> Result<Credentials, CredentialError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
         let certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
@@ -101,6 +106,7 @@ impl Credentials {
             identify(&own).ok_or(CredentialError::Shape("the certificate names no role"))?;
         let signing_key =
             SigningKey::new(&own, &key).ok_or(CredentialError::Shape("Deputy has not issued them"))?;
+        let name = name_in(&own);
 
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -138,6 +144,7 @@ impl Credentials {
             cluster: ClusterIdentity::default(),
             authority: roots,
             key: signing_key,
+            name,
             dialling,
             accepting,
         })

@@ -48,6 +48,7 @@ const DIALS_PER_FLUSH: usize = 16;
 pub struct ClientKey(pub u32);
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are replies")]
 pub enum DialEvent {
     Reply {
         client: ClientKey,

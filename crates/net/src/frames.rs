@@ -86,32 +86,46 @@ impl Outbox {
 
 /// Bytes that have arrived. It grows with them, never with what a header merely announces.
 #[derive(Default)]
-pub struct Inbox(Buffer);
+pub struct Inbox {
+    buffer: Buffer,
+    heartbeats: u8,
+}
 
 impl Inbox {
     pub fn extend(&mut self, bytes: &[u8]) {
-        self.0.reclaim();
-        let (len, capacity) = (self.0.bytes.len(), self.0.bytes.capacity());
+        self.buffer.reclaim();
+        let (len, capacity) = (self.buffer.bytes.len(), self.buffer.bytes.capacity());
         if len + bytes.len() > capacity && capacity > OVERSHOOT_BYTES {
             // Doubling could take twice what a large frame needs, and the memory budget counts only what has arrived.
-            let frame_end = self.announced().map_or(0, |frame| self.0.start + HEADER_BYTES + frame);
+            let frame_end = self.announced().map_or(0, |frame| self.buffer.start + HEADER_BYTES + frame);
             let wanted =
                 if frame_end > len { (2 * capacity).min(frame_end + OVERSHOOT_BYTES) } else { 2 * capacity };
-            self.0.bytes.reserve_exact((wanted - len).max(bytes.len()));
+            self.buffer.bytes.reserve_exact((wanted - len).max(bytes.len()));
         }
-        self.0.bytes.extend_from_slice(bytes);
+        self.buffer.bytes.extend_from_slice(bytes);
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.0.pending().len()
+        self.buffer.pending().len()
+    }
+
+    /// How many have come since the last message.
+    pub(crate) fn heartbeats(&self) -> u8 {
+        self.heartbeats
     }
 
     /// The length of the next frame that is no heartbeat, once its header is here.
     pub(crate) fn announced(&mut self) -> Option<usize> {
         loop {
-            match u32::from_le_bytes(*self.0.pending().first_chunk()?) {
-                0 => self.0.start += HEADER_BYTES,
-                len => return Some(len as usize),
+            match u32::from_le_bytes(*self.buffer.pending().first_chunk()?) {
+                0 => {
+                    self.buffer.start += HEADER_BYTES;
+                    self.heartbeats = self.heartbeats.saturating_add(1);
+                }
+                len => {
+                    self.heartbeats = 0;
+                    return Some(len as usize);
+                }
             }
         }
     }
@@ -120,12 +134,12 @@ impl Inbox {
     pub fn next_frame(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
         match self.announced() {
             Some(len) if len > limit => Err(Refusal::Oversized { bytes: len as u64, limit: limit as u64 }),
-            Some(len) if self.0.pending().len() >= HEADER_BYTES + len => {
-                self.0.start += HEADER_BYTES + len;
-                Ok(Some(&self.0.bytes[self.0.start - len..self.0.start]))
+            Some(len) if self.buffer.pending().len() >= HEADER_BYTES + len => {
+                self.buffer.start += HEADER_BYTES + len;
+                Ok(Some(&self.buffer.bytes[self.buffer.start - len..self.buffer.start]))
             }
             _ => {
-                self.0.reclaim();
+                self.buffer.reclaim();
                 Ok(None)
             }
         }
@@ -156,7 +170,7 @@ mod tests {
                 }
             }
             assert_eq!(got, messages);
-            assert!(inbox.0.bytes.capacity().max(outbox.0.bytes.capacity()) <= IDLE_CAPACITY_BYTES);
+            assert!(inbox.buffer.bytes.capacity().max(outbox.0.bytes.capacity()) <= IDLE_CAPACITY_BYTES);
         }
     }
 
@@ -166,7 +180,7 @@ mod tests {
         let mut inbox = Inbox::default();
         let frame = [&(LEN as u32).to_le_bytes(), &vec![1; LEN][..]].concat();
         frame.chunks(16 << 10).for_each(|chunk| inbox.extend(chunk));
-        assert!(inbox.0.bytes.capacity() < LEN + LEN / 8, "{}", inbox.0.bytes.capacity());
+        assert!(inbox.buffer.bytes.capacity() < LEN + LEN / 8, "{}", inbox.buffer.bytes.capacity());
         assert_eq!(inbox.next_frame(LEN).unwrap().unwrap().len(), LEN);
     }
 
@@ -184,6 +198,6 @@ mod tests {
             inbox.extend(&[0; HEADER_BYTES]);
             assert_eq!(inbox.next_frame(100), Ok(None));
         }
-        assert!(inbox.0.bytes.capacity() <= IDLE_CAPACITY_BYTES);
+        assert!(inbox.buffer.bytes.capacity() <= IDLE_CAPACITY_BYTES);
     }
 }

@@ -1,12 +1,17 @@
-//! The first frame in each direction. Both start with a magic word and a version, whose layout never changes.
+//! The first frame in each direction. Both start with a magic word and the formats that their sender speaks, in a layout that
+//! never changes. Two programs work together if they have a format in common.
 
-use deputy_proto::{ClusterIdentity, Refusal, VERSION, decode};
+use deputy_proto::{ClusterIdentity, Format, Refusal, decode_next};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::version::Version;
 
 /// The largest first frame, in this version or any other.
 pub const MAX_GREETING_BYTES: usize = 1024;
 const MAGIC: [u8; 6] = *b"deputy";
+const NEWEST: u16 = Format::NEWEST.number();
+const OLDEST: u16 = Format::OLDEST_WRITTEN.number();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
@@ -23,37 +28,43 @@ pub enum Purpose {
 #[derive(Serialize)]
 struct Preface {
     magic: [u8; 6],
-    version: [u8; 2],
+    newest: [u8; 2],
+    oldest: [u8; 2],
 }
 
 impl Preface {
-    const OURS: Preface = Preface { magic: MAGIC, version: VERSION.to_le_bytes() };
+    const OURS: Preface =
+        Preface { magic: MAGIC, newest: NEWEST.to_le_bytes(), oldest: OLDEST.to_le_bytes() };
 
-    /// The rest of `frame` if it is of our version, or else its version.
+    /// What follows in `frame` if we have a format in common, or else its sender's newest. A later build may add more.
     fn open<T: DeserializeOwned>(frame: &[u8]) -> Result<Result<T, u16>, Refusal> {
-        let (version, rest) = frame
+        let (newest, rest) = frame
             .strip_prefix(&MAGIC)
             .and_then(<[u8]>::split_first_chunk)
             .ok_or_else(|| Refusal::Malformed("the first message is not a greeting".into()))?;
-        match u16::from_le_bytes(*version) {
-            VERSION => decode(rest).map(Ok).map_err(|error| Refusal::Malformed(format!("greeting: {error}"))),
-            other => Ok(Err(other)),
+        match (u16::from_le_bytes(*newest), rest.split_first_chunk()) {
+            (OLDEST.., Some((oldest, mut rest))) if u16::from_le_bytes(*oldest) <= NEWEST => {
+                decode_next(&mut rest)
+                    .map(Ok)
+                    .map_err(|error| Refusal::Malformed(format!("greeting: {error}")))
+            }
+            (newest, _) => Ok(Err(newest)),
         }
     }
 }
 
 /// From whoever dialled, who may go on without waiting for the reply.
 #[derive(Serialize)]
-pub struct Greeting(Preface, ClusterIdentity, Purpose);
+pub struct Greeting(Preface, ClusterIdentity, Purpose, Version);
 
 impl Greeting {
     pub fn new(cluster: ClusterIdentity, purpose: Purpose) -> Greeting {
-        Greeting(Preface::OURS, cluster, purpose)
+        Greeting(Preface::OURS, cluster, purpose, Version::ours())
     }
 
-    pub fn read(frame: &[u8], ours: ClusterIdentity) -> Result<Purpose, Refusal> {
+    pub fn read(frame: &[u8], ours: ClusterIdentity) -> Result<(Purpose, Version), Refusal> {
         let (theirs, purpose) =
-            Preface::open(frame)?.map_err(|theirs| Refusal::Version { theirs, ours: VERSION })?;
+            Preface::open(frame)?.map_err(|theirs| Refusal::Version { theirs, ours: NEWEST })?;
         if ours == theirs { Ok(purpose) } else { Err(Refusal::OtherCluster { theirs, ours }) }
     }
 }
@@ -69,7 +80,7 @@ impl GreetingReply {
 
     pub fn read(frame: &[u8]) -> Result<(), Refusal> {
         // Another version's refusal may be encoded differently, so word it here, as that server would.
-        Preface::open(frame)?.map_err(|servers| Refusal::Version { theirs: VERSION, ours: servers })?
+        Preface::open(frame)?.map_err(|servers| Refusal::Version { theirs: NEWEST, ours: servers })?
     }
 }
 
@@ -84,14 +95,35 @@ mod tests {
     #[test]
     fn the_preface_is_pinned() {
         let bytes = encode(&Greeting::new(CLUSTER, Purpose::Admin));
-        assert_eq!(bytes[..8], [b"deputy".as_slice(), &VERSION.to_le_bytes()].concat());
-        assert_eq!(Greeting::read(&bytes, CLUSTER), Ok(Purpose::Admin));
+        assert_eq!(
+            bytes[..10],
+            [b"deputy".as_slice(), &NEWEST.to_le_bytes(), &OLDEST.to_le_bytes()].concat()
+        );
+        assert_eq!(Greeting::read(&bytes, CLUSTER), Ok((Purpose::Admin, Version::ours())));
+    }
+
+    #[test]
+    fn a_greeting_is_taken_only_from_a_build_that_has_a_format_in_common() {
+        let is_taken = |oldest: u16, newest: u16| {
+            let preface =
+                Preface { magic: MAGIC, newest: newest.to_le_bytes(), oldest: oldest.to_le_bytes() };
+            let greeting = Greeting(preface, CLUSTER, Purpose::Peer, Version::ours());
+            Greeting::read(&encode(&(greeting, "and more")), CLUSTER).is_ok()
+        };
+        assert!(is_taken(NEWEST, NEWEST + 1) && is_taken(OLDEST - 1, OLDEST));
+        assert!(!is_taken(NEWEST + 1, NEWEST + 2) && !is_taken(OLDEST - 2, OLDEST - 1));
+    }
+
+    #[test]
+    fn a_greeting_of_format_6_is_refused_as_too_old() {
+        let refusal = Greeting::read(b"deputy\x06\x00\x00", CLUSTER).unwrap_err().to_string();
+        assert!(refusal.contains("format 6, which is too old"), "{refusal}");
     }
 
     #[test]
     fn both_ends_name_both_versions_whatever_follows() {
         let future = b"deputy\xe7\x03\xff\xff\xff";
-        assert_eq!(Greeting::read(future, CLUSTER), Err(Refusal::Version { theirs: 999, ours: VERSION }));
-        assert_eq!(GreetingReply::read(future), Err(Refusal::Version { theirs: VERSION, ours: 999 }));
+        assert_eq!(Greeting::read(future, CLUSTER), Err(Refusal::Version { theirs: 999, ours: NEWEST }));
+        assert_eq!(GreetingReply::read(future), Err(Refusal::Version { theirs: NEWEST, ours: 999 }));
     }
 }

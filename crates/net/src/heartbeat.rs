@@ -3,15 +3,26 @@
 //! Each end ticks each link once a second, and sends a heartbeat if it has sent nothing since the last tick.
 //! Heartbeats are sent unasked, so a server that has stopped reading still shows that it is alive. Silence is
 //! counted in ticks and not in seconds, so a process that was itself paused does not take its peers for dead.
+//!
+//! A server has thousands of clients' links with nothing to carry. After a few heartbeats in a row, a direction of such a link is
+//! *idle*, and they come seldom. Both ends count the same run, so they need not agree on that.
 
 use std::time::{Duration, Instant};
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A live link is silent for at most two ticks.
 const MAX_SILENT_TICKS: u8 = 6;
+/// A direction is idle after so many heartbeats in a row.
+const IDLE_AFTER: u8 = 2;
+/// It is then silent for this many ticks longer.
+const IDLE_TICKS: u8 = 18;
 
 #[derive(Default)]
 pub(crate) struct Liveness {
+    pub(crate) may_idle: bool,
+    /// Those that have been sent since the last message, and the ticks to let pass before the next.
+    heartbeats: u8,
+    pause_ticks: u8,
     sent: bool,
     silent_ticks: u8,
 }
@@ -28,11 +39,29 @@ impl Liveness {
     /// Counts a tick, and says whether a heartbeat is due.
     pub(crate) fn tick(&mut self) -> bool {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
+        if let Some(left) = self.pause_ticks.checked_sub(1) {
+            self.pause_ticks = left;
+            return false;
+        }
         !std::mem::take(&mut self.sent)
     }
 
-    pub(crate) fn is_dead(&self) -> bool {
-        self.silent_ticks > MAX_SILENT_TICKS
+    pub(crate) fn on_message_queued(&mut self) {
+        (self.heartbeats, self.pause_ticks) = (0, 0);
+    }
+
+    pub(crate) fn on_heartbeat_queued(&mut self) {
+        self.heartbeats = self.heartbeats.saturating_add(1);
+        self.pause_ticks = self.pause_after(self.heartbeats);
+    }
+
+    /// So many `heartbeats` have come since the last message.
+    pub(crate) fn is_dead(&self, heartbeats: u8) -> bool {
+        self.silent_ticks > MAX_SILENT_TICKS + self.pause_after(heartbeats)
+    }
+
+    fn pause_after(&self, heartbeats: u8) -> u8 {
+        if self.may_idle && heartbeats >= IDLE_AFTER { IDLE_TICKS } else { 0 }
     }
 }
 
@@ -84,6 +113,26 @@ mod tests {
             schedule.take(now, counts.len()).for_each(|slot| counts[slot] += 1);
         }
         counts
+    }
+
+    #[test]
+    fn an_idle_link_beats_seldom_and_is_dead_only_when_that_has_stopped() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Liveness { may_idle: true, ..Liveness::default() });
+        let mut beats = Vec::new();
+        let died_at = (1..200).find(|&tick| {
+            if tick <= 50 && sender.tick() {
+                sender.on_heartbeat_queued();
+                sender.sent();
+                receiver.received();
+                beats.push(tick);
+            }
+            receiver.tick();
+            receiver.is_dead(beats.len() as u8)
+        });
+        assert_eq!((beats, died_at), (vec![1, 3, 23, 43], Some(67)));
+        sender.on_message_queued();
+        sender.sent();
+        assert_eq!([sender.tick(), sender.tick()], [false, true]);
     }
 
     #[test]

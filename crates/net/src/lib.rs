@@ -20,6 +20,7 @@ mod retransmission;
 mod role;
 mod route_watch;
 mod signatures;
+mod version;
 
 pub use addresses::{Addresses, Roster, resolve};
 pub use authority::Authority;
@@ -35,3 +36,4 @@ pub use metrics::serve_metrics;
 pub use role::Role;
 pub use route_watch::{RouteWatch, Sighting};
 pub use signatures::{SIGNATURE_BYTES, Signature};
+pub use version::Version;

@@ -86,6 +86,7 @@ impl Link {
         purpose: Purpose,
     ) -> Result<Link, LinkError> {
         let mut link = Link::dial_ungreeted(credentials, server, address)?;
+        link.liveness.may_idle = matches!(purpose, Purpose::Sessions);
         link.send(&Greeting::new(credentials.cluster(), purpose));
         Ok(link)
     }
@@ -124,8 +125,9 @@ impl Link {
         Ok(())
     }
 
-    /// One end is a client, which may be far away.
-    pub fn allow_for_distance(&self) {
+    /// One end is a client, which may be far away, and idle.
+    pub fn allow_for_distance(&mut self) {
+        self.liveness.may_idle = true;
         limit_backoff(self.socket.as_fd(), LONGEST_PAUSE_FOR_CLIENTS);
         avoid_bbr(self.socket.as_fd());
     }
@@ -230,10 +232,12 @@ impl Link {
     }
 
     pub fn send<T: Serialize + ?Sized>(&mut self, message: &T) {
+        self.liveness.on_message_queued();
         self.outbox.push(message);
     }
 
     pub fn send_all(&mut self, frames: Outbox) {
+        self.liveness.on_message_queued();
         self.outbox.append(frames);
     }
 
@@ -281,8 +285,9 @@ impl Link {
         }
         if self.liveness.tick() && self.outbox.is_empty() {
             self.outbox.push_heartbeat();
+            self.liveness.on_heartbeat_queued();
         }
-        if self.liveness.is_dead() { Err(LinkError::Silent) } else { Ok(()) }
+        if self.liveness.is_dead(self.inbox.heartbeats()) { Err(LinkError::Silent) } else { Ok(()) }
     }
 
     /// The bytes moved since the last call.

@@ -42,7 +42,7 @@ fn serve_on(
 
 fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
     assert_eq!(
-        link.receive_with(MAX_GREETING_BYTES, PATIENCE, |frame| Greeting::read(frame, Default::default()))?,
+        link.receive_with(MAX_GREETING_BYTES, PATIENCE, |frame| Greeting::read(frame, Default::default()))?.0,
         Purpose::Sessions
     );
     link.send(&GreetingReply::new(Ok(())))

@@ -39,10 +39,25 @@ impl Asked {
     }
 }
 
+/// The service's reason for an error. The rest of its answer may quote the request, with a session's token.
+pub(crate) fn reason(body: &[u8]) -> String {
+    let text = String::from_utf8_lossy(body);
+    let given = ["<Code>", "<Message>"].map(|tag| value_of(&text, tag));
+    let reason = match given {
+        [Some(code), Some(message)] => &format!("{code}: {message}"),
+        [code, _] => code.unwrap_or(&text),
+    };
+    reason.chars().take(200).collect()
+}
+
+fn value_of<'a>(text: &'a str, tag: &str) -> Option<&'a str> {
+    Some(text.split_once(tag)?.1.split('<').next()?.trim())
+}
+
 /// A page of a listing says that it is the last, or names the next. A whole listing that says neither is the only one.
 fn is_page(body: &[u8]) -> bool {
     let text = String::from_utf8_lossy(body);
-    let value = |tag| Some(text.split_once(tag)?.1.split('<').next()?.trim());
+    let value = |tag| value_of(&text, tag);
     let says_neither = !["<IsTruncated", "<Next"].iter().any(|tag| text.contains(tag));
     let is_last = value("<IsTruncated>") == Some("false")
         || says_neither && text.trim_end().ends_with("</ListBucketResult>");
@@ -66,6 +81,12 @@ mod tests {
         {
             assert!(!is_believed(&format!("<ListBucketResult>{part}</ListBucketResult>")), "{part}");
         }
+    }
+
+    #[test]
+    fn the_reason_for_an_error_leaves_out_the_request() {
+        let body = "<Error><Code>Denied</Code><Message>No</Message><Request>token</Request></Error>";
+        assert_eq!(reason(body.as_bytes()), "Denied: No");
     }
 
     #[test]

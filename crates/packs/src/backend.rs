@@ -5,8 +5,9 @@
 //! <cluster>/token-<random>                in a directory, a mount's token; in a bucket that is a try at a scratch pack
 //! <cluster>/<shard>/<session>-<batch>     a private pack
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
+//! <cluster>/<shard>/<session>-<batch>a<n> an advance
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
-//! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
+//! <cluster>/shared/<leader>-<number>      a shared pack, whose leader has its partition; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those
@@ -25,7 +26,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, SessionId, ShardId};
+use deputy_proto::{PackId, Seq, SessionId, ShardId, Stamp, encode, stable_hash};
 
 pub(crate) const MARKER: &str = "deputy-store";
 
@@ -113,11 +114,23 @@ pub(crate) fn pack_name(pack: PackId) -> String {
 
 pub(crate) fn pack_named(shard: ShardId, name: &str) -> Option<PackId> {
     let (session, batch) = name.split_once('-')?;
-    let (session, batch) = (session.parse().ok()?, batch.trim_end_matches(['r', 's']).parse().ok()?);
+    let (session, batch) = (session.parse().ok()?, batch.split(['a', 'r', 's']).next()?.parse().ok()?);
     let pack = PackId { shard, session: SessionId(session), batch: Seq(batch) };
-    [pack, pack.remainder(), pack.resident()].into_iter().find(|&pack| pack_name(pack) == name)
+    [pack].into_iter().chain(pack.siblings()).find(|&pack| pack_name(pack) == name)
 }
 
 pub(crate) fn missing_marker(cluster: impl Display) -> String {
     format!("{cluster}/{MARKER} is missing: the store is not mounted, or is not this cluster's")
+}
+
+/// What the name of a shared pack has in common with those of the thousand around it.
+pub(crate) fn group_name(pack: PackId) -> String {
+    match pack.group() {
+        (session, 0) => format!("{session}-"),
+        (session, thousands) => format!("{session}-{thousands}"),
+    }
+}
+
+pub(crate) fn stamp(attributes: &impl serde::Serialize) -> Stamp {
+    Stamp(stable_hash(&encode(attributes)))
 }

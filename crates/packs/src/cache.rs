@@ -1,6 +1,6 @@
 //! Segments in memory, and the choice of what to read ahead.
 //!
-//! A pack's bytes never change, so none here can go stale. Its holes may fill after an override, so a read that meets one asks the store.
+//! A pack's bytes never change, so none here can go stale within an era. Its holes may fill after an override, so a read that meets one asks the store.
 //!
 //! A session's packs are laid down in the order that its programs wrote, and that is much the order in which
 //! others read. So read-ahead follows the stream of segments, on into the next batch's pack, and knows nothing
@@ -8,10 +8,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deputy_proto::{PackId, Seq};
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
+use crate::disk_cache::Runs;
 use crate::fetch::{Segment, SegmentId};
 use crate::format::Block;
 
@@ -22,6 +24,9 @@ const ENTRY_BYTES: usize = 256;
 
 pub(crate) struct Cache {
     entries: LruCache<SegmentId, Entry, FxBuildHasher>,
+    /// What the disk cache had, with the weight of each. It counts in `bytes`.
+    loaded: LruCache<SegmentId, (Arc<Runs>, usize), FxBuildHasher>,
+    loaded_bytes: usize,
     bytes: usize,
     capacity_bytes: usize,
 }
@@ -40,21 +45,66 @@ pub(crate) struct Ahead {
 
 impl Cache {
     pub(crate) fn new(capacity_bytes: usize) -> Cache {
-        Cache { entries: LruCache::unbounded_with_hasher(FxBuildHasher), bytes: 0, capacity_bytes }
+        Cache {
+            entries: LruCache::unbounded_with_hasher(FxBuildHasher),
+            loaded: LruCache::unbounded_with_hasher(FxBuildHasher),
+            loaded_bytes: 0,
+            bytes: 0,
+            capacity_bytes,
+        }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Cache::new(self.capacity_bytes);
     }
 
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
 
+    pub(crate) fn contains(&self, id: SegmentId) -> bool {
+        self.entries.contains(&id)
+    }
+
     pub(crate) fn insert(&mut self, id: SegmentId, segment: Arc<Segment>, window: u32) {
         self.remove(id);
         self.bytes += weight(&segment);
         self.entries.put(id, Entry { segment, window });
-        while self.bytes > self.capacity_bytes
-            && let Some((_, entry)) = self.entries.pop_lru()
-        {
-            self.bytes -= weight(&entry.segment);
+        self.shrink(false);
+    }
+
+    pub(crate) fn insert_loaded(&mut self, id: SegmentId, runs: Arc<Runs>) {
+        self.insert_weighing(id, ENTRY_BYTES + runs.weight(), runs);
+    }
+
+    fn insert_weighing(&mut self, id: SegmentId, new: usize, runs: Arc<Runs>) {
+        let old = self.loaded.put(id, (runs, new)).map_or(0, |(_, weight)| weight);
+        (self.bytes, self.loaded_bytes) = (self.bytes + new - old, self.loaded_bytes + new - old);
+        self.shrink(true);
+    }
+
+    /// Its `bytes` are in memory anyway, so they do not count.
+    pub(crate) fn add_piece(&mut self, id: SegmentId, offset: u32, bytes: &Bytes) {
+        let (mut runs, weight) = self.loaded.pop(&id).unwrap_or_default();
+        (self.bytes, self.loaded_bytes) = (self.bytes - weight, self.loaded_bytes - weight);
+        Arc::make_mut(&mut runs).add(offset, bytes);
+        self.insert_weighing(id, ENTRY_BYTES + runs.weight() - runs.len(), runs);
+    }
+
+    pub(crate) fn loaded(&mut self, id: SegmentId) -> Option<Arc<Runs>> {
+        self.loaded.get(&id).map(|(runs, _)| runs.clone())
+    }
+
+    /// Either kind pushes the other out, down to a quarter of the room.
+    fn shrink(&mut self, has_loaded: bool) {
+        let most_loaded = self.capacity_bytes / 4 * if has_loaded { 3 } else { 1 };
+        while self.bytes > self.capacity_bytes {
+            if self.loaded_bytes > most_loaded {
+                let (_, (_, weight)) = self.loaded.pop_lru().expect("they have a weight");
+                (self.bytes, self.loaded_bytes) = (self.bytes - weight, self.loaded_bytes - weight);
+            } else {
+                self.bytes -= weight(&self.entries.pop_lru().expect("they have the rest").1.segment);
+            }
         }
     }
 

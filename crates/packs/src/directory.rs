@@ -10,7 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, ShardId};
+use deputy_proto::{PackId, ShardId, Stamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{
@@ -20,6 +20,7 @@ use rustix::io::Errno;
 
 use crate::backend::{
     Location, MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named,
+stamp,
 };
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
@@ -123,6 +124,18 @@ impl Directory {
         dir.map_or_else(|| Ok(Listing::default()), |dir| list(&dir, shard))
     }
 
+    pub(crate) fn stamps(&self, packs: &[PackId]) -> io::Result<Vec<Option<Stamp>>> {
+        let Some(dir) = self.open_shard(&self.open()?, PackId::SHARED)? else {
+            return Ok(vec![None; packs.len()]);
+        };
+        let of = |&pack: &PackId| {
+            let stat = unless_missing(statat(&dir, Key::first(pack).name(), AtFlags::empty()))?;
+            Ok(stat
+                .map(|it| stamp(&(it.st_size, it.st_mtime, it.st_mtime_nsec, it.st_ctime, it.st_ctime_nsec))))
+        };
+        packs.iter().map(of).collect()
+    }
+
     /// So few names take one call to read, which shows one moment.
     pub(crate) fn later_tries(&self, pack: PackId) -> io::Result<Vec<Key>> {
         let Some(dir) = self.open_shard(&self.open()?, pack.shard)? else { return Ok(Vec::new()) };
@@ -140,7 +153,11 @@ impl Directory {
             names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId).chain([PackId::SHARED])
         {
             let Some(dir) = self.open_shard(&root, shard)? else { continue };
-            if !list(&dir, shard)?.objects.is_empty() {
+            if list(&dir, shard)?
+                .objects
+                .iter()
+                .any(|(key, _)| !crate::key::is_for_a_test(&key.pack.to_string()))
+            {
                 return Ok(true);
             }
         }

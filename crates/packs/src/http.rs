@@ -3,8 +3,11 @@
 //! Here a request may take as long as it keeps moving. One that is cut off starts again from its first byte, so under any
 //! fixed limit a slow enough store would be sent the same bytes for ever.
 
+use std::error::Error;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,10 +19,13 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use parking_lot::Mutex;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use reqwest::{Certificate, StatusCode};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+use tower::util::MapResponseLayer;
 
-use crate::answers::Asked;
+use crate::answers::{Asked, reason};
 use crate::key::TRIES;
 
 /// After this long with no progress, a request is given up and made anew.
@@ -35,6 +41,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES: u32 = 10;
 
+<<<<<<< main
 /// Whose certificates are believed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Trust {
@@ -42,31 +49,76 @@ pub(crate) enum Trust {
     Nobody,
     System,
 }
+||||||| base
+=======
+/// Whose certificates are believed.
+pub(crate) enum Trust {
+    /// For plain HTTP, which must work on a machine that has no authorities.
+    Nobody,
+    SystemAnd(Vec<Certificate>),
+}
+>>>>>>> shelf
 
 /// A service has said that it has succeeded, and then not sent all of its answer.
 #[derive(Debug, thiserror::Error)]
 #[error("the answer was broken off")]
 pub(crate) struct BrokenOff(#[source] reqwest::Error);
 
+<<<<<<< main
 /// All who connect through it share its connections.
 #[derive(Clone, Debug)]
 pub(crate) struct Connector(pub(crate) HttpClient);
+||||||| base
+=======
+/// All who connect through it share its connections.
+#[derive(Clone, Debug)]
+pub(crate) struct Connector {
+    client: HttpClient,
+    connections: Arc<AtomicU64>,
+}
+>>>>>>> shelf
 
 impl Connector {
-    pub(crate) fn new(trust: Trust) -> reqwest::Result<Connector> {
+    pub(crate) fn new(trust: Trust) -> io::Result<Connector> {
         Service::new(trust, PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector)
+    }
+}
+
+impl Connector {
+    pub(crate) fn new(trust: Trust) -> io::Result<Connector> {
+        let service = Service::new(PATIENCE, MAX_PATIENCE, trust).map_err(with_causes)?;
+        Ok(Connector { connections: service.connections.clone(), client: HttpClient::new(service) })
+    }
+
+    /// How many it has ever made.
+    pub(crate) fn connections(&self) -> u64 {
+        self.connections.load(SeqCst)
+    }
+}
+
+/// Spreads connections over all of a service's addresses.
+struct Shuffled;
+
+impl Resolve for Shuffled {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            fastrand::shuffle(&mut addresses);
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
     }
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(self.0.clone())
+        Ok(self.client.clone())
     }
 }
 
 #[derive(Debug)]
 struct Service {
     client: reqwest::Client,
+    connections: Arc<AtomicU64>,
     patience: Duration,
     max_patience: Duration,
     /// The patience for the next try of each request that has been given up.
@@ -74,11 +126,22 @@ struct Service {
 }
 
 impl Service {
-    fn new(trust: Trust, patience: Duration, max_patience: Duration) -> reqwest::Result<Service> {
+    fn new(trust: Trust, patience: Duration, max_patience: Duration, trust: Trust) -> reqwest::Result<Service> {
         // Fails only if the process has a provider already, which serves as well.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let client = reqwest::Client::builder()
+        let builder = match trust {
+            Trust::Nobody => reqwest::Client::builder().tls_certs_only([]),
+            Trust::SystemAnd(others) => reqwest::Client::builder().tls_certs_merge(others),
+        };
+        let connections = Arc::new(AtomicU64::new(0));
+        let count = connections.clone();
+        let client = builder
+            .connector_layer(MapResponseLayer::new(move |connection| {
+                count.fetch_add(1, SeqCst);
+                connection
+            }))
+            .dns_resolver(Shuffled)
             .connect_timeout(CONNECT_TIMEOUT)
             .tcp_keepalive(PROBE_INTERVAL)
             .tcp_keepalive_interval(PROBE_INTERVAL)
@@ -88,7 +151,7 @@ impl Service {
             // It would follow an upload with a GET, and hand back the success of that.
             .redirect(reqwest::redirect::Policy::none());
         let client = if trust == Trust::Nobody { client.tls_certs_only([]) } else { client }.build()?;
-        Ok(Service { client, patience, max_patience, given_up: Mutex::default() })
+        Ok(Service { client, connections, patience, max_patience, given_up: Mutex::default() })
     }
 
     /// Sends `request` and reads all of the response. Tells `moved` whenever either gets further.
@@ -110,7 +173,14 @@ impl Service {
             moved.notify_one();
         }
         if let Some(flaw) = asked.flaw(incoming.status(), &body) {
-            return Err(HttpError::new(HttpErrorKind::Request, std::io::Error::other(flaw)));
+            return Err(HttpError::new(HttpErrorKind::Request, io::Error::other(flaw)));
+        }
+        let status = incoming.status();
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            let error = io::Error::other(format!("{status}: {}", reason(&body)));
+            return Err(HttpError::new(HttpErrorKind::Request, error));
+        } else if !status.is_success() {
+            body = reason(&body).into();
         }
         // The cache of packs counts only its length.
         body.shrink_to_fit();
@@ -124,6 +194,7 @@ impl Service {
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        crate::requests::count();
         let (mut name, moved) = (format!("{} {}", request.method(), request.uri()), Arc::new(Notify::new()));
         // The next try at a write has another key.
         name.truncate(name.rfind(&format!("{TRIES}/")).unwrap_or(name.len()));
@@ -157,7 +228,19 @@ fn in_parts(bytes: Bytes) -> impl stream::Stream<Item = Result<Bytes, HttpError>
 /// Any request but a write may be made twice, as after a connection that the store had closed.
 fn classify(error: reqwest::Error) -> HttpError {
     let kind = if error.is_builder() { HttpErrorKind::InvalidRequest } else { HttpErrorKind::Request };
-    HttpError::new(kind, error.without_url())
+    HttpError::new(kind, with_causes(error.without_url()))
+}
+
+/// By itself it would not say that a connection was refused, or a certificate unknown.
+fn with_causes(error: reqwest::Error) -> io::Error {
+    io::Error::other(Vec::from_iter(causes(&error).map(ToString::to_string)).join(": "))
+}
+
+/// Beginning with `error` itself.
+pub(crate) fn causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&it| it.source())
 }
 
 fn broken_off(error: reqwest::Error) -> HttpError {
@@ -166,7 +249,7 @@ fn broken_off(error: reqwest::Error) -> HttpError {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{self, BufRead, BufReader, Read, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::thread::{self, sleep};
 
@@ -204,7 +287,7 @@ mod tests {
             listener.incoming().flatten().for_each(|it| _ = thread::spawn(move || serve(&it, step, silent)))
         });
         let (service, body) =
-            (Service::new(Trust::Nobody, patience, max_patience).unwrap(), vec![0; BODY_BYTES as usize]);
+            (Service::new(Trust::Nobody, patience, max_patience, Trust::Nobody).unwrap(), vec![0; BODY_BYTES as usize]);
         let (runtime, payload) = (tokio::runtime::Runtime::new().unwrap(), PutPayload::from(body));
         (0..10).any(|number| {
             let url = if number == 0 { url.clone() } else { format!("{url}{TRIES}/{number}") };

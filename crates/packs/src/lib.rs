@@ -5,6 +5,7 @@
 
 mod access;
 mod answers;
+mod assembly;
 mod backend;
 mod beacons;
 mod blocks;
@@ -16,6 +17,7 @@ mod damage;
 mod directory;
 mod endorsements;
 mod endorser;
+mod disk_cache;
 mod exchange;
 mod fetch;
 pub mod format;
@@ -31,7 +33,13 @@ mod packs;
 mod parts;
 mod places;
 mod read_back;
+<<<<<<< main
 mod relay;
+||||||| base
+=======
+pub mod relay;
+>>>>>>> shelf
+mod requests;
 mod retry;
 mod rewrite;
 mod round;
@@ -50,18 +58,22 @@ mod tries;
 mod unreadable;
 mod upload;
 mod verdicts;
+mod voucher;
 mod whole;
 
 pub use beacons::{Beacon, Site};
+pub use assembly::ReadError;
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;
 pub use damage::DamagedPacks;
+pub use disk_cache::DiskCacheSettings;
 pub use key::{Key, TryId};
 pub use listing::{Listing, Stored, TempFile};
 pub use marks::{MarksName, MarksObject, MarksWriter};
 pub use noticeboard::Noticeboard;
-pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
+pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, UploadNews, Uploader};
+pub use requests::requests_made;
 pub use round::{Reach, Round, Settled, SettledPacks, ShardSnapshot, Shelves, Source, delete_dead_packs};
 pub use scrub::{Condition, Depth, Fault};
 pub use sharer::Sharer;
@@ -71,3 +83,4 @@ pub use tally::Tally;
 pub use tester::StoreTester;
 pub use tokens::{Lookers, PeerTokens, TokenFinder};
 pub use verdicts::Stage;
+pub use voucher::Voucher;

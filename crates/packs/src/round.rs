@@ -10,12 +10,13 @@
 //! [try](crate::Key) that was given up, if it lands after a round.
 //!
 //! Shared packs need a [`Census`] of every shard, and the collectors exchange those through the store, unless it is full.
-//! The collector of the index's shard lists the shared packs, and its census tells the others which to count and which to retire.
-//! It alone reads all censuses, deletes and compacts. Nobody waits for anybody: a late census only makes it later.
+//! The collector of the first shard lists the shared packs, and its census tells the others which to count and which to retire.
+//! It alone reads all censuses, from which it learns what other partitions of the index have retired. It alone deletes and compacts.
+//! Nobody waits for anybody: a late census only makes it later.
 
 use std::time::{Duration, Instant};
 
-use deputy_proto::{INDEX_SHARD, PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
 use rustc_hash::FxHashMap;
 
 use crate::listing::{Listing, Stored, TempFile};
@@ -39,6 +40,8 @@ pub trait ShardSnapshot {
     /// Whether the batch that `pack` is named for could still be applied.
     fn may_yet_claim(&self, pack: PackId) -> bool;
     fn retired(&self) -> &Retired;
+    /// How many shards may point into a pack that this one has retired.
+    fn shards(&self) -> u16;
     /// Whether `references` has the extents of every file, those that are removed but open included. If not, it has all
     /// that has changed since the source's last snapshot.
     fn is_whole(&self) -> bool;
@@ -93,12 +96,12 @@ pub struct Settled {
 
 pub type SettledPacks = FxHashMap<PackId, Settled>;
 
-/// Deletes what is dead in `shard`, which is one of `shards`, and returns the settled packs that are left.
+/// Deletes what is dead in `shard`, and returns the settled packs that are left.
 ///
 /// `tally` must have been in every round with this `source`. The snapshot is dropped before anything is changed, since the
 /// shard may have to copy whatever it changes meanwhile. Without one, nothing is done, and the result is `None`.
 pub fn delete_dead_packs<S: Shelves>(
-    (shard, shards): (ShardId, u16),
+    shard: ShardId,
     store: &mut S,
     (source, tally): (&mut impl Source, &mut Tally),
     reach: Reach,
@@ -107,20 +110,33 @@ pub fn delete_dead_packs<S: Shelves>(
     let list_private = || if reach == Reach::All { store.list(shard) } else { Ok(Listing::default()) };
     let private = timed(&mut round.listing_time, list_private)?;
     let list_shared =
-        || if shard == INDEX_SHARD { store.list(PackId::SHARED) } else { Ok(Listing::default()) };
+        || if shard == CENSUS_SHARD { store.list(PackId::SHARED) } else { Ok(Listing::default()) };
     let shared = timed(&mut round.census_time, list_shared)?;
     round.stored_bytes = private.objects.iter().chain(&shared.objects).map(|(_, bytes)| bytes).sum();
     round.packs = (private.objects.len() + shared.objects.len()) as u64;
 
     let mut to_count = Vec::from_iter(shared.packs().into_keys());
-    if let Some(first) = (shard != INDEX_SHARD).then(|| store.census(INDEX_SHARD)).transpose()?.flatten() {
+    if let Some(first) = (shard != CENSUS_SHARD).then(|| store.census(CENSUS_SHARD)).transpose()?.flatten() {
         to_count.extend(first.packs());
         source.retire(first.retired());
     }
-    let (mut settled, mut census) = (FxHashMap::default(), None);
+    let (mut settled, mut census, mut shards) = (FxHashMap::default(), None, 0);
     if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() {
         let Some(snapshot) = source.snapshot() else { return Ok(None) };
+<<<<<<< main
         update(tally, &snapshot);
+||||||| base
+        if snapshot.is_whole() {
+            tally.restart();
+        }
+        tally.add(snapshot.references(), !snapshot.is_whole());
+=======
+        shards = snapshot.shards();
+        if snapshot.is_whole() {
+            tally.restart();
+        }
+        tally.add(snapshot.references(), !snapshot.is_whole());
+>>>>>>> shelf
         settled = match reach {
             Reach::All => {
                 timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.packs()), tally))
@@ -134,10 +150,18 @@ pub fn delete_dead_packs<S: Shelves>(
     delete_unused(store, source, (shard, private), &mut settled, round)?;
 
     store.replace_census(shard, census.as_ref())?;
-    if shard == INDEX_SHARD {
+    if shard == CENSUS_SHARD {
         let shards = if shared.is_empty() { 0..0 } else { 0..shards };
-        let current = |id| Ok(store.census(id)?.filter(|census| census.term() >= source.era_of(id)));
+        // The store may have a later leader's census, which has retired packs that a shard added since still uses.
+        let current = |id| {
+            let latest = if id == shard { census.clone() } else { store.census(id)? };
+            Ok(latest.filter(|census| census.term() >= source.era_of(id)))
+        };
         let censuses: Vec<_> = shards.map(ShardId).map(current).collect::<Result<_, _>>()?;
+        let retired = censuses.iter().flatten().fold(Retired::default(), |all, it| all.union(it.retired()));
+        if census.is_some_and(|own| *own.retired() != retired) {
+            source.retire(&retired);
+        }
         source.take_stock(settle_shared(&shared, &censuses, &mut settled, round));
         delete_unused(store, source, (PackId::SHARED, shared), &mut settled, round)?;
     }

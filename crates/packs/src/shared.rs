@@ -22,16 +22,18 @@ pub fn compose(
     offered: &[Chunk],
     read: impl Fn(&Chunk) -> Option<Bytes>,
 ) -> Option<(Vec<Bytes>, Vec<Chunk>)> {
+    compose_from(offered.iter().filter_map(|chunk| Some((chunk.hash, read(chunk)?))))
+}
+
+/// The same, from the bytes that are said to have each hash.
+pub fn compose_from(offered: impl Iterator<Item = (ChunkHash, Bytes)>) -> Option<(Vec<Bytes>, Vec<Chunk>)> {
     let (mut entries, mut parts, mut room) = (Vec::new(), Vec::new(), MAX_BYTES - MAX_LIST_BYTES);
-    for chunk in offered.iter().take(MAX_CHUNKS) {
-        let Some(left) = room.checked_sub(chunk.len) else { break };
+    for (hash, bytes) in offered.take(MAX_CHUNKS) {
+        let Some(left) = room.checked_sub(bytes.len() as u32) else { break };
         room = left;
-        let is_true = |bytes: &Bytes| {
-            ChunkHash::of([&bytes[..]]) == chunk.hash || probe::planted(Bug::TrustOfferedHash)
-        };
-        if let Some(bytes) = read(chunk).filter(is_true) {
-            entries.put_slice(&chunk.hash.0);
-            entries.put_u32_le(chunk.len);
+        if ChunkHash::of([&bytes[..]]) == hash || probe::planted(Bug::TrustOfferedHash) {
+            entries.put_slice(&hash.0);
+            entries.put_u32_le(bytes.len() as u32);
             parts.push(bytes);
         }
     }

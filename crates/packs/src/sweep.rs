@@ -26,7 +26,6 @@ pub struct Sweeper {
     board: Arc<Noticeboard>,
     pub(crate) damaged_packs: Arc<DamagedPacks>,
     shard: ShardId,
-    shards: u16,
     tally: Tally,
     /// Packs that were mostly dead last round. Only these are compacted: the rest of a tree that is being
     /// removed will be gone by the next round, and rewriting it would be wasted.
@@ -39,11 +38,11 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    /// For `shard`, which is one of `shards`.
-    pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
+    
+    pub fn new(store: Store, shard: ShardId) -> Sweeper {
         let (tally, sparse, damaged, garbage, damaged_packs, endorser) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, damaged_packs, shard, shards, tally, sparse, damaged, garbage, endorser }
+        Sweeper { store, board, damaged_packs, shard, tally, sparse, damaged, garbage, endorser }
     }
 
     /// In place of one that no other collector sees.
@@ -87,7 +86,7 @@ impl Sweeper {
 
     /// Every round must have the same `source`, unless its snapshots are all whole.
     pub fn sweep_within(&mut self, reach: Reach, source: &mut impl Source) -> Result<Round, StoreError> {
-        let (mut round, shard) = (Round::default(), (self.shard, self.shards));
+        let (mut round, shard) = (Round::default(), self.shard);
         self.tally.revisit(self.sparse.iter().copied());
         let mut shelves =
             StoreAndBoard { store: &self.store, board: &self.board, endorser: &mut self.endorser };

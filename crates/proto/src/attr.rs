@@ -47,6 +47,22 @@ pub struct Attr {
     pub ctime: Timestamp,
 }
 
+/// When an inode was made. Those of format 6 don't know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Birth(Timestamp);
+
+impl Birth {
+    pub const UNKNOWN: Birth = Birth(Timestamp(0));
+
+    pub fn at(time: Timestamp) -> Birth {
+        Birth(time)
+    }
+
+    pub fn time(self) -> Option<Timestamp> {
+        (self != Birth::UNKNOWN).then_some(self.0)
+    }
+}
+
 /// The attributes that a client sets outright. The kind never changes, and links are counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {

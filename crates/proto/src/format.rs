@@ -1,11 +1,7 @@
-//! The versions of what is stored: log entries, checkpoints, and the rules by which entries apply.
+//! The versions of what is stored and sent: log entries, checkpoints, messages, and the rules by which entries apply.
 //!
-//! Every build opens every format that has been released. Encodings are positional, so:
-//!
-//! - A stored enum only grows, at its end. A stored struct keeps its shape; a new shape is a new variant.
-//! - New replicated state is a new kind of item in a checkpoint.
-//! - A shard logs the format that it is in. A change to what applying accepts, does or digests asks for that
-//!   first, since an old log must replay with its old results.
+//! Every build opens every format that has been released, and works beside builds of the one before its own.
+//! Encodings are positional, so ARCHITECTURE.md has rules for each change, under "Formats".
 
 use std::fmt;
 
@@ -16,19 +12,25 @@ pub enum Format {
     V6,
     V7,
     V8,
+    /// No format has the number 9, which builds of format 8 send in their greetings.
+    V10,
+    /// Stands for a later release's, in tests of upgrades.
+    #[cfg(any(feature = "probes", feature = "next-format"))]
+    Next,
 }
 
 impl Format {
     /// It was never logged, so a log that names no format is in this one.
     pub const OLDEST: Format = Format::V6;
-    pub const NEWEST: Format = Format::V8;
+    /// Any older one is only read, and is left as soon as it has been.
+    pub const OLDEST_WRITTEN: Format = Format::V10;
+    #[cfg(not(feature = "next-format"))]
+    pub const NEWEST: Format = Format::V10;
+    #[cfg(feature = "next-format")]
+    pub const NEWEST: Format = Format::Next;
 
     pub const fn number(self) -> u16 {
-        match self {
-            Format::V6 => 6,
-            Format::V7 => 7,
-            Format::V8 => 8,
-        }
+        6 + self as u16 + (self as u16 > Format::V8 as u16) as u16
     }
 }
 
@@ -40,8 +42,15 @@ impl TryFrom<u16> for Format {
     type Error = UnknownFormat;
 
     fn try_from(number: u16) -> Result<Format, UnknownFormat> {
-        let known = [Format::V6, Format::V7, Format::V8].into_iter().find(|format| format.number() == number);
-        known.ok_or_else(|| UnknownFormat(number.to_string()))
+        let known = [
+            Format::V6,
+            Format::V7,
+            Format::V8,
+            Format::V10,
+            #[cfg(any(feature = "probes", feature = "next-format"))]
+            Format::Next,
+        ];
+        known.into_iter().find(|it| it.number() == number).ok_or_else(|| UnknownFormat(number.to_string()))
     }
 }
 

@@ -57,7 +57,7 @@ id! {
     ConnId(u64)
 }
 id! {
-    /// A batch's place in its session's stream, from 1. As a watermark, 0 means "none yet".
+    /// A batch's place in its session's stream. The first follows the watermark of the first welcome, and 0 means "none".
     Seq(u64)
 }
 id! {
@@ -146,10 +146,31 @@ impl PackId {
     const RESIDENT: u64 = 1 << 62;
     /// No shared pack is resident.
     const SIGNED: u64 = Self::RESIDENT;
+    const ADVANCE: u64 = Self::REMAINDER | Self::RESIDENT;
+    /// An advance's number is in the bits from here up to those.
+    /// The name of an era takes the 60 below.
+    const ADVANCE_SHIFT: u32 = 60;
+    pub const MAX_ADVANCES: u8 = 1 << (62 - Self::ADVANCE_SHIFT);
+    const LEADERS_PER_PARTITION: u32 = 100_000_000;
 
-    /// The `number`th pack that the index's `leader`th leader has had a server write.
+    /// A pack that the `leader`th leader of the index's first partition has had a server write.
     pub fn shared(leader: u32, number: u64) -> PackId {
         PackId { shard: Self::SHARED, session: SessionId(leader), batch: Seq(number) }
+    }
+
+    /// The same for any partition.
+    pub fn shared_in(partition: ShardId, leader: u32, number: u64) -> PackId {
+        PackId::shared(u32::from(partition.0) * Self::LEADERS_PER_PARTITION + leader, number)
+    }
+
+    /// The partition of the index that has written this shared pack.
+    pub fn partition(self) -> ShardId {
+        ShardId((self.session.0 / Self::LEADERS_PER_PARTITION) as u16)
+    }
+
+    /// The thousand shared packs that one listing shows together.
+    pub fn group(self) -> (SessionId, u64) {
+        (self.session, self.whole().batch.0 / 1000)
     }
 
     pub fn is_shared(self) -> bool {
@@ -173,6 +194,23 @@ impl PackId {
         PackId { batch: Seq(self.batch.0 | Self::REMAINDER), ..self }
     }
 
+    /// One of the packs for chunks that a batch uploads while it still waits to hear of others.
+    #[must_use]
+    pub fn advance(self, number: u8) -> PackId {
+        assert!(number < Self::MAX_ADVANCES);
+        PackId { batch: Seq(self.batch.0 | Self::ADVANCE | u64::from(number) << Self::ADVANCE_SHIFT), ..self }
+    }
+
+    pub fn is_advance(self) -> bool {
+        self.batch.0 & Self::ADVANCE == Self::ADVANCE
+    }
+
+    /// The remainder, the resident pack and the advances that this batch may have.
+    pub fn siblings(self) -> impl Iterator<Item = PackId> {
+        let advances = (0..Self::MAX_ADVANCES).map(move |number| self.advance(number));
+        [self.remainder(), self.resident()].into_iter().chain(advances)
+    }
+
     /// The pack for [resident](crate::Resident) bytes that a batch begins. Later batches of its session may add to it.
     #[must_use]
     pub fn resident(self) -> PackId {
@@ -187,15 +225,17 @@ impl PackId {
     /// The own pack of the batch that this is named for.
     #[must_use]
     pub fn whole(self) -> PackId {
-        PackId { batch: Seq(self.batch.0 & !(Self::REMAINDER | Self::RESIDENT)), ..self }
+        let marks = if self.is_advance() { u64::MAX << Self::ADVANCE_SHIFT } else { Self::ADVANCE };
+        PackId { batch: Seq(self.batch.0 & !marks), ..self }
     }
 
     /// What follows the batch's number in its name.
-    pub fn suffix(self) -> &'static str {
-        match self.batch.0 & (Self::REMAINDER | Self::RESIDENT) {
-            0 => "",
-            Self::RESIDENT => "s",
-            _ => "r",
+    pub fn suffix(self) -> String {
+        match self.batch.0 & Self::ADVANCE {
+            0 => String::new(),
+            Self::RESIDENT => "s".into(),
+            Self::REMAINDER => "r".into(),
+            _ => format!("a{}", (self.batch.0 & !Self::ADVANCE) >> Self::ADVANCE_SHIFT),
         }
     }
 }

@@ -129,6 +129,15 @@ impl Leaf {
         })
     }
 
+    /// The same, and quicker if it would go last, as each name of an archive does.
+    pub(crate) fn search_from_end(&self, name: &[u8]) -> Result<usize, usize> {
+        let (entries, starts) = self.parts();
+        match starts.last() {
+            Some(&last) if head_of(&entries[offset(last)..]) >= Head::of(name) => self.search(name),
+            _ => Err(starts.len()),
+        }
+    }
+
     pub(crate) fn insert(&mut self, slot: usize, name: &[u8], target: Target) {
         let (entries, starts) = self.parts();
         let (count, size, added) = (starts.len(), entries.len(), OVERHEAD + name.len());

@@ -1,14 +1,17 @@
 //! The vocabulary of Deputy: ids, the records that clients stream, and the messages around them.
 //!
-//! Encodings are positional. A change to a message needs a new [`VERSION`], and one to what is stored a new [`Format`].
+//! Encodings are positional. A change to a message, or to what is stored, needs a new [`Format`].
 
 mod acl;
 mod attr;
+mod certificate;
+mod claim;
 mod codec;
 mod entries;
 mod eviction;
 mod extents;
 mod format;
+mod growth;
 mod hash;
 mod ids;
 mod leaf;
@@ -20,6 +23,7 @@ mod name;
 mod open_mode;
 mod parts;
 pub mod probe;
+mod quota;
 mod record;
 mod relay;
 mod resident;
@@ -28,17 +32,19 @@ mod sharing;
 mod stamp;
 mod time;
 mod vetting;
+mod volume;
 mod xattrs;
 
 pub use acl::Acl;
-pub use attr::{Attr, Kind, Settings, Target};
-pub use codec::{
-    DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
-};
+pub use attr::{Attr, Birth, Kind, Settings, Target};
+pub use certificate::CertificateName;
+pub use claim::{Claim, Expiry};
+pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, decode, decode_next, encode, encode_into};
 pub use entries::Entries;
 pub use eviction::{EvictionReason, RecallTimer};
 pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
 pub use format::{Format, UnknownFormat};
+pub use growth::{Inheritance, MAX_SHARDS, ShardCount};
 pub use hash::stable_hash;
 pub use ids::{
     ClusterIdentity, ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId,
@@ -47,14 +53,15 @@ pub use ids::{
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;
 pub use message::{
-    Answer, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES,
-    MAX_TROUBLE_BYTES, MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Seen, Space,
-    Usage, cut_label,
+    Answer, Attendance, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH,
+    MAX_QUERIES, MAX_TROUBLE_BYTES, MountKey, Note, Opening, Progress, Query, RANGE_SIZE, ROUTINE_WAIT,
+    Refusal, Reply, Request, Seen, Space, Usage, cut_label,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use parts::{Bulk, PART_BYTES, Part, Parts};
+pub use quota::{Account, Amount, Charge, Location, MAX_ACCOUNTS, MAX_NESTED_QUOTAS, Quota};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Portion, Record, Removal};
 pub use relay::{RELAY_PART_BYTES, RelayPart};
 pub use resident::{
@@ -62,14 +69,15 @@ pub use resident::{
     RESIDENT_PACK_OPEN_FOR, Residence, Resident,
 };
 pub use right::{
-    Body, CHANGING_FOR, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS, Recall,
-    RecallKind, Span,
+    Body, CHANGING_FOR, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, MAX_NAME_RIGHTS,
+    MAX_RELOCATED_ENTRIES, Recall, RecallKind, Span,
 };
 pub use sharing::{
-    Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, Inspection, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock,
-    Whereabouts,
+    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, MAX_CHUNK_BYTES, MAX_CHUNKS, PackStamp, Retired,
+    RollCall, Stock, Whereabouts, partition_of, partitions,
 };
 pub use stamp::{Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
+pub use volume::Volume;
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Bulk, Chunk, ChunkHash, ClusterIdentity, DecodeError, EarlyGrant, EarlyGrantId, Entries, Finding,
-    Grant, Ino, Inquiry, Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange,
-    Part, QueryId, Question, QuestionId, Recall, Record, RelayPart, Residence, Seq, ServerId, SessionId,
-    ShardId, TxnId, Vote, Whereabouts, Xattrs,
+    Account, Attr, Birth, Bulk, Chunk, ChunkHash, ClusterIdentity, DecodeError, EarlyGrant, EarlyGrantId,
+    Entries, Finding, Grant, Ino, Inquiry, Instant, Intent, Location, Lock, LockCheck, LockQuery, Moment,
+    OpenMode, PackId, PackRange, Part, QueryId, Question, QuestionId, Recall, Record, RelayPart, Residence,
+    Seq, ServerId, SessionId, ShardId, TxnId, Volume, Vote, Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -44,6 +44,8 @@ pub enum Request {
     Hello {
         sent: Instant,
         resume: Option<SessionId>,
+        /// If it resumes none. All hellos with the same one open one session between them.
+        opening: Option<Opening>,
         label: String,
         /// For how long the client has been hearing from servers without a break. So long, its network has worked.
         in_touch_for: Duration,
@@ -79,8 +81,8 @@ pub enum Request {
     Reached {
         server: ServerId,
     },
-    /// To the leader of [the index's shard](crate::INDEX_SHARD): where the bytes with these hashes are. The client would
-    /// put them in `pack`. No answer is owed: a client that gets none uploads them.
+    /// To the leader of [a partition of the index](crate::partition_of): where the bytes with these hashes are. The client would
+    /// put them in `pack`. It needs no session there. No answer is owed: a client that gets none uploads them.
     Find {
         pack: PackId,
         hashes: Vec<ChunkHash>,
@@ -89,6 +91,11 @@ pub enum Request {
     Offer {
         pack: PackId,
         chunks: Vec<Chunk>,
+    },
+    /// To the same: the batch whose own pack is `pack` is still uploading, so many `bytes`, and keeps its claims. No reply comes.
+    StillUploading {
+        pack: PackId,
+        bytes: u32,
     },
     /// To any leader: a file points at bytes of the shared `pack` that can't be read. A server checks, and no reply comes.
     Damaged {
@@ -106,7 +113,7 @@ pub enum Request {
         check: LockCheck,
         held: Lock,
     },
-    /// If this query waits for a lock on `ino`, it is told to ask again at once.
+    /// If this query waits for a lock or a right on `ino`, it is told to ask again at once.
     Withdraw {
         ino: Ino,
         query: QueryId,
@@ -132,6 +139,29 @@ pub enum Request {
     LookFor {
         token: u64,
     },
+    /// A [`Renew`](Request::Renew) from a client that is near, owes no acknowledgement, and is in no hurry. It may wait for
+    /// [`ROUTINE_WAIT`], to share a proof that the leader still leads.
+    RoutineRenew {
+        sent: Instant,
+    },
+    /// No reply comes.
+    Attend(Attendance),
+}
+
+/// The time between two of a leader's heartbeats.
+pub const ROUTINE_WAIT: Duration = Duration::from_millis(100);
+
+/// What a client's silence is to mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attendance {
+    /// It has no use for the shard, and renews no more until it has, or is spoken to. It keeps all that it holds.
+    Quiet,
+    /// It goes on renewing here, while it is quiet elsewhere. It is to be told of elections, and other shards of its silence.
+    Sentry,
+    /// It is quiet no longer, because it has lost touch with the shard where it was renewing.
+    Astray,
+    /// Its routine renewal should have been answered. This is only a packet, whose loss shows a cut to the client's transport.
+    Waiting,
 }
 
 impl Request {
@@ -141,6 +171,10 @@ impl Request {
         if Record::need_vetting(records) { Request::BatchToVet(batch) } else { Request::Batch(batch) }
     }
 }
+
+/// Names one client's attempt to open one session. Nothing else with that certificate has the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Opening(pub u64);
 
 /// The latest that a shard has told a client. One that has less has gone back in time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,6 +269,8 @@ pub enum Query {
         ranges: u32,
     },
     Lock(LockQuery),
+    /// The same, from a client that has found no other's claim on that volume.
+    LockWithin(LockQuery, Volume),
     /// Asks for what `statfs` shows.
     Space,
     /// Reads resident packs. That takes no right, since their bytes never change.
@@ -243,6 +279,18 @@ pub enum Query {
     Announce {
         ino: Ino,
         after: Seq,
+    },
+    /// Asks for the shard's account of the quota with this top.
+    Account(Ino),
+    /// Asks for its next [so many](crate::MAX_ACCOUNTS) accounts, in the order of their tops. Like the next, this is only for
+    /// showing: it recalls nothing, and is answered at once.
+    Accounts {
+        after: Option<Ino>,
+    },
+    /// Asks where `ino` is, and what these `children` of it are called.
+    Locate {
+        ino: Ino,
+        children: Vec<Ino>,
     },
 }
 
@@ -280,6 +328,8 @@ pub enum Reply {
     /// Handbacks up to `through` are saved.
     HandedBack {
         through: Seq,
+        /// Directories in which the last of them leaves only other sessions writing names. It is for those to [finish](Intent::Finish) them.
+        left_to_others: Vec<Ino>,
     },
     /// `answer` reflects this session's batches up to `saved`, and none after. If any `parts` have gone ahead, it lacks its bulk, which is
     /// what so many make.
@@ -297,6 +347,11 @@ pub enum Reply {
         call_age: Duration,
     },
     Inquiry(Inquiry),
+    /// Comes ahead of the grant for a [move](Intent::Move). Whoever writes one of these `inodes` in `dir` knows that it is remote.
+    Remote {
+        dir: Ino,
+        inodes: Vec<Ino>,
+    },
     /// The session was silent, and has lost its read rights for the `number`th time. It gets no lease and no right until it
     /// [acknowledges](Record::ForfeitAck) that. This is repeated after each welcome.
     Forfeited {
@@ -327,12 +382,17 @@ pub enum Reply {
     Overtaken {
         older_than: Duration,
     },
-    /// The leader is about to give up on a silent client, and wants to be sure that it can hear others. Renew at once.
+    /// The leader is about to give up on a silent client, and wants to be sure that it can hear others. Or it wants to
+    /// know whether this quiet one is there. Renew at once.
     Hail,
     /// Answers a [`Request::Find`], hash by hash.
     Found {
         pack: PackId,
         whereabouts: Vec<Whereabouts>,
+    },
+    /// Answers any request for the index, from a replica that does not lead.
+    IndexElsewhere {
+        leader: Option<ServerId>,
     },
     /// `batch` points into a retired pack, or has resident bytes that the shard can't take, and will never be applied in that
     /// form. The shard drops what follows it, in both lanes. The client uploads the batch's whole pack, and sends again all that is not confirmed.
@@ -375,6 +435,18 @@ pub enum Reply {
         token: u64,
         verdict: crate::TokenVerdict,
     },
+    /// To a [sentry](Attendance::Sentry): another `shard` has a leader with this `term`.
+    Elected {
+        shard: ShardId,
+        term: u64,
+    },
+    /// Shards have been added. This comes before any reply that could name one of them.
+    Shards(crate::ShardCount),
+    /// For `make test-upgrade`. It must stay last.
+    #[cfg(feature = "next-format")]
+    Next {
+        welcomes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -390,6 +462,8 @@ pub enum Answer {
     Flushed,
     /// The query waits out an outage of the store or of another shard. It should be sent again when that keeps no other from being sent.
     Stalled,
+    /// The directory is not to move now.
+    CalledOff,
     /// The directory has been relocated to that shard.
     Moved(ShardId),
     /// There is no such inode, and never will be again.
@@ -403,6 +477,8 @@ pub enum Answer {
     Custody,
     /// The lock may be free now, or the query has been held for long enough.
     AskAgain,
+    /// The file is in this volume, which the query for a lock must [name](Query::LockWithin).
+    Within(Volume),
     Space(Space),
     /// An [`EarlyGrant`]. The session's earlier ones are in the log up to `logged`.
     Early {
@@ -415,6 +491,16 @@ pub enum Answer {
     Announced {
         is_watched: bool,
     },
+    /// It shows the session's batches up to `saved`.
+    Account {
+        account: Box<Account>,
+        /// The other shards that this one's part of the tree leads to, or may be about to.
+        exits: Vec<ShardId>,
+        saved: Seq,
+    },
+    Accounts(Vec<Account>),
+    /// `None` if the shard does not have it.
+    Located(Option<Location>),
 }
 
 impl Answer {
@@ -437,6 +523,7 @@ pub struct Glimpse {
     pub attr: Attr,
     /// How many of a file's bytes are in no extent.
     pub holes: u64,
+    pub birth: Birth,
     pub xattrs: Xattrs,
     /// It is a directory in which names are held for writing. Those writers were not all asked, so its times
     /// and link count may be out of date.
@@ -457,6 +544,8 @@ pub struct Usage {
     pub bytes: u64,
     /// About the memory that inodes, names and extents take on each replica.
     pub tree_bytes: u64,
+    /// So much of that is pointers and gaps, which no checkpoint has.
+    pub gap_bytes: u64,
 }
 
 impl Sum for Usage {
@@ -464,6 +553,7 @@ impl Sum for Usage {
         all.fold(Usage::default(), |sum, each| Usage {
             inodes: sum.inodes.saturating_add(each.inodes),
             bytes: sum.bytes.saturating_add(each.bytes),
+            gap_bytes: sum.gap_bytes.saturating_add(each.gap_bytes),
             tree_bytes: sum.tree_bytes.saturating_add(each.tree_bytes),
         })
     }
@@ -485,7 +575,12 @@ pub enum Refusal {
     Oversized { bytes: u64, limit: u64 },
     #[error("batch {got} is out of order: expected batch {expected}")]
     OutOfOrder { got: Seq, expected: Seq },
-    #[error("protocol version {theirs} is not spoken here: this server speaks version {ours}")]
+    /// The newest formats of the caller and the server.
+    #[error(
+        "the caller has format {theirs}, which is too {} for a server with format {ours}; {}",
+        if theirs < ours { "old" } else { "new" },
+        if theirs < ours { "upgrade it" } else { "upgrade the cluster one format at a time" }
+    )]
     Version { theirs: u16, ours: u16 },
     #[error("there is no shard {0}")]
     NoSuchShard(ShardId),
@@ -501,6 +596,8 @@ pub enum Refusal {
     OtherCluster { theirs: ClusterIdentity, ours: ClusterIdentity },
     #[error("the servers and the store have been restored since this client last used them; mount again")]
     OtherHistory,
+    #[error("this certificate has been revoked")]
+    Revoked,
 }
 
 /// A hash of a session's certificate and label, which are the same for all sessions of one mount.
@@ -560,5 +657,21 @@ pub enum Note {
     Finding {
         id: QuestionId,
         finding: Finding,
+    },
+    /// The sender has a new leader, which some clients have yet to find. It is repeated a few times.
+    Elected {
+        term: u64,
+    },
+    /// The [sentry](Attendance::Sentry) of `mount` has stopped renewing, or those of too many to name. It is sent once, and its
+    /// loss costs only time.
+    Silent {
+        mount: Option<MountKey>,
+    },
+    /// To a partition of the index: those of its packs that the collector has found. The next round sends another.
+    Stock(Vec<crate::Stock>),
+    /// What the sender has logged, to or from the first shard. That one adds the `inheritance` for a shard that it has just counted.
+    Shards {
+        count: crate::ShardCount,
+        inheritance: Option<Arc<crate::Inheritance>>,
     },
 }

@@ -8,6 +8,10 @@ use crate::{Ino, PackId, SessionId, ShardId};
 /// A way to break one of the five promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
+    /// Quiet clients are not told of a new leader.
+    HideElection,
+    /// Shards where a mount is quiet are not told that it has fallen silent.
+    HideSilentSentry,
     /// Saved: a sync returns without waiting for the shard.
     AnswerBeforeSync,
     /// Saved: a directory that moves to another shard leaves its extended attributes behind.
@@ -50,6 +54,8 @@ pub enum Bug {
     ReportLossOnce,
     /// Loud: a client that has lost work still removes files.
     RemoveAfterLoss,
+    /// Fair: a client goes by old readings of a quota for ever.
+    IgnoreMargin,
     /// Loud: a lock that ends with its session is no loss.
     ForgetLostLocks,
     /// Loud: stores through a mapping that can't be written back are no loss.
@@ -82,18 +88,24 @@ pub enum Bug {
     RefuseRemovals,
     /// Fresh: a server shares bytes under the hash that a client claims for them.
     TrustOfferedHash,
+    /// Saved: a server says that a pack which it relays is stored, before the store has said so.
+    ConfirmRelayEarly,
     /// A leader shelves a resident pack that can still grow.
     ShelveOpenPack,
     /// Unique: a leader takes its try at shelving a pack for the first, though an earlier leader may have made one.
     ShelveUnderUsedKey,
     /// Saved: an index sends clients to a shared pack that it finds in the store, though its write was never confirmed.
     ShareUnconfirmedPack,
+    /// Saved: an index sends clients to a shared pack that a listing no longer shows as it was.
+    IgnoreRollCall,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
     PointIntoRetiredPack,
     /// Saved: a shared pack is collected once the index's shard has retired it, whether or not the others have.
     CollectBeforeAllRetire,
+    /// Saved: a shared pack is collected without the censuses of shards that were added.
+    CollectWithoutAddedShards,
     /// Saved: a shard works out its portion of a transaction from what it has when it applies that.
     GuessPortion,
     /// Saved: a shard whose other disks are blank goes on from any one that is intact.
@@ -181,6 +193,7 @@ impl Bug {
         Bug::SwallowError,
         Bug::ReportLossOnce,
         Bug::RemoveAfterLoss,
+        Bug::IgnoreMargin,
         Bug::ForgetLostLocks,
         Bug::ForgetRefusedStores,
         Bug::LoseAtEveryEviction,
@@ -196,17 +209,26 @@ impl Bug {
         Bug::ApplyOwnLimits,
         Bug::RefuseRemovals,
         Bug::TrustOfferedHash,
+        Bug::ConfirmRelayEarly,
         Bug::ShelveOpenPack,
         Bug::ShelveUnderUsedKey,
         Bug::ShareUnconfirmedPack,
+        Bug::IgnoreRollCall,
         Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,
+        Bug::CollectWithoutAddedShards,
         Bug::GuessPortion,
         Bug::TrustOneDisk,
         Bug::UnlockNamesake,
         Bug::HandOverBeforeMove,
         Bug::PassBouncedBatch,
+        Bug::HideElection,
+        Bug::HideSilentSentry,
+        Bug::RelocateWithoutXattrs,
+        Bug::SyncKeepsNames,
+        Bug::IgnoreCustody,
+        Bug::EndCustodyEarly,
     ];
 }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Extent, Ino, Kind, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq, Settings,
-    ShardId, Span, Target, Timestamp, TxnId, Xattrs,
+    Attr, Birth, Charge, Extent, Ino, Kind, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq,
+    Settings, ShardId, Span, Target, Timestamp, TxnId, Volume, Xattrs,
 };
 
 /// The longest target that a symlink may have.
@@ -17,6 +17,7 @@ pub const MAX_LINK_BYTES: usize = 4095;
 pub enum Record {
     /// A new inode and its first name. The session holds the inode for writing from the start.
     /// `settings` and `edits` are as of the end of the batch; `time` is when the name appeared.
+    /// A file whose place [is nameless](Place::is_nameless) is an orphan from the start, and takes no right on that directory.
     Create {
         place: Place,
         target: Target,
@@ -127,6 +128,22 @@ pub enum Record {
         ino: Ino,
         is_watching: bool,
     },
+
+    /// Puts inodes that are held for writing into a volume.
+    Stamp {
+        volume: Volume,
+        inodes: Vec<Ino>,
+    },
+    /// Charges inodes that are held for writing to these quotas, and to no others.
+    Charge {
+        charge: Charge,
+        inodes: Vec<Ino>,
+    },
+    /// For an inode that comes to the shard with another atime than its first.
+    Birth {
+        ino: Ino,
+        birth: Birth,
+    },
 }
 
 impl Record {
@@ -183,6 +200,9 @@ impl Record {
             Record::Create { .. }
             | Record::Update { .. }
             | Record::Xattrs { .. }
+            | Record::Stamp { .. }
+            | Record::Charge { .. }
+            | Record::Birth { .. }
             | Record::Change(_)
             | Record::BeginCustody { .. }
             | Record::Part(..)
@@ -226,22 +246,43 @@ pub enum Change {
         /// All that it has, in order.
         entries: Vec<(Name, Target)>,
     },
+    /// Names a file that was made without a name.
+    FirstLink {
+        place: Place,
+        target: Target,
+        time: Timestamp,
+    },
+    /// Each of the two names gets what the other has.
+    Exchange {
+        sides: [(Place, Target); 2],
+        time: Timestamp,
+    },
 }
 
 impl Change {
     /// Whether a directory gets another parent.
     pub fn moves_dir(&self) -> bool {
-        matches!(self, Change::Rename { from, to, target, .. } if target.kind == Kind::Dir && from.dir != to.dir)
+        match self {
+            Change::Rename { from, to, target, .. } => target.kind == Kind::Dir && from.dir != to.dir,
+            Change::Exchange { sides: sides @ [(one, _), (other, _)], .. } => {
+                one.dir != other.dir && sides.iter().any(|(_, target)| target.kind == Kind::Dir)
+            }
+            _ => false,
+        }
     }
 
-    /// The inode that gets a name, if any, and that name.
-    pub fn named(&self) -> Option<(&Place, Target)> {
-        match self {
-            Change::Link { place, target, .. } | Change::Rename { to: place, target, .. } => {
-                Some((place, *target))
+    /// The inodes that get a name, each with that name.
+    pub fn named(&self) -> impl Iterator<Item = (&Place, Target)> {
+        let named = match self {
+            Change::Link { place, target, .. }
+            | Change::FirstLink { place, target, .. }
+            | Change::Rename { to: place, target, .. } => [Some((place, *target)), None],
+            Change::Exchange { sides: [one, other], .. } => {
+                [Some((&one.0, other.1)), Some((&other.0, one.1))]
             }
-            _ => None,
-        }
+            _ => [None, None],
+        };
+        named.into_iter().flatten()
     }
 
     /// The inodes whose names go to another shard with their directory.
@@ -263,11 +304,11 @@ impl Change {
     /// Whether this could make the tree take more memory.
     pub fn grows(&self) -> bool {
         match self {
-            Change::Link { .. } | Change::Relocate { .. } => true,
+            Change::Link { .. } | Change::FirstLink { .. } | Change::Relocate { .. } => true,
             Change::Rename { from, to, replaced, .. } => {
                 replaced.is_none() && to.name.len() > from.name.len()
             }
-            Change::Unlink { .. } => false,
+            Change::Unlink { .. } | Change::Exchange { .. } => false,
         }
     }
 }
@@ -288,6 +329,18 @@ impl Portion {
 pub struct Place {
     pub dir: Ino,
     pub name: Name,
+}
+
+impl Place {
+    /// Where a file is made that is to have no name, as by `O_TMPFILE`. No path can spell it.
+    pub fn nameless(dir: Ino) -> Place {
+        Place { dir, name: Name::new(b"/").expect("it is short") }
+    }
+
+    #[inline]
+    pub fn is_nameless(&self) -> bool {
+        *self.name == *b"/"
+    }
 }
 
 /// An inode that loses a name.

@@ -18,11 +18,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq, Xattrs,
+    Attr, Birth, Charge, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq,
+    Volume, Xattrs,
 };
 
 /// A directory with no more entries than this is [taken](Intent::Lookup) together with them.
 pub const MAX_ENTRIES_TAKEN: usize = 16;
+/// The most entries that a directory takes with it to another shard. They go in one record.
+pub const MAX_RELOCATED_ENTRIES: usize = 8192;
 /// The most rights on names that a session is granted. It may make as many more by itself, out of those that it has.
 pub const MAX_NAME_RIGHTS: usize = 1 << 16;
 /// How long a client takes a directory to be [changing](crate::Glimpse::is_changing) before it asks again.
@@ -78,6 +81,9 @@ pub enum Intent {
     /// Have every other client save the changes that it has made to a directory or its names. They keep the rights that they use.
     /// The answer is [`Answer::Flushed`](crate::Answer::Flushed).
     Flush,
+    /// Hold a whole directory for writing, in order to relocate it. No program needs that, so no holder is given a deadline.
+    /// The answer may be [`Answer::CalledOff`](crate::Answer::CalledOff).
+    Move,
 }
 
 /// A right, with the state that it covers.
@@ -96,6 +102,11 @@ pub struct Grant {
     pub is_watched: bool,
     /// Whether it may have a name in a directory of another shard.
     pub is_remote: bool,
+    /// Whether another session may have it open or locked.
+    pub is_in_use: bool,
+    pub volume: Option<Volume>,
+    pub charge: Charge,
+    pub birth: Birth,
 }
 
 /// A right to write free names, which a leader has given from memory and logs only afterwards.

@@ -7,12 +7,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PackId, ShardId};
 
-/// The shard whose leader keeps the index of hashes.
-pub const INDEX_SHARD: ShardId = ShardId(0);
+/// The shard whose leader collects the shared packs.
+pub const CENSUS_SHARD: ShardId = ShardId(0);
+/// A batch asks every partition, and a tree is in the packs of all. So there are no more than it takes to carry the load.
+const MAX_PARTITIONS: u16 = 8;
 /// Files are hashed in *chunks*, which end at every multiple of this in the file.
 pub const MAX_CHUNK_BYTES: u32 = 1 << 20;
 /// The most hashes in one question to the index, or in one offer.
 pub const MAX_CHUNKS: usize = 1 << 14;
+
+/// The index is in so many *partitions*, which the leaders of the first shards keep.
+///
+/// `shards` is the number that the cluster was founded with. So adding more sends no chunk to a partition that does not know it.
+pub fn partitions(shards: u16) -> u16 {
+    shards.min(MAX_PARTITIONS)
+}
+
+/// The partition that knows of chunks of `len` bytes.
+///
+/// Unlike a hash, that is known before a pack is laid out, so each partition's chunks can lie together. And it keeps a large
+/// file in one piece. The prime spreads lengths that are multiples of a block.
+pub fn partition_of(len: u32, shards: u16) -> ShardId {
+    ShardId((len % 241) as u16 % partitions(shards))
+}
 
 /// The BLAKE3 hash of a chunk. Nobody can find two chunks that have the same.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,20 +68,21 @@ pub struct Chunk {
 /// What the index knows of one hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
-    /// A server has read bytes with this hash there since the question came, so a file may [point](crate::Edit::Point) at them.
+    /// A server has verified bytes with this hash there, and has seen that pack unchanged since the question came. So a
+    /// file may [point](crate::Edit::Point) at them.
     Shared { pack: PackId, offset: u32 },
     /// Somebody is uploading or copying them. It is worth asking again in a moment.
     Coming,
-    /// They are new. For a while, others are told that they are coming.
+    /// They are new, and the asker has *claimed* them: while it uploads them, others are told that they are coming.
     Unknown,
     /// The same, but they have been seen before. So the asker should upload them, however few, and they will be shared.
     Wanted,
-    /// The index is a new leader's, and has yet to read what the shared packs hold. It will know in a moment.
+    /// The index can't say yet: it is a new leader's, or can't list the store. It may know in a moment.
     Unread,
 }
 
 /// A shared pack that a collector has found in the store.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stock {
     pub pack: PackId,
     pub is_mostly_dead: bool,
@@ -78,18 +96,24 @@ pub struct Checkup {
     pub list: Vec<Chunk>,
     /// Where other shared packs have any of those chunks.
     pub spares: Vec<(PackId, Chunk)>,
+    /// Whether to look for more in the lists of other partitions' packs.
+    pub looks_abroad: bool,
 }
 
-/// Chunks of a shared pack to read, before anybody is sent to them.
+/// A digest of what a listing shows of an object. It changes if the object is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackStamp(pub u64);
+
+/// Shared packs whose first tries are to be looked for in a listing, before anybody is sent to them.
 #[derive(Debug)]
-pub struct Inspection {
-    /// No other has it, under any leader.
+pub struct RollCall {
+    /// No other has it, under any leader of its partition.
     pub number: u64,
-    pub pack: PackId,
-    pub chunks: Vec<Chunk>,
+    /// In order.
+    pub packs: Vec<PackId>,
 }
 
-/// How a [`Checkup`] or an [`Inspection`] ends.
+/// How a [`Checkup`] ends.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Health {
     /// It may just have been mended. Or it has been compacted, and so is retired and past mending.
@@ -100,22 +124,34 @@ pub enum Health {
     Unknown,
 }
 
-/// The shared packs that no file may newly point into: all before `horizon`, except those that are `spared`.
+/// The shared packs that no file may newly point into: all before their partition's *horizon*, except those that are `spared`.
 ///
-/// In that form it is as large as the set of packs in use, however many there have been.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// In that form it is as large as the set of packs in use, however many there have been. `horizon` is the first partition's.
+/// That of any other is the last of its packs in `spared`, which keeps the shape that format 6 stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Retired {
     horizon: Option<PackId>,
     spared: BTreeSet<PackId>,
 }
 
 impl Retired {
+    /// Of the partition that `horizon` is in.
     pub fn all_before(horizon: PackId, except: impl IntoIterator<Item = PackId>) -> Retired {
-        Retired { horizon: Some(horizon), spared: except.into_iter().filter(|&it| it < horizon).collect() }
+        let spared = except.into_iter().filter(|&it| it < horizon && it.partition() == horizon.partition());
+        match horizon.partition() {
+            ShardId(0) => Retired { horizon: Some(horizon), spared: spared.collect() },
+            _ => Retired { horizon: None, spared: spared.chain([horizon]).collect() },
+        }
     }
 
     pub fn contains(&self, pack: PackId) -> bool {
-        pack.is_shared() && Some(pack) < self.horizon && !self.spared.contains(&pack)
+        pack.is_shared()
+            && match pack.partition() {
+                ShardId(0) => Some(pack) < self.horizon && !self.spared.contains(&pack),
+                own => {
+                    self.spared.range(pack..).next().is_some_and(|&it| it != pack && it.partition() == own)
+                }
+            }
     }
 
     #[must_use]
@@ -132,18 +168,33 @@ mod tests {
 
     use super::*;
 
+    fn pack(partition: u16, number: u64) -> PackId {
+        PackId::shared_in(ShardId(partition), 1, number)
+    }
+
     fn retired() -> impl Strategy<Value = Retired> {
-        let pack = |number| PackId::shared(1, number);
-        (0..12u64, prop::collection::vec(0..12u64, 0..8)).prop_map(move |(horizon, except)| {
-            Retired::all_before(pack(horizon), except.into_iter().map(pack))
-        })
+        let one =
+            (0..3u16, 0..12u64, prop::collection::vec(0..12u64, 0..8)).prop_map(|(of, horizon, except)| {
+                Retired::all_before(pack(of, horizon), except.into_iter().map(|it| pack(of, it)))
+            });
+        prop::collection::vec(one, 1..4)
+            .prop_map(|all| all.iter().fold(Retired::default(), |a, b| a.union(b)))
+    }
+
+    #[test]
+    fn a_partition_retires_only_its_own_packs() {
+        for own in 0..3 {
+            let retired = Retired::all_before(pack(own, 3), [pack(own, 1)]);
+            let all = (0..15).map(|it| pack(it / 5, (it % 5).into()));
+            assert_eq!(Vec::from_iter(all.filter(|&it| retired.contains(it))), [pack(own, 0), pack(own, 2)]);
+        }
     }
 
     proptest! {
         #[test]
         fn a_union_has_what_either_has(a in retired(), b in retired()) {
             let union = a.union(&b);
-            for pack in (0..13).map(|number| PackId::shared(1, number)) {
+            for pack in (0..39).map(|it| pack(it / 13, (it % 13).into())) {
                 prop_assert_eq!(union.contains(pack), a.contains(pack) || b.contains(pack));
             }
             prop_assert_eq!(union.union(&a), union);

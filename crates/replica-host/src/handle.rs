@@ -1,9 +1,10 @@
 //! The way in to one running replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deputy_proto::ServerId;
-use deputy_replica::{Machine, PeerMessage, Replica, Status};
+use deputy_replica::{Machine, PeerMessage, Replica, Role, Status};
 
 use crate::inbox::{Event, Inbox};
 
@@ -29,9 +30,14 @@ impl<M: Machine> Handle<M> {
         self.inbox.is_full()
     }
 
+    /// See [`Machine::beat`]. Nothing is gained by submitting much more often.
+    pub fn beat(&self) -> Duration {
+        self.inbox.beat()
+    }
+
     /// Hands over a small input that may be lost, and that must not wait behind those submitted.
     pub fn offer(&self, input: M::Input) {
-        self.inbox.offer(Event::Input(input), 0);
+        self.inbox.offer_input(input);
     }
 
     pub fn on_message(&self, from: ServerId, message: PeerMessage) {
@@ -53,6 +59,21 @@ impl<M: Machine> Handle<M> {
     /// If the thread is hopelessly behind or has stopped, the closure is dropped instead.
     pub fn with(&self, closure: impl FnOnce(&mut Replica<M>) + Send + 'static) {
         self.inbox.offer(Event::Closure(Box::new(closure)), 0);
+    }
+
+    /// The same, but only when the thread next wakes, which is at its next tick at the latest.
+    pub fn with_at_leisure(&self, closure: impl FnOnce(&mut Replica<M>) + Send + 'static) {
+        self.inbox.leave(Event::Closure(Box::new(closure)), 0);
+    }
+
+    /// That part of the [`status`](Self::status), without copying the rest.
+    pub fn role(&self) -> Role {
+        self.inbox.status.lock().role
+    }
+
+    /// Who leads the shard, as of the last tick.
+    pub fn leader(&self) -> Option<ServerId> {
+        self.inbox.status.lock().leader
     }
 
     /// The status as of the last tick.

@@ -1,24 +1,31 @@
 //! Starting and stopping the threads of all shards.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{Format, ServerId, ShardId};
 use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Config, Limits, Machine};
 use parking_lot::Mutex;
 
-use crate::disk::{self, Checkpoints, Copier, DiskError, Identity};
+use crate::disk::{self, Checkpoints, Copier, DiskError, Identity, Log};
 use crate::handle::Handle;
 use crate::inbox::Inbox;
+use crate::queue::spawn;
 use crate::runner::Runner;
 use crate::sink::Sink;
-use crate::workers::{self, Workers, spawn};
+use crate::workers::{self, Workers};
 
 /// Dropping it stops every replica, and waits for the disk work that is under way.
 pub struct Host<M: Machine> {
+    dir: PathBuf,
+    server: ServerId,
+    limits: Limits,
+    /// With what wakes the thread that purges it, which ends when nobody can.
+    disk: Option<(Log, mpsc::SyncSender<()>)>,
+    inboxes: Arc<Mutex<Vec<Arc<Inbox<M>>>>>,
     handles: Vec<Handle<M>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -33,9 +40,16 @@ impl<M: Machine> Host<M> {
         mut machine_config: impl FnMut(ShardId) -> M::Config,
         mut sink: impl FnMut(ShardId) -> Box<dyn Sink<M>>,
     ) -> Result<Host<M>, DiskError> {
+<<<<<<< main
         let log = disk::open(dir, identity)?;
         let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity }));
+||||||| base
+        let log = disk::open(dir, identity)?;
+=======
+        let log = disk::open(dir, identity, Format::OLDEST_WRITTEN)?;
+>>>>>>> shelf
         let (trimmed, trims) = mpsc::sync_channel(1);
+<<<<<<< main
         let inboxes: Vec<_> =
             (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
         let (purged, watched) = (log.clone(), inboxes.clone());
@@ -52,8 +66,53 @@ impl<M: Machine> Host<M> {
                 (Runner::new(inbox.clone(), workers, copier.clone(), sink(shard)), machine_config(shard));
             host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
             host.handles.push(Handle { inbox });
+||||||| base
+        let inboxes: Vec<_> =
+            (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
+        let (purged, watched) = (log.clone(), inboxes.clone());
+        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched))];
+        let mut host = Host { handles: Vec::new(), threads };
+        for (shard, inbox) in (0..identity.shards).map(ShardId).zip(inboxes) {
+            let checkpoints = Checkpoints::new(dir, shard);
+            let workers =
+                Workers::start(shard, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
+            let config =
+                Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
+            let (runner, machine_config) =
+                (Runner::new(inbox.clone(), workers, sink(shard)), machine_config(shard));
+            host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
+            host.handles.push(Handle { inbox });
+=======
+        let shards = identity.shards.max(log.shards());
+        let (purged, inboxes) = (log.clone(), Arc::new(Mutex::new(Vec::new())));
+        let (watched, disk) = (inboxes.clone(), Some((log, trimmed)));
+        let (dir, server) = (dir.to_owned(), identity.server);
+        let mut host = Host { dir, server, limits, disk, inboxes, handles: Vec::new(), threads: Vec::new() };
+        for shard in (0..shards).map(ShardId) {
+            host.add(servers.clone(), machine_config(shard), sink(shard));
+>>>>>>> shelf
         }
+        host.threads.push(spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched)));
         Ok(host)
+    }
+
+    /// Starts a replica of the next shard. Later starts have it too, once it has written anything.
+    pub fn add(
+        &mut self,
+        servers: Vec<ServerId>,
+        machine_config: M::Config,
+        sink: Box<dyn Sink<M>>,
+    ) -> Handle<M> {
+        let (log, trimmed) = self.disk.as_ref().expect("taken only on drop");
+        let shard = ShardId(self.handles.len() as u16);
+        let (inbox, checkpoints) = (Arc::new(Inbox::new(shard)), Checkpoints::new(&self.dir, shard));
+        let workers = Workers::start(shard, log, &checkpoints, &inbox, trimmed.clone());
+        let config = Config { shard, server: self.server, servers, seed: seed(), limits: self.limits };
+        let runner = Runner::new(inbox.clone(), workers, sink);
+        self.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
+        self.inboxes.lock().push(inbox.clone());
+        self.handles.push(Handle { inbox: inbox.clone() });
+        Handle { inbox }
     }
 
     /// The replicas, by shard.
@@ -64,6 +123,7 @@ impl<M: Machine> Host<M> {
 
 impl<M: Machine> Drop for Host<M> {
     fn drop(&mut self) {
+        self.disk = None;
         self.handles.iter().for_each(|handle| handle.inbox.close());
         for thread in self.threads.drain(..) {
             thread.join().expect("a panic in one of these threads ends the process");

@@ -1,10 +1,11 @@
 //! Everything that waits for a shard's thread.
 //!
 //! Requests queue apart from the rest. When the machine is full they wait, while the Raft traffic that will
-//! make room for them goes on.
+//! make room for them goes on. They also wait for the machine's next beat, if it has one, and so do other inputs.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use deputy_proto::{ServerId, ShardId};
@@ -19,6 +20,9 @@ const ROUND_REQUEST_BYTES: usize = 1 << 20;
 const MAX_EVENT_BYTES: usize = 128 << 20;
 /// What an event or a request weighs at least.
 const ITEM_BYTES: usize = 256;
+
+/// All shards count beats from here. So they share syncs of the log, and packets.
+static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(crate) type Closure<M> = Box<dyn FnOnce(&mut Replica<M>) + Send>;
 
@@ -48,16 +52,28 @@ pub(crate) struct Inbox<M: Machine> {
     arrival: Condvar,
     /// Changes only under the lock on the queues.
     is_full: AtomicBool,
+    beat_nanos: AtomicU64,
     pub status: Mutex<Status>,
 }
 
 struct Queues<M: Machine> {
     events: Vec<Event<M>>,
     event_bytes: usize,
+    inputs: Vec<M::Input>,
+    /// Requests and inputs wait until then.
+    next_beat: Instant,
+    /// The shard's thread sleeps until that at the latest, so they need not wake it.
+    awaits_beat: bool,
     /// Each with its weight, and when it came.
     requests: VecDeque<(Vec<M::Input>, usize, Instant)>,
     request_bytes: usize,
     is_closed: bool,
+}
+
+impl<M: Machine> Queues<M> {
+    fn is_urgent(&self) -> bool {
+        !self.events.is_empty() || self.is_closed
+    }
 }
 
 impl<M: Machine> Inbox<M> {
@@ -65,6 +81,9 @@ impl<M: Machine> Inbox<M> {
         let queues = Queues {
             events: Vec::new(),
             event_bytes: 0,
+            inputs: Vec::new(),
+            next_beat: *FIRST_BEAT,
+            awaits_beat: false,
             requests: VecDeque::new(),
             request_bytes: 0,
             is_closed: false,
@@ -73,6 +92,7 @@ impl<M: Machine> Inbox<M> {
             queues: Mutex::new(queues),
             arrival: Condvar::new(),
             is_full: AtomicBool::new(false),
+            beat_nanos: AtomicU64::new(0),
             status: Mutex::new(Status { shard, ..Status::default() }),
         }
     }
@@ -82,8 +102,11 @@ impl<M: Machine> Inbox<M> {
         if !queues.is_closed {
             change(&mut queues);
         }
+        let wakes = !queues.awaits_beat || queues.is_urgent();
         drop(queues);
-        self.arrival.notify_one();
+        if wakes {
+            self.arrival.notify_one();
+        }
     }
 
     pub(crate) fn submit(&self, inputs: Vec<M::Input>, bytes: usize) {
@@ -98,10 +121,23 @@ impl<M: Machine> Inbox<M> {
     }
 
     pub(crate) fn offer(&self, event: Event<M>, bytes: usize) {
+        self.leave(event, bytes);
+        self.arrival.notify_one();
+    }
+
+    /// The same, but it does not wake the thread.
+    pub(crate) fn leave(&self, event: Event<M>, bytes: usize) {
+        let mut queues = self.queues.lock();
+        if !queues.is_closed && queues.event_bytes < MAX_EVENT_BYTES {
+            queues.event_bytes += bytes.max(ITEM_BYTES);
+            queues.events.push(event);
+        }
+    }
+
+    pub(crate) fn offer_input(&self, input: M::Input) {
         self.put(|queues| {
-            if queues.event_bytes < MAX_EVENT_BYTES {
-                queues.event_bytes += bytes.max(ITEM_BYTES);
-                queues.events.push(event);
+            if queues.inputs.len() < MAX_EVENT_BYTES / ITEM_BYTES {
+                queues.inputs.push(input);
             }
         });
     }
@@ -113,6 +149,20 @@ impl<M: Machine> Inbox<M> {
 
     pub(crate) fn is_full(&self) -> bool {
         self.is_full.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn beat(&self) -> Duration {
+        Duration::from_nanos(self.beat_nanos.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_beat(&self, beat: Duration) {
+        self.beat_nanos.store(beat.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    fn beat_after(&self, now: Instant) -> Instant {
+        let beat = self.beat();
+        let past = now.duration_since(*FIRST_BEAT).as_nanos().checked_rem(beat.as_nanos());
+        past.map_or(now, |past| now + beat - Duration::from_nanos(past as u64))
     }
 
     pub(crate) fn close(&self) {
@@ -129,14 +179,23 @@ impl<M: Machine> Inbox<M> {
     pub(crate) fn take(&self, wants_requests: bool, deadline: Instant) -> Option<Delivery<M>> {
         let mut queues = self.queues.lock();
         let is_idle = |queues: &mut Queues<M>| {
-            queues.events.is_empty() && !queues.is_closed && (!wants_requests || queues.requests.is_empty())
+            !queues.is_urgent() && queues.inputs.is_empty() && (!wants_requests || queues.requests.is_empty())
         };
+        let gathers_until = queues.next_beat.min(deadline);
+        if Instant::now() < gathers_until {
+            queues.awaits_beat = true;
+            self.arrival.wait_while_until(&mut queues, |queues| !queues.is_urgent(), gathers_until);
+            queues.awaits_beat = false;
+        }
         if Instant::now() < deadline {
             self.arrival.wait_while_until(&mut queues, is_idle, deadline);
         }
         let queue_wait = queues.requests.front().map(|(.., came)| came.elapsed()).unwrap_or_default();
         let (mut requests, mut taken) = (Vec::new(), 0);
+        let now = Instant::now();
+        let is_on_beat = queues.next_beat <= now;
         while wants_requests
+            && is_on_beat
             && taken < ROUND_REQUEST_BYTES
             && let Some((inputs, bytes, _)) = queues.requests.pop_front()
         {
@@ -145,14 +204,16 @@ impl<M: Machine> Inbox<M> {
         }
         queues.request_bytes -= taken;
         queues.event_bytes = 0;
+        let mut events = std::mem::take(&mut queues.events);
+        if is_on_beat && (taken > 0 || !queues.inputs.is_empty()) {
+            events.extend(queues.inputs.drain(..).map(Event::Input));
+            if taken < ROUND_REQUEST_BYTES {
+                queues.next_beat = self.beat_after(now);
+            }
+        }
         let has_made_room =
             queues.request_bytes <= MAX_REQUEST_BYTES / 2 && self.is_full.swap(false, Ordering::SeqCst);
-        (!queues.is_closed).then(|| Delivery {
-            events: std::mem::take(&mut queues.events),
-            requests,
-            queue_wait,
-            has_made_room,
-        })
+        (!queues.is_closed).then_some(Delivery { events, requests, queue_wait, has_made_room })
     }
 }
 
@@ -171,5 +232,19 @@ mod tests {
         inbox.submit(vec![ShardInput::Disconnect(ConnId(1))], 0);
         let waits = [false, true, true].map(|wants| inbox.take(wants, Instant::now()).unwrap().queue_wait);
         assert!(waits[0] >= pause && waits[1] >= pause && waits[2].is_zero(), "{waits:?}");
+    }
+
+    #[test]
+    fn requests_and_inputs_wait_for_the_next_beat_unless_a_round_was_full_and_events_never_do() {
+        let inbox = Inbox::<Shard>::new(ShardId(0));
+        inbox.set_beat(Duration::from_secs(1 << 20));
+        let round = |request_bytes| {
+            inbox.submit(vec![ShardInput::Disconnect(ConnId(0))], request_bytes);
+            inbox.offer_input(ShardInput::Disconnect(ConnId(1)));
+            inbox.answer(Event::PeerLost(ServerId(0)));
+            let Delivery { requests, events, .. } = inbox.take(true, Instant::now()).unwrap();
+            (requests.len(), events.len())
+        };
+        assert_eq!([ROUND_REQUEST_BYTES, 0, 0].map(round), [(1, 2), (1, 2), (0, 1)]);
     }
 }

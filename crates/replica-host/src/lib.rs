@@ -8,12 +8,13 @@ mod disk;
 mod handle;
 mod host;
 mod inbox;
+mod queue;
 mod runner;
 mod sink;
 mod workers;
 
 pub use clock::now;
-pub use disk::{DiskError, Identity, disk_usage, format, reserve_checkpoint};
+pub use disk::{DiskError, Identity, disk_format, disk_usage, format, mark_format, reserve_checkpoint};
 pub use handle::Handle;
 pub use host::Host;
 pub use sink::Sink;

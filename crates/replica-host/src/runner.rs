@@ -49,6 +49,7 @@ impl<M: Machine> Runner<M> {
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
                 self.publish(replica.status());
+                self.inbox.set_beat(replica.machine().beat());
             }
             let deadline = if has_more { Instant::default() } else { replica.deadline() };
             let deadline = std::time::Instant::now() + deadline.since(now());

@@ -1,28 +1,45 @@
 //! The threads that wait for the disk. Their queues need no bound of their own: the replica limits what it asks for.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+<<<<<<< main
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+||||||| base
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+=======
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::thread;
+use std::time::Duration;
+>>>>>>> shelf
 
 use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Job, LogWrite, Machine, Role};
 
 use crate::disk::{self, Checkpoints, DiskError, FULL_DISK_PAUSE, Log, LogWriter};
 use crate::inbox::{Event, Inbox};
+use crate::queue::Queue;
 
 const CROWDING_INTERVAL: Duration = Duration::from_millis(250);
+<<<<<<< main
 /// A replica that has stopped saves no checkpoint, and its rotten entry must not let the log fill the disk.
 const ROT_PATIENCE: Duration = Duration::from_secs(300);
 /// An idle shard keeps its checkpoint for good, so that is read back now and then, while the state is there to replace it.
 const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
+||||||| base
+=======
+/// A thread that has had no work for so long ends.
+const LINGER: Duration = Duration::from_secs(2);
+>>>>>>> shelf
 
 pub(crate) struct Workers<M: Machine> {
-    log: Sender<LogWrite>,
-    saves: Sender<Job<M>>,
-    reads: Sender<Job<M>>,
+    log: Queue<LogWrite>,
+    saves: Queue<Job<M>>,
+    reads: Queue<Job<M>>,
+    _loading: Queue<()>,
 }
 
 impl<M: Machine> Workers<M> {
@@ -33,8 +50,8 @@ impl<M: Machine> Workers<M> {
         checkpoints: &Checkpoints,
         inbox: &Arc<Inbox<M>>,
         trimmed: SyncSender<()>,
-        threads: &mut Vec<JoinHandle<()>>,
     ) -> Workers<M> {
+<<<<<<< main
         let mut job_thread = |name: &str, loads_first: bool| {
             let (sender, jobs) = mpsc::channel();
             let (log, checkpoints, inbox) = (log.reader(shard), checkpoints.clone(), inbox.clone());
@@ -49,28 +66,47 @@ impl<M: Machine> Workers<M> {
                 };
                 for job in std::iter::from_fn(next).take_while(|_| !inbox.is_closed()) {
                     inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints, owner))));
+||||||| base
+        let mut job_thread = |name: &str, loads_first: bool| {
+            let (sender, jobs) = mpsc::channel();
+            let (log, checkpoints, inbox) = (log.reader(shard), checkpoints.clone(), inbox.clone());
+            threads.push(spawn(format!("{name}-{shard}"), move || {
+                if loads_first {
+                    inbox.answer(Event::Loaded(Box::new(disk::load(&log, &checkpoints))));
                 }
-            }));
-            sender
-        };
-        let (saves, reads) = (job_thread("checkpoint", false), job_thread("read", true));
-        let (sender, writes) = mpsc::channel();
-        let (writer, inbox) = (log.writer(shard), inbox.clone());
-        threads.push(spawn(format!("log-{shard}"), move || write_log(writer, &writes, &inbox, &trimmed)));
-        Workers { log: sender, saves, reads }
+                for job in jobs.into_iter().take_while(|_| !inbox.is_closed()) {
+                    inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints))));
+=======
+        let parts = || (log.reader(shard), checkpoints.clone(), inbox.clone());
+        let [saves, reads] = ["checkpoint", "read"].map(|name| {
+            let (log, checkpoints, inbox) = parts();
+            Queue::new(format!("{name}-{shard}"), LINGER, move |jobs: Vec<Job<M>>| {
+                for job in jobs.into_iter().take_while(|_| !inbox.is_closed()) {
+                    inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints))));
+>>>>>>> shelf
+                }
+            })
+        });
+        let (reader, checkpoints, loaded) = parts();
+        let mut loading = Queue::new(format!("load-{shard}"), Duration::ZERO, move |_| {
+            loaded.answer(Event::Loaded(Box::new(disk::load(&reader, &checkpoints))))
+        });
+        loading.push(());
+        let (mut writer, inbox) = (Some(log.writer(shard)), inbox.clone());
+        let write = move |writes| write_log(&mut writer, writes, &inbox, &trimmed);
+        Workers { log: Queue::new(format!("log-{shard}"), LINGER, write), saves, reads, _loading: loading }
     }
 
-    // A worker ends early only when the host is stopping, so a failed send needs no handling.
-
-    pub(crate) fn write(&self, write: LogWrite) {
-        self.log.send(write).ok();
+    pub(crate) fn write(&mut self, write: LogWrite) {
+        self.log.push(write);
     }
 
-    pub(crate) fn run(&self, job: Job<M>) {
-        if job.only_reads() { &self.reads } else { &self.saves }.send(job).ok();
+    pub(crate) fn run(&mut self, job: Job<M>) {
+        if job.only_reads() { &mut self.reads } else { &mut self.saves }.push(job);
     }
 }
 
+<<<<<<< main
 /// For the thread that saves checkpoints, so that none is replaced while it is judged.
 fn scrub_until_job<M: Machine>(
     jobs: &Receiver<Job<M>>,
@@ -99,12 +135,17 @@ fn scrub_until_job<M: Machine>(
     }
 }
 
+||||||| base
+=======
+/// Once the host has stopped while the disk was full, there is no `writer`: a later write would leave a gap.
+>>>>>>> shelf
 fn write_log<M: Machine>(
-    mut writer: LogWriter,
-    queue: &Receiver<LogWrite>,
+    writer: &mut Option<LogWriter>,
+    writes: Vec<LogWrite>,
     inbox: &Inbox<M>,
     trimmed: &SyncSender<()>,
 ) {
+<<<<<<< main
     while let Ok(first) = queue.recv() {
         let mut writes: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
         while !writer.has_room_for(&writes) {
@@ -113,24 +154,52 @@ fn write_log<M: Machine>(
             }
             thread::sleep(FULL_DISK_PAUSE);
             writes.extend(queue.try_iter());
+||||||| base
+    while let Ok(first) = queue.recv() {
+        let writes: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
+        while !writer.has_room_for(&writes) {
+            if inbox.is_closed() {
+                return;
+            }
+            thread::sleep(FULL_DISK_PAUSE);
+=======
+    let Some(log) = writer else { return };
+    while !log.has_room_for(&writes) {
+        if inbox.is_closed() {
+            *writer = None;
+            return;
+>>>>>>> shelf
         }
-        let last = writes[writes.len() - 1].id;
-        let frees_space = writes.iter().any(|write| write.clear || write.trim.is_some());
-        writer.write(writes).unwrap_or_else(|error| error.stop());
-        inbox.answer(Event::Logged(last));
-        if frees_space {
-            trimmed.try_send(()).ok();
-        }
+        thread::sleep(FULL_DISK_PAUSE);
+    }
+    let last = writes[writes.len() - 1].id;
+    let frees_space = writes.iter().any(|write| write.clear || write.trim.is_some());
+    log.write(writes).unwrap_or_else(|error| error.stop());
+    inbox.answer(Event::Logged(last));
+    if frees_space {
+        trimmed.try_send(()).ok();
     }
 }
 
 /// Purges after each trim, and again and again while dead files crowd the disk.
-pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<Inbox<M>>]) {
+pub(crate) fn purge<M: Machine>(
+    log: &Log,
+    trims: &Receiver<()>,
+    shards: &parking_lot::Mutex<Vec<Arc<Inbox<M>>>>,
+) {
     let live_bytes = |shard: &Arc<Inbox<M>>| {
         let status = shard.status.lock();
         (status.role != Role::Loading).then_some(status.log_bytes)
     };
+<<<<<<< main
     let (mut has_garbage, mut rotten_since) = (true, None);
+||||||| base
+    let is_crowded =
+        || shards.iter().map(live_bytes).sum::<Option<u64>>().is_some_and(|live| log.is_crowded(live));
+=======
+    let is_crowded =
+        || shards.lock().iter().map(live_bytes).sum::<Option<u64>>().is_some_and(|live| log.is_crowded(live));
+>>>>>>> shelf
     loop {
         let is_trimmed = match trims.recv_timeout(CROWDING_INTERVAL) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -160,10 +229,4 @@ pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<I
             Err(error) => error.stop(),
         }
     }
-}
-
-/// A thread whose panic ends the process, in every build: a server must not limp on with a shard missing.
-pub(crate) fn spawn(name: String, body: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
-    let guarded = || catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
-    thread::Builder::new().name(name).spawn(guarded).expect("a thread can be started")
 }

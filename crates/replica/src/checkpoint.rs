@@ -64,14 +64,18 @@ pub fn write<M: Machine>(
     header: &Header,
     snapshot: &M::Snapshot,
 ) -> io::Result<u64> {
-    write_chunks(out, [encode(&owner), encode(header)].into_iter().chain(M::to_chunks(snapshot)))
+    write_chunks(out, M::format_of(snapshot), [encode(&owner), encode(header)].into_iter().chain(M::to_chunks(snapshot)))
 }
 
-fn write_chunks(mut out: impl Write, chunks: impl Iterator<Item = Vec<u8>>) -> io::Result<u64> {
-    let preamble = [&MAGIC[..], &Format::NEWEST.number().to_le_bytes()].concat();
+fn write_chunks(
+    mut out: impl Write,
+    format: Format,
+    chunks: impl Iterator<Item = Vec<u8>>,
+) -> io::Result<u64> {
+    let preamble = [&MAGIC[..], &format.number().to_le_bytes()].concat();
     out.write_all(&preamble)?;
     let mut bytes = preamble.len() as u64;
-    let mut hasher = first_hasher(Format::NEWEST);
+    let mut hasher = first_hasher(format);
     let mut frame = |length: u32, payload: &[u8]| {
         hasher.update(&length.to_le_bytes());
         hasher.update(payload);
@@ -208,7 +212,7 @@ mod tests {
     /// Eight million long names in one directory make such a chunk. These zeros take no memory.
     #[test]
     fn a_chunk_may_be_larger_than_any_lz4_block() {
-        write_chunks(io::sink(), [vec![0; 1 << 31]].into_iter()).unwrap();
+        write_chunks(io::sink(), Format::NEWEST, [vec![0; 1 << 31]].into_iter()).unwrap();
     }
 
     #[test]
@@ -216,7 +220,7 @@ mod tests {
         let sizes = [FULL_BYTES - 1, FULL_BYTES, 1, FULL_BYTES + 1, 2 * FULL_BYTES];
         let chunks = sizes.map(|size| Vec::from_iter((0..size).map(|at| (at % 251) as u8)));
         let mut file = Vec::new();
-        write_chunks(&mut file, chunks.iter().cloned()).unwrap();
+        write_chunks(&mut file, Format::NEWEST, chunks.iter().cloned()).unwrap();
         let input = &file[MAGIC.len() + size_of::<u16>()..];
         let mut frames = Frames { input, hasher: first_hasher(Format::NEWEST), bytes: 0, has_ended: false };
         assert!(std::iter::from_fn(|| frames.next().unwrap()).eq(chunks));

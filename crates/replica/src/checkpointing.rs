@@ -13,6 +13,8 @@ use crate::writes::Writes;
 const MAX_OVERGROWTH: u64 = 4;
 /// Not on a disk that has been short for this long. Each checkpoint makes it look so, until the last one has been freed.
 const SHORTAGE_TICKS: u64 = 10;
+/// On such a disk, a checkpoint is due once the log is one of this many parts of the state.
+const SHORT_LOG_PARTS: u64 = 8;
 /// Neither end of a checkpoint's transfer waits for the other once that has been silent this long.
 pub(crate) const PATIENCE_TICKS: u64 = 100;
 /// The pause after a checkpoint that could not be written.
@@ -99,6 +101,9 @@ impl Checkpoints {
     }
 
     fn usual_log_bytes(&self) -> u64 {
+        if self.short_ticks >= SHORTAGE_TICKS {
+            return self.min_log_bytes.max(self.size / SHORT_LOG_PARTS);
+        }
         // The log is counted before it is compressed, and so is the checkpoint: about two thirds of the state.
         let bytes = self.live_bytes().max(self.size.min(self.saved_size) / 3 * 2).max(self.min_log_bytes);
         let bytes = bytes.min(self.max_log_bytes / (100 + MAX_DELAY_PERCENT) * 100);
@@ -183,7 +188,20 @@ mod tests {
     }
 
     #[test]
-    fn or_once_most_of_the_last_has_been_removed() {
+    fn a_checkpoint_is_due_sooner_on_a_disk_that_stays_short() {
+        let raft = raft_with_entries(100);
+        let size = 4 * raft.log().bytes_after(0);
+        let mut checkpoints = checkpoints(size);
+        checkpoints.set_sizes(size, 1000);
+        for _ in 0..SHORTAGE_TICKS {
+            assert!(!checkpoints.is_due(0, 101, &raft));
+            checkpoints.tick(true);
+        }
+        assert!(checkpoints.is_due(0, 101, &raft) && !checkpoints.is_due(0, 20, &raft));
+    }
+
+    #[test]
+    fn a_checkpoint_is_due_once_most_of_the_last_has_been_removed() {
         let is_due_at = |size, min_log_bytes| {
             let mut checkpoints = checkpoints(1 << 20);
             checkpoints.set_sizes(size, min_log_bytes, u64::MAX);

@@ -12,7 +12,13 @@
 //! |---|---|
 //! | `recovery` | Whether the replica may vote and campaign yet, by `start_up_rule`, and in which `era` |
 //! | `overriding` | The operator's choice of a copy to go on with, where that rule would wait for good |
+<<<<<<< main
 //! | `notice`, `store_lease` | For how long the store has shown an override to those whom it passed over; for how long a leader may go by its last reading |
+||||||| base
+//! | `notice`, `thaw` | For how long the store has shown an override to those whom it passed over; whether this replica may have slept through that |
+=======
+//! | `notice`, `mandate`, `thaw` | For how long the store has shown an override to those whom it passed over; when this replica last knew that it was not among them; whether it may have slept through that |
+>>>>>>> shelf
 //! | `peers` | Which incarnation of each peer is the present one, by their `succession`, and what it has reported |
 //! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
@@ -40,9 +46,11 @@ mod jobs;
 mod leadership;
 mod log;
 mod machine;
+mod mandate;
 mod membership;
 mod memory_disk;
 mod message;
+mod note_routes;
 mod notice;
 mod overriding;
 mod panics;
@@ -71,12 +79,14 @@ pub use config::{Config, Limits};
 pub use entry::{Entry, Payload, Position};
 pub use era::{Cut, Mark, era_start};
 pub use machine::Machine;
+pub use mandate::MANDATE;
 pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
 pub use message::PeerMessage;
+pub use note_routes::NoteRoutes;
 pub use overriding::{Choice, Order, Override, Refusal, Servers, Survey};
 pub use panics::{contain, is_panic_contained};
-pub use placement::{initial_placement, rebalance};
+pub use placement::{initial_placement, place_more, rebalance};
 pub use replica::{Action, PlaceError, Replica};
 pub use shard::ShardInput;
 pub use status::{Counters, FollowerStatus, Role, Status, Waiting};

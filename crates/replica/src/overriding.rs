@@ -82,6 +82,8 @@ pub struct Override {
     pub from: Option<ServerId>,
     /// No other server may be silent.
     pub stopped: Vec<ServerId>,
+    /// How many the shard should have, if that is known. Its placement has one more while a replica is being replaced.
+    pub replicas: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,6 +151,18 @@ impl Override {
         }
     }
 
+    /// For a shard that does not serve long after [`run`](Self::run). The chosen server may have crashed before its disk had the
+    /// order. Then this runs again, with that very copy and no other. Returns whether it has.
+    pub fn finish<S: Servers>(&self, servers: &mut S, choice: &Choice) -> Result<bool, S::Error> {
+        let (survey, same) = (servers.survey(), Override { from: Some(choice.from), ..self.clone() });
+        let is_due = answers(&survey).any(|(_, it)| it.waiting == Some(Waiting::Unfinished))
+            && matches!(same.plan(&survey), Ok(it) if it.last == choice.last);
+        if is_due {
+            same.run(servers)?;
+        }
+        Ok(is_due)
+    }
+
     fn choose(&self, survey: &Survey) -> Result<Choice, Refusal> {
         self.check_silence(survey)?;
         let views = answers(survey).map(|(_, status)| &status.membership);
@@ -176,6 +190,7 @@ impl Override {
         let able = answers(survey).filter(|(server, status)| *server == from || can_follow(status));
         let mut able = Vec::from_iter(able.map(|(server, _)| server));
         able.sort_by_key(|server| (*server != from, !members.contains(*server)));
+<<<<<<< main
         Ok(Choice {
             from,
             last,
@@ -183,6 +198,15 @@ impl Override {
             known,
             leaves_a_majority: self.leaves_a_majority(members),
         })
+||||||| base
+        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
+        Ok(Choice { from, last, placement: with_a_majority(&members.placement, able)?, known })
+=======
+        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
+        let placement =
+            self.replicas.and_then(|it| members.placement.get(..it)).unwrap_or(&members.placement);
+        Ok(Choice { from, last, placement: with_a_majority(placement, able)?, known })
+>>>>>>> shelf
     }
 
     /// Servers that are no `members` count too, since the shard may have moved to them.

@@ -1,5 +1,6 @@
 //! Which servers hold which shard. A placement lists them in the order in which they are preferred as leader.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use deputy_proto::{ServerId, ShardId};
@@ -21,6 +22,32 @@ pub fn rebalance(current: &[Vec<ServerId>], servers: &[ServerId], replicas: usiz
     while move_a_replica(&mut placements, servers) {}
     while move_a_lead(&mut placements, servers) {}
     placements
+}
+
+/// Placements for so many `more` shards beside the `current` ones, on servers that have so much `room` each.
+///
+/// A replica goes where it would have most room, since those of a server share that. The first goes to whichever leads fewest,
+/// unless that has much less room.
+pub fn place_more(
+    current: &[Vec<ServerId>],
+    room: &BTreeMap<ServerId, u64>,
+    replicas: usize,
+    more: usize,
+) -> Vec<Vec<ServerId>> {
+    let servers = Vec::from_iter(room.keys().copied());
+    let mut all = current.to_vec();
+    for _ in 0..more {
+        let held = tally(&servers, all.iter().flatten());
+        let led = tally(&servers, all.iter().filter_map(|placement| placement.first()));
+        let mut placement = servers.clone();
+        placement.sort_by_key(|server| Reverse(room[server] / (held[server] as u64 + 1)));
+        let has_room = |server: &&ServerId| room[*server] >= room[&placement[0]] / 2;
+        let leader = placement.iter().filter(has_room).min_by_key(|server| led[server]).copied();
+        placement.sort_by_key(|&server| Some(server) != leader);
+        placement.truncate(replicas);
+        all.push(placement);
+    }
+    all.split_off(current.len())
 }
 
 fn tally<'a>(servers: &[ServerId], seen: impl Iterator<Item = &'a ServerId>) -> BTreeMap<ServerId, usize> {
@@ -153,6 +180,17 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn added_shards_go_to_new_servers_first_and_to_none_that_is_short_of_room() {
+        let mut room = BTreeMap::from_iter(servers(0..6).into_iter().map(|server| (server, 1 << 30)));
+        let before = initial(4, &servers(0..3));
+        let added = place_more(&before, &room, 3, 8);
+        assert!(added[..4].iter().flatten().all(|server| server.0 >= 3), "{added:?}");
+        assert_even(&[before.clone(), added].concat(), &servers(0..6), 1);
+        room.insert(ServerId(5), 1 << 20);
+        assert!(!place_more(&before, &room, 3, 8).concat().contains(&ServerId(5)));
     }
 
     #[test]

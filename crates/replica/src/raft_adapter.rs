@@ -160,6 +160,11 @@ impl Raft {
         self.node.tick();
     }
 
+    /// On a leader: whether its last tick has sent heartbeats.
+    pub(crate) fn is_beating(&self) -> bool {
+        self.node.raft.heartbeat_elapsed() == 0
+    }
+
     /// Counts a tick on any other replica. Returns how many have passed since it heard from a leader, voted or campaigned.
     /// The library's own tick would campaign after a timeout that it draws from the thread's generator.
     pub(crate) fn tick_election_timer(&mut self) -> u64 {

@@ -96,6 +96,13 @@ impl Recovery {
         self.note_commit(mark.commit);
     }
 
+    /// Whether it has read all that the store has, and neither that nor a peer shows the shard to have done more than be formed.
+    pub(crate) fn knows_of_no_past(&self) -> bool {
+        self.first_whole_mark.is_some()
+            && self.evidence.index <= 1
+            && self.mark.is_some_and(|mark| mark.overrides == 0)
+    }
+
     pub(crate) fn do_without_a_store(&mut self) {
         self.has_store = false;
     }

@@ -3,8 +3,10 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Chunk, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
-use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
+use deputy_proto::{
+    Chunk, Format, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId, Stamp,
+};
+use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
 
 use crate::machine::Machine;
 
@@ -16,11 +18,11 @@ pub enum ShardInput {
     SlowRoute(ConnId),
     Receipt(ConnId),
     Backlog(ConnId),
-    StoreTested { test: StoreTest, has_passed: bool },
-    Listed { pack: PackId, list: Option<Vec<Chunk>> },
+    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<Stamp> },
     SharedPacks(Vec<PackId>),
     Checked { pack: PackId, health: Health },
-    Inspected { number: u64, health: Health },
+    Called { number: u64, stamps: Option<Vec<Option<Stamp>>> },
+    Timed { number: u64 },
     Shelved { pack: PackId, is_durable: bool },
 }
 
@@ -49,6 +51,9 @@ impl Machine for Shard {
     fn shard_of(snapshot: &Snapshot) -> Option<ShardId> {
         Some(snapshot.namespace().shard())
     }
+    fn format_of(snapshot: &Snapshot) -> Format {
+        snapshot.format().max(Format::OLDEST_WRITTEN)
+    }
 
     fn to_chunks(snapshot: &Snapshot) -> impl Iterator<Item = Vec<u8>> {
         snapshot.chunks()
@@ -72,6 +77,10 @@ impl Machine for Shard {
 
     fn longest_lease(&self) -> Duration {
         Shard::longest_lease(self)
+    }
+
+    fn is_added(&self) -> bool {
+        Shard::is_added(self)
     }
 
     fn era_reached(&self) -> u64 {
@@ -104,6 +113,10 @@ impl Machine for Shard {
 
     fn has_checked(&self, snapshot: &Snapshot) -> bool {
         Shard::has_checked(self, snapshot)
+    }
+
+    fn on_heartbeat(&mut self) {
+        Shard::on_heartbeat(self);
     }
 
     fn begin_confirmation(&mut self, now: Instant) -> bool {
@@ -141,11 +154,11 @@ impl Machine for Shard {
                 self.on_note(now, from, note.clone());
                 self.relay(from, note, hops);
             }
-            ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
-            ShardInput::Listed { pack, list } => self.on_listed(pack, list),
+            ShardInput::Listed { pack, list, stamp } => self.on_listed(pack, list, stamp),
             ShardInput::SharedPacks(packs) => self.on_shared_packs(packs),
             ShardInput::Checked { pack, health } => self.on_checked(pack, health),
-            ShardInput::Inspected { number, health } => self.on_inspected(number, health),
+            ShardInput::Called { number, stamps } => self.on_called(number, stamps),
+            ShardInput::Timed { number } => self.on_timed(number),
             ShardInput::Shelved { pack, is_durable } => self.on_shelved(pack, is_durable),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
@@ -156,6 +169,10 @@ impl Machine for Shard {
 
     fn set_queue_wait(&mut self, wait: Duration) {
         Shard::set_queue_wait(self, wait);
+    }
+
+    fn beat(&self) -> Duration {
+        Shard::beat(self)
     }
 
     fn is_full(&self) -> bool {

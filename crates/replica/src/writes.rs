@@ -33,6 +33,7 @@ pub(crate) struct Writes {
     written: HardState,
     last_id: WriteId,
     made_intact_by: WriteId,
+    founded_by: WriteId,
     /// The disk may hold entries that are no part of this log. They stay until something takes their place,
     /// in case an operator can still restore the checkpoint that they continue.
     must_clear: bool,
@@ -67,6 +68,7 @@ impl Writes {
             state,
             last_id: WriteId::default(),
             made_intact_by: WriteId::default(),
+            founded_by: WriteId::default(),
             must_clear,
             queue: VecDeque::new(),
             unsynced: VecDeque::new(),
@@ -146,7 +148,11 @@ impl Writes {
             self.write(LogWrite::default());
             self.made_intact_by = self.last_id;
         }
-        self.unsynced.front().is_none_or(|write| write.id > self.made_intact_by)
+        self.is_synced(self.made_intact_by)
+    }
+
+    fn is_synced(&self, id: WriteId) -> bool {
+        self.unsynced.front().is_none_or(|write| write.id > id)
     }
 
     /// Writes it at once: after a restart, a server that has left must not be waited for.
@@ -173,6 +179,19 @@ impl Writes {
     pub(crate) fn clear_log(&mut self) {
         self.unsynced.iter_mut().for_each(|write| write.ready = None);
         self.write(LogWrite { clear: true, ..LogWrite::default() });
+    }
+
+    /// Begins an empty log with the `first` write of a new shard.
+    pub(crate) fn begin_log(&mut self, first: LogWrite) {
+        self.unsynced.iter_mut().for_each(|write| write.ready = None);
+        self.state = first.state.clone();
+        self.write(first);
+        self.founded_by = self.last_id;
+    }
+
+    /// Whether that write has yet to be synced.
+    pub(crate) fn is_beginning_log(&self) -> bool {
+        !self.is_synced(self.founded_by)
     }
 
     /// Leaves the disk as if blank, but for the term, the vote and the membership.

@@ -7,7 +7,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch};
+use deputy_net::{
+    Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch, Version,
+};
 use deputy_proto::{ClusterIdentity, Refusal};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
@@ -111,7 +113,7 @@ impl Acceptor {
         let address = self.callers[slot].link.remote_address();
         let cluster = self.shared.credentials.cluster();
         let outcome = match self.callers[slot].listen(cluster, &mut self.scratch) {
-            Ok(Some(purpose)) => self.admit(slot, purpose),
+            Ok(Some((purpose, version))) => self.admit(slot, purpose, version),
             other => other.map(drop),
         };
         let outcome = match outcome {
@@ -139,12 +141,15 @@ impl Acceptor {
     }
 
     /// The one place where a role is checked against what its holder wants to do.
-    fn admit(&mut self, slot: usize, purpose: Purpose) -> Result<(), LinkError> {
+    fn admit(&mut self, slot: usize, purpose: Purpose, version: Version) -> Result<(), LinkError> {
         let shared = self.shared.clone();
+        shared.formats.check(version.format)?;
         match (purpose, self.callers[slot].link.peer()) {
             (Purpose::Sessions, Some((Role::Client, who))) => {
                 let reservation = shared.budget.reserve()?;
-                shared.mailboxes.admit(self.welcome(slot)?, who, reservation);
+                let registration =
+                    shared.formats.register(version, self.callers[slot].link.remote_address())?;
+                shared.mailboxes.admit(self.welcome(slot)?, who, reservation, registration);
             }
             (Purpose::Peer, Some((Role::Server(peer), _))) if shared.membership.is_peer(peer) => {
                 let permit = shared.thread_limit.acquire(Role::Server(peer))?;
@@ -184,7 +189,7 @@ impl Caller {
         &mut self,
         cluster: ClusterIdentity,
         scratch: &mut Scratch,
-    ) -> Result<Option<Purpose>, LinkError> {
+    ) -> Result<Option<(Purpose, Version)>, LinkError> {
         loop {
             if !self.refused
                 && let Some(frame) = self.link.next_frame(MAX_GREETING_BYTES)?

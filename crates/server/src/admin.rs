@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
 use deputy_namespace::{Dir, Inode};
-use deputy_net::{BlockingLink, Link, LinkError};
+use deputy_net::{BlockingLink, Credentials, Link, LinkError, Roster};
 use deputy_packs::StoreTester;
-use deputy_proto::{Ino, Name, ShardId};
-use deputy_replica::{PlaceError, Replica};
+use deputy_proto::{Ino, Name, ServerId, ShardId};
+use deputy_replica::{PlaceError, Replica, Role};
 use deputy_shard::Shard;
 use serde::Serialize;
 use tracing::{debug, info, warn};
@@ -49,12 +49,7 @@ impl Operator<'_> {
     fn on_call(&mut self, call: Call) -> Result<(), LinkError> {
         match call {
             Call::Status => self.answer(Ok(status::gather(self.shared))),
-            Call::Adopt(roster) => {
-                self.shared.adopt(roster);
-                self.answer(
-                    self.shared.membership.save().map_err(|error| Declined::Failed(format!("{error:#}"))),
-                )
-            }
+            Call::Adopt(roster) => self.answer(self.adopt(roster)),
             Call::RecordOverride { shard, known, kept } => {
                 let shared = self.shared;
                 let failed =
@@ -80,6 +75,10 @@ impl Operator<'_> {
                 warn!(shard = shard.0, ?order, "an operator overrides this replica");
                 self.answer(self.shared.on_replica(shard, move |replica| replica.obey(order)))
             }
+            Call::MakeEmptyCopy(shard, placement) => {
+                warn!(shard = shard.0, "an operator gives a shard that has no copy an empty one");
+                self.answer(self.shared.on_replica(shard, |replica| replica.make_empty_copy(placement)))
+            }
             Call::Leader(shard, request) => self.on_leader_call(shard, request),
             Call::TestStore(timeout) => {
                 let (done, result) = mpsc::channel();
@@ -87,6 +86,16 @@ impl Operator<'_> {
                 tester.test(PACK_BYTES, move |has_passed| _ = done.send(has_passed));
                 let has_passed = self.while_alive(move || result.recv_timeout(timeout) == Ok(true))?;
                 self.answer(Ok(has_passed))
+            }
+            Call::Versions => self.answer(Ok(self.shared.formats.versions())),
+            Call::RequireFormat(number) => {
+                let formats = &self.shared.formats;
+                let outcome = self.while_alive(|| formats.require(number))?;
+                self.answer(outcome)
+            }
+            Call::ActsAs(who) => {
+                let own = Credentials::load(&self.shared.client_credentials);
+                self.answer(Ok(own.is_ok_and(|own| own.principal() == who)))
             }
             Call::Audit(request) => {
                 let shared = self.shared;
@@ -105,6 +114,46 @@ impl Operator<'_> {
             }
             stamps.is_disk_known()
         })
+    }
+
+    /// The first shard's leader is asked first. It lets no server go that a new shard would wait for.
+    fn adopt(&self, roster: Roster) -> Result<(), Declined> {
+        let Shared { membership, shards, .. } = self.shared;
+        let founding = membership.founding.lock().unwrap();
+        let present = membership.roster().addresses.into_keys();
+        let leavers = Vec::from_iter(present.filter(|server| !roster.addresses.contains_key(server)));
+        if !leavers.is_empty() && shards[0].role() == Role::Leader {
+            self.shared.on_replica(ShardId(0), |first| {
+                let needed = leavers.into_iter().find(|&server| first.machine().needs_founder(server));
+                needed
+                    .map_or(Ok(()), |it| Err(Declined::Busy(format!("server {it} is founding a new shard"))))
+            })??;
+        }
+        self.shared.adopt(roster);
+        drop(founding);
+        membership.save().map_err(|error| Declined::Failed(format!("{error:#}")))
+    }
+
+    fn add_shards(
+        &self,
+        shard: ShardId,
+        first: ShardId,
+        placements: Vec<Vec<ServerId>>,
+    ) -> Result<(), Declined> {
+        let _founding = self.shared.membership.founding.lock().unwrap();
+        if let Some(reason) = self.leaver_among(&placements.concat()) {
+            return Err(Declined::Failed(reason));
+        }
+        info!(first = first.0, ?placements, "an operator is adding shards");
+        self.shared.on_leader(shard, move |replica| {
+            replica.machine_mut().add_shards(first, placements);
+            Ok(())
+        })
+    }
+
+    fn leaver_among(&self, servers: &[ServerId]) -> Option<String> {
+        let gone = servers.iter().find(|&&server| self.shared.membership.has_left(server))?;
+        Some(format!("server {gone} has left the cluster"))
     }
 
     fn on_leader_call(&mut self, shard: ShardId, request: LeaderCall) -> Result<(), LinkError> {
@@ -126,6 +175,26 @@ impl Operator<'_> {
             LeaderCall::Evict(session) => self.answer(self.shared.on_leader(shard, move |replica| {
                 replica.machine_mut().evict(session).then_some(()).ok_or(Declined::NoSuchSession(session))
             })),
+            LeaderCall::Revoke(who) => self
+                .answer(self.shared.on_leader(shard, move |replica| Ok(replica.machine_mut().revoke(who)))),
+            LeaderCall::AddShards { first, placements } => {
+                self.answer(self.add_shards(shard, first, placements))
+            }
+            LeaderCall::TreeSizes => {
+                let tree = self.shared.on_leader(shard, |replica| Ok(replica.machine().namespace().clone()));
+                self.answer(tree.map(|tree| tree.tree_sizes()))
+            }
+            LeaderCall::Format => {
+                self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().format().number())))
+            }
+            LeaderCall::Upgrade(number) => {
+                self.answer(self.shared.formats.allow(number).and_then(|format| {
+                    self.shared.on_leader(shard, move |replica| {
+                        replica.machine_mut().upgrade(format);
+                        Ok(replica.machine().format() >= format)
+                    })
+                }))
+            }
             LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
             LeaderCall::Repair(repair) => {
                 warn!(shard = shard.0, ?repair, "an operator is repairing the tree");
@@ -139,10 +208,9 @@ impl Operator<'_> {
                 Ok(replica.machine().kept_through().is_none())
             })),
             LeaderCall::Place(servers) => {
-                if let Some(gone) = servers.iter().find(|&&server| self.shared.membership.has_left(server)) {
+                if let Some(reason) = self.leaver_among(&servers) {
                     // Not for good: of two rosters of one generation, this may be the one that gives way.
-                    return self
-                        .answer::<()>(Err(Declined::Busy(format!("server {gone} has left the cluster"))));
+                    return self.answer::<()>(Err(Declined::Busy(reason)));
                 }
                 info!(shard = shard.0, ?servers, "an operator is moving a shard");
                 let place = |replica: &mut Replica<Shard>| {
@@ -162,12 +230,11 @@ impl Operator<'_> {
             let core = replica.machine();
             find(core, ino).map(|_| (core.holders(ino), core.sessions()))
         })?;
-        let labels: HashMap<_, _> = sessions.into_iter().map(|each| (each.id, each.label)).collect();
-        let describe = |(session, mode, span)| Holder {
-            session,
-            label: labels.get(&session).cloned().unwrap_or_default(),
-            mode,
-            span,
+        let labels: HashMap<_, _> =
+            sessions.into_iter().map(|each| (each.id, (each.label, each.certificate))).collect();
+        let describe = |(session, mode, span)| {
+            let (label, certificate) = labels.get(&session).cloned().unwrap_or_default();
+            Holder { session, label, certificate, mode, span }
         };
         Ok(holders.into_iter().map(describe).collect())
     }

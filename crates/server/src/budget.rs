@@ -31,6 +31,10 @@ impl Budget {
             .map_err(|taken| Refusal::Limit(format!("this server has {taken} client connections already")))
     }
 
+    pub(crate) fn max_connections(&self) -> usize {
+        self.max_connections
+    }
+
     pub(crate) fn connections(&self) -> usize {
         self.connections.load(Relaxed)
     }

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use deputy_admin::Room;
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{ServerId, ShardId, Usage};
 use deputy_replica::{Limits, Role, Status};
 use deputy_replica_host::Handle;
 use deputy_shard::{Headroom, Shard};
@@ -36,6 +36,15 @@ pub(crate) struct Report {
     pools: Pools,
     /// For each shard that it keeps.
     headroom: Headroom,
+}
+
+impl Report {
+    /// Whether the others should hear of it at once, if `last` is what they know. So the less room is left, the more often they do.
+    pub(crate) fn is_news_after(&self, last: &Report) -> bool {
+        let figures = |it: &Headroom| [it.room_bytes, it.reserve_bytes, it.resident_bytes as u64];
+        let mut pairs = figures(&self.headroom).into_iter().zip(figures(&last.headroom));
+        pairs.any(|(new, old)| new.abs_diff(old) > old / 64)
+    }
 }
 
 pub(crate) struct Capacity {
@@ -151,13 +160,13 @@ impl Capacity {
         let (index, sizes) = (usize::from(replica.shard.0), self.sizes.clone());
         let log_sizes = self.log_sizes.lock().unwrap().get(index).copied();
         let is_disk_short = self.is_disk_short.load(Relaxed);
-        handle.with(move |replica| {
+        handle.with_at_leisure(move |replica| {
             replica.set_disk_short(is_disk_short);
             log_sizes.into_iter().for_each(|limits| replica.set_log_sizes(limits));
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();
-            *sizes[index].lock().unwrap() =
-                Some(Size { tree: shard.namespace().usage().tree_bytes, packs: shard.resident_bytes() });
+            let Usage { tree_bytes: tree, gap_bytes: gaps, .. } = shard.namespace().usage();
+            *sizes[index].lock().unwrap() = Some(Size { tree, gaps, packs: shard.resident_bytes() });
         });
     }
 }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, ensure};
-use deputy_cluster::ClusterOption;
+use deputy_cluster::{ClusterOption, parse_size, size_in};
 use deputy_net::serve_metrics;
 use deputy_proto::ServerId;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithOrigin;
 use tracing::{info, warn};
 
 use crate::capacity::Capacity;
@@ -44,24 +45,31 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     max_connections: Option<usize>,
     /// Memory for requests and replies that wait in clients' connections [default: a quarter of its memory, at most 2 GiB]
-    #[arg(long, value_name = "BYTES", env = "DEPUTY_BUFFER_BYTES")]
-    #[arg(value_parser = clap::value_parser!(u64).range(16 << 20..))]
+    #[arg(long, value_name = "SIZE", env = "DEPUTY_BUFFER_BYTES")]
+    #[arg(value_parser = size_in(16 << 20..=u64::MAX))]
     buffer_bytes: Option<u64>,
     /// The memory that it may use, 1 GiB at least; creates fail before that is reached [default: its share of RAM, or of its cgroup's limit]
-    #[arg(long, value_name = "BYTES", env = "DEPUTY_MEMORY_BYTES")]
-    #[arg(value_parser = clap::value_parser!(u64).range(64 << 20..))]
+    #[arg(long, value_name = "SIZE", env = "DEPUTY_MEMORY_BYTES")]
+    #[arg(value_parser = size_in(64 << 20..=u64::MAX))]
     memory_bytes: Option<u64>,
     // Gains tests that fill a server's memory sooner. Off since a burst of writes then gives a needless ENOSPC. Turn it
     // on only in a test. See journal/bug-idle-threads-keep-memory.md.
     #[arg(long, hide = true, env = "DEPUTY_TEST_SMALL_MEMORY")]
     test_small_memory: bool,
-    /// The same for logs and checkpoints [default: what they take, and its share of the disk's free space]
-    #[arg(long, value_name = "BYTES", env = "DEPUTY_DISK_BYTES")]
-    #[arg(value_parser = clap::value_parser!(u64).range(300 << 20..))]
+    /// The disk space for its logs and checkpoints; creates fail before that is full [default: what they take, and its share of the disk's free space]
+    #[arg(long, value_name = "SIZE", env = "DEPUTY_DISK_BYTES")]
+    #[arg(value_parser = size_in(300 << 20..=u64::MAX))]
     disk_bytes: Option<u64>,
     /// Checkpoint a shard no sooner than its log has grown by this much
-    #[arg(long, value_name = "BYTES", env = "DEPUTY_CHECKPOINT_BYTES")]
+    #[arg(long, value_name = "SIZE", env = "DEPUTY_CHECKPOINT_BYTES", value_parser = parse_size)]
     checkpoint_bytes: Option<u64>,
+    /// Replace the replicas of a server that has been silent for this long. Give all servers the same [default: 600]
+    #[arg(long, value_name = "SECONDS", env = "DEPUTY_REPLACE_AFTER", value_parser = clap::value_parser!(u64).range(20..))]
+    replace_after: Option<u64>,
+    // Gains tests in which a light load moves directories and leaders. Off since such moves gain nothing. Turn it on only
+    // in a test. See journal/balancing.md.
+    #[arg(long, hide = true, env = "DEPUTY_TEST_EAGER_BALANCER")]
+    test_eager_balancer: bool,
 }
 
 impl Args {
@@ -76,7 +84,7 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
         args.test_small_memory || args.memory_bytes.is_none_or(|bytes| bytes >= MIN_MEMORY_BYTES),
         "--memory-bytes must be at least {MIN_MEMORY_BYTES} (1 GiB)"
     );
-    let mut signals = Signals::new(STOP_SIGNALS)?;
+    let mut signals = SignalsInfo::<WithOrigin>::new(STOP_SIGNALS)?;
     // Starting and stopping wait for the disk. Whoever asks twice need not.
     let was_asked = Arc::new(AtomicBool::new(false));
     for signal in STOP_SIGNALS {
@@ -96,13 +104,16 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     settings.limits.checkpoint_after_bytes =
         args.checkpoint_bytes.unwrap_or(settings.limits.checkpoint_after_bytes);
     (settings.memory_bytes, settings.disk_bytes) = (args.memory_bytes, args.disk_bytes);
+    settings.replace_after =
+        args.replace_after.map_or(settings.replace_after, std::time::Duration::from_secs);
+    settings.busy_queries = if args.test_eager_balancer { 1 } else { settings.busy_queries };
     settings.release_free_memory = release_free_memory;
     if args.form {
         Server::form(&cluster, &settings)?;
     }
     let server = Server::start(&cluster, settings)?;
     if let Some(address) = &description.metrics {
-        serve_metrics(address.to_string(), server.metrics())
+        serve_metrics(address.to_string(), server.metrics(), server.problems())
             .with_context(|| format!("cannot serve metrics on {address}"))?;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
@@ -110,7 +121,15 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     }
 
     let signal = signals.forever().next();
+<<<<<<< main
     info!(signal, "stopping");
+||||||| base
+    info!(signal = signals.forever().next(), "stopping");
+=======
+    if let Some(origin) = signals.forever().next() {
+        info!(signal = origin.signal, sender = origin.process.map(|it| it.pid), "stopping");
+    }
+>>>>>>> shelf
     drop(server);
     info!("stopped");
     Ok(())

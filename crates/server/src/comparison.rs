@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_replica::Replica;
+use deputy_replica::{Replica, Role};
 use deputy_shard::{AuditId, Mark, Shard};
 
 use crate::shared::Shared;
@@ -22,10 +22,14 @@ pub(crate) fn run(shared: &Shared, interval: Duration) {
     let random = || RandomState::new().hash_one(());
     // Shards that were all due at once would keep their snapshots while they queued.
     let next_turn = || (Instant::now(), 0.5 + random() as f64 / u64::MAX as f64);
-    let mut turns = Vec::from_iter(shared.shards.iter().map(|_| next_turn()));
+    let mut turns = Vec::new();
     while !shared.is_stopping() {
         thread::sleep(POLL_INTERVAL);
+        turns.resize_with(shared.shards.len().into(), next_turn);
         for (handle, turn) in shared.shards.iter().zip(&mut turns).take_while(|_| !shared.is_stopping()) {
+            if handle.status().role == Role::Spare {
+                continue;
+            }
             let (waited, id, (sender, taken)) =
                 (turn.0.elapsed().div_f64(turn.1), AuditId(random()), mpsc::channel());
             handle.with(move |replica: &mut Replica<Shard>| {

@@ -15,6 +15,7 @@ use mio::Poll;
 
 pub(crate) use self::mailbox::{Mail, Mailbox};
 use crate::budget::Reservation;
+use crate::formats::Registration;
 
 pub(crate) const MAX_WORKERS: usize = 1 << WORKER_BITS;
 pub(crate) const MAX_CONNECTIONS: usize = 1 << SLOT_BITS;
@@ -53,10 +54,16 @@ impl Mailboxes {
     }
 
     /// Hands over a client that has been greeted.
-    pub(crate) fn admit(&self, link: Link, who: Principal, reservation: Reservation) {
+    pub(crate) fn admit(
+        &self,
+        link: Link,
+        who: Principal,
+        reservation: Reservation,
+        registration: Registration,
+    ) {
         let serial = self.admitted.fetch_add(1, Relaxed);
         let mailbox = &self.by_worker[serial as usize % self.by_worker.len()];
-        mailbox.post([Mail::Client { link: Box::new(link), who, reservation, serial }]);
+        mailbox.post([Mail::Client { link: Box::new(link), who, reservation, registration, serial }]);
     }
 
     pub(crate) fn announce(&self, roster: &Roster) {

@@ -12,11 +12,12 @@ use std::sync::{Arc, RwLock};
 
 use deputy_net::{Addresses, Credentials, Roster};
 use deputy_packs::{PeerTokens, Store};
-use deputy_proto::{Note, ServerId, ShardId};
+use deputy_proto::{ServerId, ShardId};
 use deputy_shard::Shard;
 
 pub(crate) use self::frame::{Claim, Claims, PeerFrame};
 use self::sender::Sender;
+use crate::capacity::Report;
 use crate::counters::Counters;
 
 pub(crate) struct Peers {
@@ -59,6 +60,11 @@ impl Peers {
         self.senders.write().unwrap().clear();
     }
 
+    /// Tells every other server now, and whenever a link to it is made.
+    pub(crate) fn report(&self, report: Report) {
+        self.senders.read().unwrap().values().for_each(|senders| senders.urgent.report(report));
+    }
+
     pub(crate) fn send_census(&self, shard: ShardId, census: &bytes::Bytes, may_relay: bool) {
         for senders in self.senders.read().unwrap().values() {
             senders.bulk.send([PeerFrame::Census { shard, census: census.clone(), may_relay }].into_iter());
@@ -87,6 +93,7 @@ impl Peers {
         frames.clear();
     }
 
+<<<<<<< main
     /// Sends `notes` to every other server. The one that leads their shard heeds them, and the rest pass them on to it.
     pub(crate) fn broadcast(&self, from: ShardId, notes: &[(ShardId, Note)]) {
         for senders in self.senders.read().unwrap().values() {
@@ -97,5 +104,20 @@ impl Peers {
                 hops: Shard::NOTE_HOPS,
             }));
         }
+||||||| base
+    /// Sends `notes` to every other server. The one that leads their shard heeds them, and the rest pass them on to it.
+    pub(crate) fn broadcast(&self, from: ShardId, notes: &[(ShardId, Note)]) {
+        for senders in self.senders.read().unwrap().values() {
+            senders.urgent.send(notes.iter().map(|(to, note)| PeerFrame::Note {
+                from,
+                to: *to,
+                note: note.clone(),
+                may_relay: true,
+            }));
+        }
+=======
+    pub(crate) fn ids(&self) -> Vec<ServerId> {
+        self.senders.read().unwrap().keys().copied().collect()
+>>>>>>> shelf
     }
 }

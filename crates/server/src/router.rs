@@ -1,48 +1,49 @@
 //! Where one replica's output goes. This runs on the shard's thread, so it only gathers and hands over.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Sharer, Store, StoreTester};
+use deputy_packs::{Sharer, Store};
 use deputy_proto::{Checkup, Note, ServerId, ShardId};
-use deputy_replica::{PeerMessage, ShardInput};
+use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{IndexJob, Output, Shard};
 use tracing::{debug, error, warn};
 
 use crate::mailboxes::{Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
+use crate::relaying::Relaying;
+use crate::replicas::Replicas;
 use crate::waits::Waits;
 
-/// This server's replicas, which exist only after their routers do.
-pub(crate) type Siblings = Arc<OnceLock<Vec<Handle<Shard>>>>;
-
 pub(crate) struct Router {
+    server: ServerId,
     shard: ShardId,
     mailboxes: Arc<Mailboxes>,
     waits: Arc<Waits>,
     peers: Arc<Peers>,
-    siblings: Siblings,
+    siblings: Replicas,
     store: Store,
-    tester: StoreTester,
+    relaying: Arc<Relaying>,
     sharer: Sharer,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
-    notes: Vec<(ShardId, Note)>,
+    note_routes: NoteRoutes,
 }
 
 impl Router {
     pub(crate) fn new(
-        shard: ShardId,
+        (server, shard): (ServerId, ShardId),
         mailboxes: Arc<Mailboxes>,
         waits: Arc<Waits>,
         peers: Arc<Peers>,
-        siblings: Siblings,
+        siblings: Replicas,
         store: Store,
-        tester: StoreTester,
+        relaying: Arc<Relaying>,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
         Router {
+            server,
             shard,
             mailboxes,
             waits,
@@ -50,17 +51,29 @@ impl Router {
             siblings,
             sharer: Sharer(store.clone()),
             store,
-            tester,
+            relaying,
             replies,
             frames: Vec::new(),
-            notes: Vec::new(),
+            note_routes: NoteRoutes::new(server),
+        }
+    }
+
+    fn send_note(&mut self, to: ShardId, note: Note) {
+        let (from, sibling) = (self.shard, self.siblings.get(usize::from(to.0)));
+        for server in self.note_routes.choose(&note, sibling.and_then(Handle::leader), &self.peers.ids()) {
+            let note = note.clone();
+            if server != self.server {
+                self.frames.push((server, PeerFrame::Note { from, to, note, may_relay: true }));
+            } else if let Some(sibling) = sibling {
+                sibling.offer(ShardInput::Note { from, note, hops: 0 });
+            }
         }
     }
 
     /// What tells the shard how its work in the object store has ended.
     fn report<T, F: FnOnce(T) -> ShardInput + Send>(&self, input: F) -> impl FnOnce(T) + Send + use<T, F> {
         let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-        move |result| siblings.wait()[index].submit([input(result)], 0)
+        move |result| siblings[index].submit([input(result)], 0)
     }
 }
 
@@ -72,31 +85,31 @@ impl Sink<Shard> for Router {
     fn output(&mut self, output: Output) {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
-            Output::Note { to, note } => self.notes.push((to, note)),
+            Output::Note { to, note } => self.send_note(to, note),
             Output::Relay { to, from, note, hops } => {
                 self.frames.push((to, PeerFrame::Note { from, to: self.shard, note, hops }))
             }
-            Output::TestStore(test) => self.tester.test(
-                test.bytes,
-                self.report(move |has_passed| ShardInput::StoreTested { test, has_passed }),
-            ),
-            Output::Index(IndexJob::Copy { from, to: pack, chunks }) => self.sharer.copy(
+            Output::RelayOffer { conn, offer } => self.relaying.on_offer(conn, offer),
+            Output::Index(IndexJob::Copy { from, to: pack }) => self.sharer.copy(
                 from,
                 pack,
-                chunks,
-                self.report(move |list| ShardInput::Listed { pack, list }),
+                self.report(move |copied: Option<_>| {
+                    let (list, stamp) = copied.unzip();
+                    ShardInput::Listed { pack, list, stamp }
+                }),
             ),
-            Output::Index(IndexJob::ReadList(pack)) => {
-                self.sharer.read_list(pack, self.report(move |list| ShardInput::Listed { pack, list }))
-            }
+            Output::Index(IndexJob::ReadList(pack)) => self
+                .sharer
+                .read_list(pack, self.report(move |list| ShardInput::Listed { pack, list, stamp: None })),
             Output::ListSharedPacks => self.sharer.list_packs(self.report(ShardInput::SharedPacks)),
             Output::Check(checkup @ Checkup { pack, .. }) => {
                 self.sharer.check(checkup, self.report(move |health| ShardInput::Checked { pack, health }))
             }
-            Output::Inspect(inspection) => {
-                let number = inspection.number;
-                self.sharer
-                    .inspect(inspection, self.report(move |health| ShardInput::Inspected { number, health }))
+            Output::RollCall(deputy_proto::RollCall { number, packs }) => {
+                self.sharer.call_roll(packs, self.report(move |stamps| ShardInput::Called { number, stamps }))
+            }
+            Output::TimeStore { number, bytes } => {
+                self.relaying.tester.test(bytes, self.report(move |_| ShardInput::Timed { number }))
             }
             Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,
@@ -126,14 +139,6 @@ impl Sink<Shard> for Router {
             self.peers.send(&mut self.frames);
         }
         self.replies.flush();
-        if !self.notes.is_empty() {
-            self.peers.broadcast(self.shard, &self.notes);
-            for (to, note) in self.notes.drain(..) {
-                if let Some(sibling) = self.siblings.get().and_then(|all| all.get(usize::from(to.0))) {
-                    sibling.offer(ShardInput::Note { from: self.shard, note, hops: 0 });
-                }
-            }
-        }
     }
 
     fn has_room(&mut self) {
@@ -162,15 +167,16 @@ mod tests {
         let stuck_at = Instant::now();
         waits.report(0, [stuck_at + Duration::from_secs(3600), stuck_at].into_iter());
         let routers = [0, 1].map(ShardId).map(|shard| {
-            let (tester, siblings) = (StoreTester::new(store.clone(), shard, id), Siblings::default());
+            let (relaying, siblings) =
+                (Relaying::new(id, store.clone(), mailboxes.clone()), Replicas::default());
             Router::new(
-                shard,
+                (id, shard),
                 mailboxes.clone(),
                 waits.clone(),
                 peers.clone(),
                 siblings,
                 store.clone(),
-                tester,
+                relaying,
             )
         });
         std::thread::sleep(Duration::from_millis(10));

@@ -1,10 +1,9 @@
 //! What all of a server's threads can reach.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
-
 use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
 use deputy_packs::{DamagedPacks, Noticeboard, PeerTokens, Store};
@@ -12,7 +11,6 @@ use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
-
 use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
@@ -20,6 +18,10 @@ use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::peers::{Claims, Peers};
+use std::path::PathBuf;
+use crate::formats::Formats;
+use crate::relaying::Relaying;
+use crate::replicas::Replicas;
 use crate::thread_limit::ThreadLimit;
 use crate::twins::Twins;
 use crate::waits::Waits;
@@ -31,31 +33,54 @@ pub(crate) struct Shared {
     pub(crate) id: ServerId,
     pub(crate) started: Instant,
     pub(crate) credentials: Credentials,
+    /// It is read at each use, so that it can be replaced while the server runs.
+    pub(crate) client_credentials: PathBuf,
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
-    pub(crate) shards: Vec<Handle<Shard>>,
+    pub(crate) shards: Replicas,
+    /// Other servers know of so many.
+    pub(crate) heard_of_shards: AtomicU16,
     pub(crate) store: Store,
     pub(crate) tokens: PeerTokens,
     pub(crate) noticeboard: Arc<Noticeboard>,
     /// For each shard.
     pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,
     pub(crate) marks: Arc<Marks>,
+<<<<<<< main
     pub(crate) twins: Arc<Twins>,
     /// Those of other servers, until they are answered.
     pub(crate) claims: Mutex<BTreeMap<ServerId, Claims>>,
+||||||| base
+=======
+    pub(crate) relaying: Arc<Relaying>,
+>>>>>>> shelf
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) capacity: Capacity,
+    /// Other servers' reports, on their way to the balancer.
+    pub(crate) loads: mpsc::SyncSender<(ServerId, deputy_balance::Report)>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) thread_limit: ThreadLimit,
     pub(crate) membership: Membership,
     pub(crate) counters: Arc<Counters>,
+<<<<<<< main
+||||||| base
+    pub(crate) digests: Digests,
+=======
+    pub(crate) digests: Digests,
+    pub(crate) formats: Arc<Formats>,
+>>>>>>> shelf
     pub(crate) stopping: AtomicBool,
 }
 
 impl Shared {
     pub(crate) fn shard(&self, id: ShardId) -> Option<&Handle<Shard>> {
         self.shards.get(usize::from(id.0))
+    }
+
+    /// Has replicas started up to that of `shard`.
+    pub(crate) fn hear_of(&self, shard: ShardId) {
+        self.heard_of_shards.fetch_max(shard.0.saturating_add(1), Relaxed);
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
@@ -66,7 +91,7 @@ impl Shared {
     pub(crate) fn adopt(&self, roster: Roster) {
         self.membership.adopt(roster, |roster| {
             self.peers.connect(&self.membership.peer_addresses(), roster);
-            for shard in &self.shards {
+            for shard in self.shards.iter() {
                 let servers = roster.addresses.keys().copied().collect();
                 shard.with(move |replica| replica.set_servers(servers));
             }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use deputy_admin::{ServerStatus, ShardStatus};
 use deputy_replica::Waiting;
 use deputy_shard::AuditId;
+use deputy_replica::Role;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::capacity::resident_bytes;
@@ -52,21 +53,34 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     ServerStatus {
         id: shared.id,
         shards: shards.collect(),
-        version: env!("CARGO_PKG_VERSION").to_owned(),
+        version: deputy_net::Version::ours().name,
         uptime: shared.started.elapsed(),
         cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
         resident_bytes: resident_bytes().unwrap_or_default(),
         room: shared.capacity.room(),
         connections: shared.budget.connections() as u64,
+        max_connections: shared.budget.max_connections() as u64,
         buffered_bytes: shared.budget.bytes() as u64,
         refusals: counters.refusals.load(Relaxed),
         client_traffic: counters.client_traffic.get(),
         peer_traffic: counters.peer_traffic.get(),
+        store_requests: deputy_packs::requests_made(),
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
         store_failure: shared.marks.failure(),
         has_store_gone_back: shared.marks.stamps().has_gone_back(),
         twin: shared.twins.twin(),
         refused_node: counters.refused_node(),
+        relay_bytes: shared.relaying.held_bytes() as u64,
+        store_troubles: shared.relaying.troubles(),
         roster: shared.membership.roster(),
     }
+}
+
+pub(crate) fn problems(shared: &Shared) -> Vec<String> {
+    let problem = |replica: deputy_replica::Status| match (replica.role, replica.waiting) {
+        (Role::Spare, _) | (Role::Leader | Role::Follower, None) => None,
+        (_, Some(waiting)) => Some(format!("shard {}: {waiting}", replica.shard)),
+        (role, None) => Some(format!("shard {}: {role}", replica.shard)),
+    };
+    shared.shards.iter().map(|shard| shard.status()).filter_map(problem).collect()
 }

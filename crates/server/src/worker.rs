@@ -4,8 +4,9 @@
 
 mod connection;
 mod feed;
+mod renewals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::mem;
 use std::sync::Arc;
@@ -29,6 +30,9 @@ use crate::shared::Shared;
 use crate::waits::Sweep;
 
 const EVENTS_PER_TURN: usize = 512;
+/// A worker with this many connections is not woken for each packet while a shard takes requests only on a beat.
+const CROWD: usize = 16;
+const TURNS_PER_BEAT: u32 = 4;
 /// A turn that moves this much over a connection, about one packet, may be part of a backlog.
 const PACKET_BYTES: u64 = 1400;
 /// A reply that concerns no one shard goes out as this one's.
@@ -46,6 +50,8 @@ pub(crate) struct Worker {
     to_flush: Vec<usize>,
     /// The slots that have lately been sent a recall or an inquiry, or have carried bulk.
     watched: BTreeMap<usize, RouteWatch>,
+    /// The connections that hold answers to renewals, by when those must leave.
+    renewals_due: BTreeSet<(Instant, ConnId)>,
     roster: Roster,
     scratch: Scratch,
     traffic: Traffic,
@@ -67,6 +73,7 @@ impl Worker {
             to_read: Vec::new(),
             to_flush: Vec::new(),
             watched: BTreeMap::new(),
+            renewals_due: BTreeSet::new(),
             roster: shared.membership.roster(),
             scratch: Scratch::default(),
             traffic: Traffic::default(),
@@ -82,8 +89,9 @@ impl Worker {
         let mut schedule = TickSchedule::new(Instant::now());
         let mut sweep = Sweep::new(Instant::now());
         while !self.shared.is_stopping() {
+            let due = self.renewals_due.first().map_or(schedule.due(), |&(due, _)| due.min(schedule.due()));
             let timeout = match self.to_read.is_empty() && mailbox.may_sleep() {
-                true => schedule.due().saturating_duration_since(Instant::now()),
+                true => due.saturating_duration_since(Instant::now()),
                 false => Duration::ZERO,
             };
             // It is not behind for having slept.
@@ -101,6 +109,9 @@ impl Worker {
                 }
             }
             mailbox.collect(&mut mail);
+            while let Some(added) = self.shared.shards.get(self.feeds.len()) {
+                self.feeds.push(Feed::new(added.clone()));
+            }
             mail.drain(..).for_each(|mail| self.on_mail(mail));
             self.release_held();
             mem::take(&mut self.to_read).into_iter().for_each(|slot| self.read(slot));
@@ -111,6 +122,7 @@ impl Worker {
             if schedule.due() <= now {
                 self.report_slow_routes(now);
             }
+            self.release_renewals(now);
             schedule.take(now, self.connections.capacity()).for_each(|slot| self.tick(slot));
             while let Some(slot) = self.to_flush.pop() {
                 self.flush(slot);
@@ -118,12 +130,16 @@ impl Worker {
             self.feeds.iter_mut().for_each(Feed::submit);
             sweep.on_turn(began, (ready, self.connections.len()), ready == EVENTS_PER_TURN);
             self.shared.counters.client_traffic.add(mem::take(&mut self.traffic));
+            if self.to_read.is_empty() && ready < EVENTS_PER_TURN && self.connections.len() >= CROWD {
+                let beat = self.shared.shards.iter().map(|shard| shard.beat()).max().unwrap_or_default();
+                std::thread::sleep((beat / TURNS_PER_BEAT).saturating_sub(began.elapsed()));
+            }
         }
     }
 
     fn on_mail(&mut self, mail: Mail) {
         match mail {
-            Mail::Client { mut link, who, reservation, serial } => {
+            Mail::Client { mut link, who, reservation, registration, serial } => {
                 link.allow_for_distance();
                 let slot = self.connections.vacant_key();
                 if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
@@ -134,6 +150,7 @@ impl Worker {
                     who,
                     *link,
                     reservation,
+                    registration,
                 ));
                 self.list_to_read(slot);
                 self.announce(slot);
@@ -151,7 +168,7 @@ impl Worker {
                         let now = Instant::now();
                         self.watched.entry(slot).or_insert(RouteWatch::new(now)).prolong(now);
                     }
-                    self.send(slot, &ToClient::Reply(shard, reply))
+                    self.send(slot, ToClient::Reply(shard, reply))
                 }
                 (None, _) => {}
             },
@@ -186,7 +203,7 @@ impl Worker {
 
     fn announce(&mut self, slot: usize) {
         if self.roster.generation > 0 && self.connections.contains(slot) {
-            self.send(slot, &ToClient::Roster(self.roster.clone()));
+            self.send(slot, ToClient::Roster(self.roster.clone()));
         }
     }
 
@@ -196,10 +213,25 @@ impl Worker {
         }
     }
 
-    fn send(&mut self, slot: usize, message: &ToClient) {
-        self.connections[slot].send(message);
+    fn send(&mut self, slot: usize, message: ToClient) {
+        let connection = &mut self.connections[slot];
+        if let Some(due) = connection.renewals_due() {
+            self.renewals_due.remove(&(due, connection.id));
+        }
+        connection.send(message);
+        self.renewals_due.extend(connection.renewals_due().map(|due| (due, connection.id)));
         self.list_to_flush(slot);
         self.charge(slot);
+    }
+
+    fn release_renewals(&mut self, now: Instant) {
+        while let Some(&(_, conn)) = self.renewals_due.first().filter(|&&(due, _)| due <= now) {
+            self.renewals_due.pop_first();
+            if let Some(slot) = self.find(conn) {
+                self.connections[slot].release_renewals();
+                self.list_to_flush(slot);
+            }
+        }
     }
 
     fn release_held(&mut self) {
@@ -225,7 +257,7 @@ impl Worker {
                 mailboxes.of(worker).post([Mail::Reply { conn, shard: ANY_SHARD, reply }]);
             })
         };
-        match connection.read(&mut self.feeds, &self.shared.budget, &mut self.scratch, &look_for) {
+        match connection.read(&mut self.feeds, &self.shared, &mut self.scratch, &look_for) {
             Ok(true) => self.list_to_read(slot),
             Ok(false) => {}
             Err(LinkError::Refused(refusal)) => self.refuse(slot, ANY_SHARD, refusal),
@@ -239,6 +271,7 @@ impl Worker {
     fn tick(&mut self, slot: usize) {
         match self.connections.get_mut(slot).map(Connection::tick) {
             Some(Ok(())) => self.list_to_flush(slot),
+            Some(Err(LinkError::Refused(refusal))) => self.refuse(slot, ANY_SHARD, refusal),
             Some(Err(error)) => self.close(slot, &error),
             None => {}
         }
@@ -293,6 +326,7 @@ impl Worker {
         self.watched.remove(&slot);
         debug!(principal = %connection.who, %reason, "a client's connection has ended");
         self.traffic += connection.link.take_traffic();
+        self.shared.relaying.on_disconnect(connection.id);
         connection.leave_shards(&mut self.feeds);
     }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use deputy_proto::{PART_BYTES, ShardId, Timestamp};
+use deputy_proto::{Format, PART_BYTES, ShardId, Timestamp};
 
 use crate::limits::Limits;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub id: ShardId,
+    /// How many the cluster was founded with. The state says how many it has now.
     pub shards: u16,
     /// The longest that a reader should wait for holders.
     pub recall_timeout: Duration,
@@ -53,11 +54,15 @@ pub struct Policy {
     pub shared_pack_grace: Duration,
     /// When this server started. The cluster's first leader dates the root directory by it.
     pub started: Timestamp,
+    /// That of this server's disk. A leader brings its shard up to it, and no further unless it is told to.
+    pub format: Format,
     /// A resident pack is shelved this long after it closed, or sooner while they all take more memory than that.
     pub shelve_after: Duration,
     pub shelve_above_bytes: usize,
     /// While they take more than this, clients are told to upload their small writes, so that none need bounce.
     pub crowded_above_bytes: usize,
+    /// With this many clients at work, it takes their requests on a [beat](crate::Shard::beat).
+    pub crowd: usize,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -76,9 +81,11 @@ impl Default for Policy {
             max_number_ranges: 256,
             shared_pack_grace: Duration::from_secs(180),
             started: Timestamp::default(),
+            format: Format::OLDEST_WRITTEN,
             shelve_after: Duration::from_secs(300),
             shelve_above_bytes: 64 << 20,
             crowded_above_bytes: 96 << 20,
+            crowd: 64,
             limits: Limits::default(),
         }
     }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, PackId, Place,
-    Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span,
-    Target, Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening, PackId,
+    PackStamp, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId,
+    ShardId, Span, Target, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,8 @@ pub(crate) enum Decision {
     },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
+    /// `dir` is about to be relocated by a client that does not hold what it names.
+    MarkRemote { dir: Ino },
 }
 
 impl Decision {
@@ -193,6 +195,39 @@ pub(crate) enum Command {
     },
     /// An operator lets go of the packs that were kept for the disks that an override passed over.
     ReleasePacks,
+    /// A hello that opens a session, unless an earlier one has with the same `opening`.
+    Open {
+        conn: ConnId,
+        who: Principal,
+        sent: Instant,
+        opening: Opening,
+        label: String,
+        seen: Seen,
+    },
+    /// This certificate opens no more sessions. Each leader evicts those that it has.
+    Revoke(Principal),
+    /// The first shard decides on new ones, from the id `first` on, and on the servers that found each.
+    AddShards {
+        first: ShardId,
+        placements: Vec<Vec<deputy_proto::ServerId>>,
+    },
+    /// There are at least so many.
+    CountShards(deputy_proto::ShardCount),
+    /// Changes nothing. It is logged so that a leader which has been deposed gives no old answer.
+    Account {
+        session: SessionId,
+        query: QueryId,
+        top: Ino,
+    },
+    /// The session has missed a renewal. It gets no early grant from here until its next logged one.
+    Away {
+        session: SessionId,
+    },
+    /// The same as [`Shared`](Command::Shared), with the stamp under which a server has found it sound.
+    Verified(PackId, Option<PackStamp>),
+    /// For `make test-upgrade`. It must stay last.
+    #[cfg(feature = "next-format")]
+    Next,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -272,7 +307,7 @@ impl Command {
     pub(crate) fn weight(&self) -> usize {
         size_of::<Command>()
             + match self {
-                Command::Hello { label, .. } => label.len(),
+                Command::Hello { label, .. } | Command::Open { label, .. } => label.len(),
                 Command::Batch { batch, .. }
                 | Command::Vetted { batch, .. }
                 | Command::Handback { handback: Handback { batch, .. }, .. } => batch.records.len(),

@@ -51,9 +51,9 @@ impl Default for Limits {
             notes: 1 << 17,
             orphan_lifetime: Duration::from_secs(10),
             orphans_per_entry: 4096,
-            resident_bytes: 160 << 20,
+            resident_bytes: 1600 << 20,
             resident_pack_open_for: deputy_proto::RESIDENT_PACK_OPEN_FOR * 3 / 2,
-            parts_per_sweep: 256,
+            parts_per_sweep: 2048,
         }
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! Only a later entry says what the leader made of an earlier one (`state/verdicts.rs`). Without it, replicas that all refuse a batch
 //! can't know that the leader took it. So nobody hears of a batch, or of its effects, until such an entry has been applied.
+//!
+//! A shard that has a beat also *gathers* the replies of a round. What a client has sent in one packet is then answered in one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use deputy_proto::{Note, Reply};
+use deputy_proto::{Instant, Note, Reply};
 use rustc_hash::FxHashMap;
 
 use crate::output::{ConnId, Output};
@@ -18,6 +21,9 @@ pub(crate) struct Outbox {
     held: VecDeque<(u64, Output)>,
     /// The same for the last reply that is held for each connection.
     last_held: FxHashMap<ConnId, u64>,
+    /// Empty unless it `gathers_until` some time.
+    gathered: VecDeque<Output>,
+    gathers_until: Option<Instant>,
     ready: VecDeque<Output>,
 }
 
@@ -31,8 +37,29 @@ impl Outbox {
                     }
                     self.held.push_back((entries, output));
                 }
-                None => self.ready.push_back(output),
+                None => self.pass(output),
             }
+        }
+    }
+
+    fn pass(&mut self, output: Output) {
+        match output {
+            Output::Reply { .. } if self.gathers_until.is_some() => self.gathered.push_back(output),
+            _ => self.ready.push_back(output),
+        }
+    }
+
+    /// A round goes on while any entry `is_in_flight`, but it ends before the next `beat`.
+    pub(crate) fn pace(&mut self, now: Instant, beat: Duration, is_in_flight: bool) {
+        self.end_round_if_due(now, is_in_flight);
+        if is_in_flight && !beat.is_zero() {
+            self.gathers_until.get_or_insert(now + beat * 3 / 4);
+        }
+    }
+
+    pub(crate) fn end_round_if_due(&mut self, now: Instant, is_in_flight: bool) {
+        if self.gathers_until.take_if(|until| *until <= now || !is_in_flight).is_some() {
+            self.ready.append(&mut self.gathered);
         }
     }
 
@@ -45,6 +72,8 @@ impl Outbox {
                     Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail | Reply::Relayed { .. },
                 ..
             } => false,
+            // The index knows nothing of batches.
+            Output::Reply { reply: Reply::Found { .. }, .. } => false,
             Output::Reply {
                 conn,
                 reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } | Reply::Bookmark(_),
@@ -74,12 +103,13 @@ impl Outbox {
         self.awaited.take_if(|awaited| *awaited <= entries);
         self.last_held.retain(|_, awaited| *awaited > entries);
         while let Some((_, output)) = self.held.pop_front_if(|(awaited, _)| *awaited <= entries) {
-            self.ready.push_back(output);
+            self.pass(output);
         }
     }
 
     /// Clients ask the next leader, and notes are repeated by it.
     pub(crate) fn on_resigned(&mut self) {
+        self.ready.append(&mut self.gathered);
         *self = Outbox { ready: std::mem::take(&mut self.ready), ..Outbox::default() };
     }
 
@@ -147,7 +177,22 @@ mod tests {
     }
 
     #[test]
-    fn so_do_the_parts_of_an_answer() {
+    fn a_shard_with_a_beat_gathers_replies_until_its_entries_are_applied_or_a_beat_has_passed() {
+        let (outbox, start, beat) = (&mut Outbox::default(), Instant::default(), Duration::from_millis(8));
+        for (end, is_in_flight) in [(start, false), (start + beat, true)] {
+            for batch in [1, 2] {
+                outbox.pace(start, beat, true);
+                assert_eq!(say(outbox, vec![saved(batch)]), []);
+            }
+            outbox.pace(end, beat, is_in_flight);
+            assert_eq!(say(outbox, Vec::new()), [saved(1), saved(2)]);
+        }
+        outbox.pace(start + 2 * beat, Duration::ZERO, true);
+        assert_eq!(say(outbox, vec![saved(3)]), [saved(3)]);
+    }
+
+    #[test]
+    fn parts_of_an_answer_pass_if_they_follow_nothing() {
         let part = Reply::Part { query: deputy_proto::QueryId(1), part: Box::default() };
         let outbox = &mut Outbox::default();
         outbox.on_batch_taken(1);

@@ -2,7 +2,7 @@
 
 pub use deputy_index::IndexJob;
 pub use deputy_liveness::StoreTest;
-use deputy_proto::{Checkup, Inspection, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId};
+use deputy_proto::{Checkup, Note, PackId, Reply, Resident, RollCall, ServerId, SessionId, ShardId};
 pub use deputy_proto::{ConnId, EvictionReason};
 
 #[derive(Debug)]
@@ -22,8 +22,10 @@ pub enum Output {
     ListSharedPacks,
     /// Try this once, then call [`on_checked`](crate::Shard::on_checked).
     Check(Checkup),
-    /// Try this once, with no cache, then call [`on_inspected`](crate::Shard::on_inspected).
-    Inspect(Inspection),
+    /// Try this once, then call [`on_called`](crate::Shard::on_called).
+    RollCall(RollCall),
+    /// Write an object of this size and delete it, then call [`on_timed`](crate::Shard::on_timed).
+    TimeStore { number: u64, bytes: u32 },
     /// Try once to write these parts to the object store, with holes between them, then call [`on_shelved`](crate::Shard::on_shelved).
     /// At most one try at a pack `is_first`, among those of all leaders.
     Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },

@@ -8,17 +8,18 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId,
-    SessionId, ShardId, Span, Stock, decode, encode,
+    Chunk, Extent, Format, Health, Ino, Instant, Mode, Note, PackId, PackStamp, Principal, Reply, Request,
+    Retired, ServerId, SessionId, ShardCount, ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark, Repair};
-use crate::leader::{Headroom, Leader, View};
+use crate::leader::{Headroom, Leader, Load, View};
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
+use crate::pacer::Pacer;
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, Obstacle, SessionStatus, Status};
 use crate::surveys::Surveys;
@@ -33,10 +34,14 @@ pub struct Shard {
     hint: Option<ServerId>,
     detour: Option<ServerId>,
     headroom: Headroom,
+    marked_shards: u16,
+    /// The log's time when its era began, if this replica has applied that.
+    cold_start_at: Option<Instant>,
     lookout: Lookout,
     /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
     outbox: Outbox,
+    pacer: Pacer,
     audits: Audits,
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
@@ -60,9 +65,12 @@ impl Shard {
             hint: None,
             detour: None,
             headroom: Headroom::UNLIMITED,
+            marked_shards: 0,
+            cold_start_at: None,
             lookout: Lookout::new(config.liveness()),
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
+            pacer: Pacer::default(),
             audits: Audits::default(),
             doubt: Doubt::default(),
             prepared_at_survey: Vec::new(),
@@ -99,8 +107,13 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
+        let cold_start_at = (era > self.state.era()).then(|| self.state.time()).or(self.cold_start_at);
         let Shard { config, headroom, lookout, state, outputs, .. } = self;
         self.leader = Some(Leader::new(now, era, *config, *headroom, lookout, state, outputs));
+        if let Some(at) = cold_start_at {
+            self.with_liveness(|liveness, _| liveness.on_cold_start(at));
+        }
+        self.set_marked_shards(self.marked_shards);
     }
 
     /// Call right after [`lead`](Shard::lead) if committed entries have been given up. They may have ended any session,
@@ -124,8 +137,11 @@ impl Shard {
     }
 
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
+        self.pacer.on_request(conn, &request);
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
+            // No leader would welcome it.
+            (_, Request::Stranded) if self.state.revoked().contains(&who) => None,
             (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state, &mut self.outputs),
             (None, _) => self.turn_away(now, conn, who, &request),
         };
@@ -140,6 +156,9 @@ impl Shard {
         });
         match *request {
             Request::Stranded => None,
+            Request::Find { .. } | Request::Offer { .. } | Request::StillUploading { .. } => {
+                Some(Reply::IndexElsewhere { leader: self.hint })
+            }
             Request::Hello { sent, .. } => Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) }),
             _ => Some(Reply::NotLeader { leader: self.hint, hello: None }),
         }
@@ -160,6 +179,7 @@ impl Shard {
     pub fn relay(&mut self, from: ShardId, note: Note, hops: u8) {
         let (None, Some(leader), 1..) = (&self.leader, self.hint, hops) else { return };
         if let (Some(to), 2..) = (self.detour, hops) {
+            self.pacer.on_relay();
             self.outputs.push_back(Output::Relay { to, from, note: note.clone(), hops: 1 });
         }
         self.outputs.push_back(Output::Relay { to: leader, from, note, hops: 0 });
@@ -187,14 +207,14 @@ impl Shard {
         }
     }
 
-    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed.
-    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>) {
-        self.tell_index(Event::Listed { pack, list });
+    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed, and the stamp of one that it has written.
+    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
+        self.tell_index(Event::Listed { pack, list, stamp });
     }
 
     /// Ends an [`Output::ListSharedPacks`], with none if it failed.
     pub fn on_shared_packs(&mut self, mut packs: Vec<PackId>) {
-        packs.retain(|&pack| !self.state.retired().contains(pack));
+        packs.retain(|&pack| pack.partition() == self.config.id && !self.state.retired().contains(pack));
         self.tell_index(Event::SharedPacks(packs));
     }
 
@@ -210,9 +230,14 @@ impl Shard {
         self.tell_index(Event::Checked { pack, health });
     }
 
-    /// Ends an [`Output::Inspect`].
-    pub fn on_inspected(&mut self, number: u64, health: Health) {
-        self.tell_index(Event::Inspected { number, health });
+    /// Ends an [`Output::RollCall`], with the stamp of each pack that is there, unless it failed.
+    pub fn on_called(&mut self, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
+        self.tell_index(Event::Called { number, stamps });
+    }
+
+    /// Ends an [`Output::TimeStore`].
+    pub fn on_timed(&mut self, number: u64) {
+        self.tell_index(Event::Timed { number });
     }
 
     fn tell_index(&mut self, event: Event<'_>) {
@@ -228,14 +253,10 @@ impl Shard {
         }
     }
 
-    /// Tells the index of all shared packs in the store. Call it now and then, or none is ever retired.
+    /// Tells the index's partitions of all shared packs in the store. Call it now and then, or none is ever retired.
     pub fn take_stock(&mut self, stock: &[Stock]) {
         if let Some(leader) = &mut self.leader {
-            leader.tell_index(
-                Event::Stock { stock, retired: self.state.retired() },
-                &self.state,
-                &mut self.outputs,
-            );
+            leader.share_out_stock(stock, &self.state, &mut self.outputs);
         }
     }
 
@@ -250,6 +271,11 @@ impl Shard {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn, &self.state, &mut self.outputs);
         }
+    }
+
+    /// The balancer finds this server too slow or too busy to lead.
+    pub fn on_relieved(&mut self) {
+        self.with_liveness(|liveness, _| liveness.on_relieved());
     }
 
     /// The transport has just seen that the route of `conn` is slow, but works.
@@ -285,22 +311,62 @@ impl Shard {
         }
     }
 
+    /// The object store has a mark of each of the first so many shards. Call now and then, on every replica.
+    pub fn set_marked_shards(&mut self, shards: u16) {
+        self.marked_shards = shards;
+        if let Some(leader) = &mut self.leader {
+            leader.take_growth_step(shards, &self.state);
+        }
+    }
+
+    pub fn shard_count(&self) -> ShardCount {
+        self.state.shard_count()
+    }
+
+    /// On the first shard: the new ones that may have yet to be founded, and by whom.
+    pub fn founders(&self) -> &[(ShardId, Vec<ServerId>)] {
+        self.state.founders()
+    }
+
+    /// On the first shard's leader: whether a shard that is being added may need `server`.
+    pub fn needs_founder(&self, server: ServerId) -> bool {
+        self.founders().iter().any(|(_, placement)| placement.contains(&server))
+            || self.leader.as_ref().is_some_and(|leader| leader.is_proposing_founder(server, &self.state))
+    }
+
+    /// Whether the cluster was founded without it.
+    pub fn is_added(&self) -> bool {
+        self.config.id.0 >= self.config.shards
+    }
+
     /// While this is true, feed it no requests.
     pub fn is_full(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_full())
     }
 
+    /// It does least work if it is fed requests and notes only this often. Mostly that is zero.
+    pub fn beat(&self) -> Duration {
+        self.pacer.beat()
+    }
+
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.lookout.tick(now);
+        self.pacer.tick(now, self.config.policy.crowd);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
+            leader.take_growth_step(self.marked_shards, &self.state);
+            // Nobody calls `propose` during a transfer of leadership.
+            self.outbox.end_round_if_due(now, leader.has_entries_in_flight());
         }
     }
 
     /// The next log entry, if there is anything to say and room in the pipeline.
     pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
-        self.leader.as_mut()?.propose(now, &self.state, &mut self.outputs).map(|entry| encode(&entry))
+        let leader = self.leader.as_mut()?;
+        let entry = leader.propose(now, &self.state, &mut self.outputs);
+        self.outbox.pace(now, self.pacer.beat(), leader.has_entries_in_flight());
+        entry.map(|entry| encode(&entry))
     }
 
     /// Applies a committed entry. After an error this replica must stop.
@@ -312,7 +378,11 @@ impl Shard {
             self.state.override_limits(self.config.policy.limits);
         }
         let (checked, has_commands) = (entry.basis.entries, !entry.commands.is_empty());
+        let era = self.state.era();
         self.state.apply(entry, &mut events)?;
+        if self.state.era() > era {
+            self.cold_start_at = Some(self.state.time());
+        }
         self.surveys.after_entry(self.state.basis().entries, checked, has_commands);
         self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
@@ -338,6 +408,11 @@ impl Shard {
     /// [unchecked refusal](Shard::unchecked_refusal), and so should not be saved with one.
     pub fn has_checked(&self, snapshot: &Snapshot) -> bool {
         self.doubt.has_checked(snapshot.basis())
+    }
+
+    /// Heartbeats are about to leave, so a confirmation would cost nothing.
+    pub fn on_heartbeat(&mut self) {
+        self.leader.iter_mut().for_each(Leader::on_heartbeat);
     }
 
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
@@ -420,8 +495,37 @@ impl Shard {
         self.leader.as_ref().map(|leader| Obstacle::some_of(&self.state, leader)).unwrap_or_default()
     }
 
+    /// Shuts a certificate out, if this replica leads. Returns whether that is applied, and its sessions have ended.
+    pub fn revoke(&mut self, who: Principal) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.revoke(who, &self.state))
+    }
+
+    /// Begins to add a shard on each of `placements`, if this replica leads the first, and `first` is the next id.
+    pub fn add_shards(&mut self, first: ShardId, placements: Vec<Vec<ServerId>>) {
+        if let Some(leader) = &mut self.leader {
+            leader.add_shards(first, placements, &self.state);
+        }
+    }
+
+    /// The latest that its log has named.
+    pub fn format(&self) -> Format {
+        self.state.format()
+    }
+
+    /// Logs that `format` applies from here on, if this replica leads. Every server and client must know that.
+    pub fn upgrade(&mut self, format: Format) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| self.state.format() < format) {
+            leader.upgrade(format);
+        }
+    }
+
     pub fn sessions(&self) -> Vec<SessionStatus> {
         SessionStatus::of_all(&self.state, self.leader.as_ref())
+    }
+
+    /// Some directories whose jobs have no session here, and whose [`Expiry`](deputy_proto::Expiry) is due or has no time yet.
+    pub fn expiring(&self, now: deputy_proto::Timestamp, most: usize) -> Vec<Ino> {
+        status::expiring(&self.state, now, most)
     }
 
     pub fn holders(&self, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
@@ -442,6 +546,11 @@ impl Shard {
         if let Some(leader) = &mut self.leader {
             leader.mark(id, mark);
         }
+    }
+
+    /// Since the last call, which was `elapsed` ago. `None` unless this replica leads.
+    pub fn take_load(&mut self, elapsed: Duration) -> Option<Load> {
+        Some(self.leader.as_mut()?.take_load(elapsed, &self.state))
     }
 
     /// Puts a repair in the log, if this replica leads.

@@ -10,15 +10,18 @@ mod era_names;
 mod events;
 mod footprint;
 mod forfeit;
+mod growth;
 mod history;
 mod lease_bound;
 mod locks;
 mod numbers;
+mod openings;
 mod orphans;
 mod pins;
 mod prepared;
 mod readers;
 mod recalls;
+mod remote;
 mod repairs;
 mod rescue;
 mod residents;
@@ -34,7 +37,7 @@ mod two_phase;
 mod txns;
 mod verdicts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,18 +45,20 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Format, Ino, Instant, LockPurpose, Moment, Note, PackId, Principal, QueryId, RecallId, Refusal,
-    Reply, Retired, Seen, Seq, SessionId, ShardId, Timestamp,
+    Answer, Format, Ino, Instant, LockPurpose, Moment, Note, Opening, PackId, Principal, QueryId, RecallId,
+    Refusal, Reply, Retired, Seen, Seq, SessionId, ShardId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use self::confirmed::ConfirmedPacks;
 use self::era_names::EraNames;
 pub(crate) use self::events::{Closing, Event, Events};
+use self::growth::Growth;
 use self::history::{COLD_ERAS, History};
 use self::lease_bound::LeaseBound;
 use self::locks::Locks;
 use self::numbers::Pool;
+use self::openings::Openings;
 use self::orphans::Orphans;
 use self::pins::Pins;
 use self::recalls::Recalls;
@@ -82,8 +87,13 @@ const LEADERS_SKIPPED: u64 = 1 << 7;
 pub(crate) struct State {
     id: ShardId,
     shards: u16,
+    #[serde(skip)]
+    growth: Option<Growth>,
     #[serde(skip, default = "oldest_format")]
     format: Format,
+    #[cfg(feature = "next-format")]
+    #[serde(skip)]
+    pub(crate) welcomes: u64,
     time: Instant,
     history: History,
     #[serde(skip)]
@@ -109,6 +119,13 @@ pub(crate) struct State {
     #[serde(skip)]
     rights: Rights,
     sessions: Sessions,
+    /// See `early_grants`.
+    #[serde(skip)]
+    away: BTreeSet<SessionId>,
+    #[serde(skip)]
+    openings: Openings,
+    #[serde(skip)]
+    revoked: BTreeSet<Principal>,
     numbers: Pool,
     recalls: Recalls,
     orphans: Orphans,
@@ -169,6 +186,10 @@ impl State {
 
     pub(crate) fn moment(&self) -> Moment {
         self.history.now()
+    }
+
+    pub(crate) fn revoked(&self) -> &BTreeSet<Principal> {
+        &self.revoked
     }
 
     pub(crate) fn era(&self) -> u64 {
@@ -286,7 +307,10 @@ impl State {
         State {
             id,
             shards,
+            growth: None,
             format: Format::OLDEST,
+            #[cfg(feature = "next-format")]
+            welcomes: 0,
             time: Instant::default(),
             history: History::default(),
             era_names: EraNames::default(),
@@ -300,6 +324,9 @@ impl State {
             tree: Namespace::new(id),
             rights: Rights::default(),
             sessions: Sessions::default(),
+            away: BTreeSet::new(),
+            openings: Openings::default(),
+            revoked: BTreeSet::new(),
             numbers: Pool::new(id),
             recalls: Recalls::default(),
             orphans: Orphans::default(),
@@ -370,6 +397,7 @@ impl State {
                     return Vec::new();
                 };
                 holder.note_used();
+                self.away.remove(&session);
                 rights.retain(|right| self.is_grantable(session, right));
                 for right in &rights {
                     self.take_forfeited(session, right);
@@ -377,6 +405,10 @@ impl State {
                 }
                 self.totals.grants += rights.len() as u64;
                 rights
+            }
+            Decision::MarkRemote { dir } => {
+                self.mark_remote(dir);
+                Vec::new()
             }
             Decision::Reveal { ino, name } => {
                 let child = name.and_then(|name| self.tree.get(ino)?.dir()?.entries.get(&name));
@@ -400,17 +432,21 @@ impl State {
                 (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
-                self.rights.on_new_leader();
+                self.rights.on_new_leader(&self.away);
+            }
+            Command::Away { session } => {
+                self.away.extend(self.sessions.is_live(session).then_some(session));
+                events.push(|| Event::Away(session));
             }
             Command::Hello { conn, who, sent, resume, label, seen } => {
                 self.compare_pasts(conn, who, resume, seen, events);
-                match self.admit(who, resume, label) {
-                    Ok(session) => {
-                        let saved = || self.sessions.get(session).expect("just admitted").saved();
-                        events.push(|| Event::Attached { conn, session, sent, saved: saved() });
-                    }
-                    Err(reply) => events.push(|| Event::Output(Output::Reply { conn, reply })),
-                }
+                let admitted = self.admit(who, resume, label);
+                self.answer_hello(conn, sent, admitted, events);
+            }
+            Command::Open { conn, who, sent, opening, label, seen } => {
+                self.compare_pasts(conn, who, None, seen, events);
+                let admitted = self.admit_once((who, opening), sent, label);
+                self.answer_hello(conn, sent, admitted, events);
             }
             Command::Goodbye { conn, who, session, unused } => {
                 self.on_goodbye(conn, who, session, &unused, events)
@@ -443,6 +479,12 @@ impl State {
                     used: self.tree.usage(),
                 });
             }
+            Command::Account { session, query, top } => {
+                let Some(saved) = self.sessions.get(session).map(|it| it.saved()) else { return };
+                let exits = self.tree.exits(top).chain(self.txns.prepared().exits(&self.tree, top)).collect();
+                let account = self.tree.account(top).into();
+                self.answer(session, query, Answer::Account { account, exits, saved }, events);
+            }
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {
@@ -466,7 +508,8 @@ impl State {
                 self.retired = Arc::new(self.retired.union(&more));
                 Arc::make_mut(&mut self.confirmed_packs).forget(&self.retired);
             }
-            Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack),
+            Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack, None),
+            Command::Verified(pack, stamp) => Arc::make_mut(&mut self.confirmed_packs).insert(pack, stamp),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
             Command::Disown { conn } => {
@@ -476,10 +519,18 @@ impl State {
                 });
             }
             Command::ReleasePacks => (self.kept_through, self.kept_batches) = Default::default(),
+            Command::Revoke(who) => drop(self.revoked.insert(who)),
+            Command::AddShards { first, placements } => self.add_shards(first, placements),
+            Command::CountShards(count) => self.count_shards(count),
             Command::Repair(repair) => self.repair(repair),
+            #[cfg(feature = "next-format")]
+            Command::Next => self.welcomes += 1,
             Command::Upgrade(format) => {
                 if self.format == Format::V6 {
                     Arc::make_mut(&mut self.confirmed_packs).include_all_of(self.recalls.leader_number());
+                }
+                if self.format < Format::V10 && format >= Format::V10 {
+                    self.tree.forget_births();
                 }
                 self.format = self.format.max(format);
             }
@@ -549,6 +600,9 @@ impl State {
         label: String,
     ) -> Result<SessionId, Reply> {
         let Some(id) = resume else {
+            if self.revoked.contains(&who) {
+                return Err(Reply::Refused(Refusal::Revoked));
+            }
             let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
             let id = self.sessions.open(who, label, &self.limits).ok_or_else(full)?;
             let base = self.era_names.pack_base(self.era());
@@ -559,6 +613,37 @@ impl State {
             Some(session) if !session.is_owned_by(who) => Err(Reply::Refused(Refusal::NotYours(id))),
             Some(_) if self.sessions.is_live(id) => Ok(id),
             ended => Err(Reply::Ended { session: id, saved: ended.map(|session| session.saved()) }),
+        }
+    }
+
+    /// The same for one that may be a repeat. If its session is in use, the client has had a welcome, and awaits none.
+    #[expect(clippy::result_large_err, reason = "greetings are rare")]
+    fn admit_once(
+        &mut self,
+        key: (Principal, Opening),
+        sent: Instant,
+        label: String,
+    ) -> Result<SessionId, Reply> {
+        match self.openings.get(key) {
+            Some(id) if self.sessions.get(id).is_some_and(|it| !it.is_used()) => Ok(id),
+            Some(_) => Err(Reply::NotLeader { leader: None, hello: Some(sent) }),
+            None => self.admit(key.0, None, label).inspect(|&id| self.openings.insert(key, id)),
+        }
+    }
+
+    fn answer_hello(
+        &self,
+        conn: ConnId,
+        sent: Instant,
+        admitted: Result<SessionId, Reply>,
+        events: &mut Events,
+    ) {
+        match admitted {
+            Ok(session) => {
+                let saved = || self.sessions.get(session).expect("just admitted").saved();
+                events.push(|| Event::Attached { conn, session, sent, saved: saved() });
+            }
+            Err(reply) => events.push(|| Event::Output(Output::Reply { conn, reply })),
         }
     }
 
@@ -596,7 +681,7 @@ impl State {
     fn evict(&mut self, id: SessionId, reason: EvictionReason, events: &mut Events) {
         let Some(session) = self.sessions.get(id) else { return };
         probe::reached("evicted a session");
-        // A greeting that timed out leaves a session that its client never heard of. Its end harms nobody.
+        // A client that died while it greeted leaves a session that it never heard of. Its end harms nobody.
         let is_harmless = !session.is_used() && reason == EvictionReason::Silent;
         self.totals.evictions += u64::from(!is_harmless);
         if probe::planted(Bug::ReuseRange) {
@@ -622,7 +707,9 @@ impl State {
         }
         if self.sessions.end(id, &self.limits) {
             probe::witness(|| Witness::Ended { shard: self.id, session: id, evicted });
+            self.openings.drop_session(id);
             self.rights.drop_session(id);
+            self.away.remove(&id);
             self.locks.drop_session(id);
             self.pins.drop_session(id);
             self.recalls.close_all(id);
@@ -634,14 +721,14 @@ impl State {
         for _ in 0..self.limits.orphans_per_entry {
             let Some(ino) = self.orphans.pop_due(self.time) else { break };
             if !self.delete_if_unused(ino, events) {
-                self.orphans.add(ino, self.time + self.limits.orphan_lifetime);
+                self.add_orphan(ino);
             }
         }
     }
 
-    /// Returns whether the orphan is gone now.
+    /// Returns whether the orphan is gone now, or has been given a name.
     fn delete_if_unused(&mut self, ino: Ino, events: &mut Events) -> bool {
-        if self.tree.get(ino).is_none() {
+        if self.tree.get(ino).is_none_or(|inode| inode.attr.nlink > 0) {
             return true;
         }
         let is_unused = !self.holders().is_held(ino) && !self.pins.keep(ino) && !self.txns.involves(ino);

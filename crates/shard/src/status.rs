@@ -1,8 +1,10 @@
 //! What a shard tells operators and tests about itself.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use deputy_proto::{Ino, Mode, Seq, SessionId, Span};
+use deputy_proto::{CertificateName, Claim, Ino, Mode, Seq, SessionId, ShardCount, Span, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Leader;
@@ -34,17 +36,22 @@ pub struct Status {
     /// It keeps the packs that a disk may need which an override has passed over.
     pub keeps_packs: bool,
     pub sessions: u64,
+    /// It has all that it may, or some certificate has.
+    pub is_refusing_sessions: bool,
     /// Queries that are waiting for a right. Zero on a follower.
     pub waiting: u64,
     pub open_recalls: u64,
     /// Requests received and not yet proposed. Zero on a follower.
     pub queued_bytes: u64,
+    pub shards: ShardCount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionStatus {
     pub id: SessionId,
     pub label: String,
+    /// The name by which it can be revoked.
+    pub certificate: String,
     pub saved: Seq,
     pub changes: u64,
     /// Where its latest change was.
@@ -92,6 +99,8 @@ impl Status {
             setbacks: totals.setbacks,
             keeps_packs: state.kept_through().is_some(),
             sessions: state.sessions().iter().len() as u64,
+            shards: state.shard_count(),
+            is_refusing_sessions: state.sessions().is_at_a_limit(state.limits()),
             waiting: leader.map_or(0, Leader::waiting_queries) as u64,
             open_recalls: state.recalls().len() as u64,
             queued_bytes: leader.map_or(0, Leader::queued_bytes) as u64,
@@ -105,9 +114,20 @@ impl SessionStatus {
             let (connected, silent_for) = leader.and_then(|leader| leader.presence(id)).unwrap_or_default();
             let recalled_for =
                 state.recalls().to(id).next().map(|(_, oldest)| state.time().since(oldest.opened));
-            let (label, saved, (changes, last_dir)) =
-                (session.label().into(), session.saved(), session.activity());
-            SessionStatus { id, label, saved, changes, last_dir, recalled_for, connected, silent_for }
+            let (saved, (changes, last_dir)) = (session.saved(), session.activity());
+            let (label, certificate) = CertificateName::split_label(session.label(), session.owner());
+            let (label, certificate) = (label.to_owned(), certificate.to_string());
+            SessionStatus {
+                id,
+                label,
+                certificate,
+                saved,
+                changes,
+                last_dir,
+                recalled_for,
+                connected,
+                silent_for,
+            }
         });
         all.collect()
     }
@@ -150,4 +170,15 @@ pub(crate) fn holders(state: &State, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
         .filter(|&(id, ..)| state.sessions().is_live(id))
         .map(|(id, mode, range)| (id, mode, Span::Names(range)));
     writer.into_iter().chain(readers).chain(names).collect()
+}
+
+pub(crate) fn expiring(state: &State, now: Timestamp, most: usize) -> Vec<Ino> {
+    let labels =
+        LazyCell::new(|| BTreeSet::from_iter(state.sessions().iter().map(|(_, it)| it.label().as_bytes())));
+    let is_abandoned = |&dir: &Ino| {
+        state.tree().get(dir).is_some_and(|it| it.attr.nlink > 0)
+            && Claim::of(&state.tree().xattrs(dir)).is_none_or(|claim| !labels.contains(claim.label))
+    };
+    let ripe = state.tree().expiries().take_while(|&(due, _)| due <= Some(now));
+    ripe.map(|(_, dir)| dir).filter(is_abandoned).take(most).collect()
 }

@@ -1,6 +1,6 @@
 //! What one worker's death costs the workers that have nothing to do with it.
 //!
-//! The bystanders have a session with every shard, and do nothing but renew. Their packets are counted through a calm
+//! The bystanders have a session with every shard, and do nothing. Their packets are counted through a calm
 //! period, and through one in which holders keep dying while a reader lists the directory of each.
 
 use std::num::NonZero;

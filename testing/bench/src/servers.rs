@@ -16,7 +16,6 @@ use crate::tally::Mishaps;
 pub(crate) struct Servers {
     /// `None` on a machine that has only a client's credentials.
     admin: Option<RefCell<Admin>>,
-    shards: usize,
 }
 
 pub(crate) struct Reading {
@@ -40,6 +39,7 @@ pub(crate) struct Work {
     cpu: Duration,
     client_bytes: u64,
     peer_bytes: u64,
+    pub(crate) store_requests: u64,
     resident_bytes: Vec<u64>,
 }
 
@@ -48,6 +48,7 @@ pub(crate) struct ServerFigures {
     server_changes: u64,
     changes_by_shard: Vec<u64>,
     busiest_shard_over_mean: f64,
+    busiest_shard_query_percent: f64,
     records_per_change: f64,
     queries_per_change: f64,
     recalls_per_change: f64,
@@ -62,15 +63,14 @@ pub(crate) struct ServerFigures {
 impl Servers {
     pub(crate) fn new(cluster: &Cluster) -> Servers {
         let admin = Admin::new(cluster).inspect_err(|error| tracing::warn!(%error, "cannot ask the servers"));
-        Servers { admin: admin.ok().map(RefCell::new), shards: cluster.shards.into() }
+        Servers { admin: admin.ok().map(RefCell::new) }
     }
 
     /// `None` if some shard has no leader that answers.
     pub(crate) fn read(&self) -> Option<Reading> {
         let statuses = self.admin.as_ref()?.borrow_mut().cluster_status();
         let counts = |shard| {
-            let Some(core) = statuses.leader(ShardId(shard as u16)).and_then(|(_, status)| status.core)
-            else {
+            let Some(core) = statuses.leader(ShardId(shard)).and_then(|(_, status)| status.core) else {
                 tracing::warn!(shard, "no leader told its counters, so the count is not cross-checked");
                 return None;
             };
@@ -78,14 +78,16 @@ impl Servers {
                 (core.changes, core.records, core.queries, core.recalls);
             Some(ShardCounts { changes, records, queries, recalls, evictions: core.evictions })
         };
-        let shards = (0..self.shards).map(counts).collect::<Option<_>>()?;
+        let open = statuses.leader(ShardId(0)).and_then(|(_, it)| it.core).map_or(1, |it| it.shards.open);
+        let shards = (0..open).map(counts).collect::<Option<_>>()?;
         let servers = statuses.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
         Some(Reading { servers: servers.collect(), shards })
     }
 
     pub(crate) fn work_since(&self, before: Option<Reading>) -> Option<Work> {
         let (before, after) = (before?, self.read()?);
-        let shards = before.shards.iter().zip(&after.shards).map(|(before, after)| ShardCounts {
+        let with_added = before.shards.iter().copied().chain(std::iter::repeat(ShardCounts::default()));
+        let shards = with_added.zip(&after.shards).map(|(before, after)| ShardCounts {
             changes: after.changes.saturating_sub(before.changes),
             records: after.records.saturating_sub(before.records),
             queries: after.queries.saturating_sub(before.queries),
@@ -106,6 +108,7 @@ impl Servers {
             client_bytes: rise(|server| {
                 server.client_traffic.sent_bytes + server.client_traffic.received_bytes
             }),
+            store_requests: rise(|server| server.store_requests),
             peer_bytes: rise(|server| server.peer_traffic.sent_bytes),
             resident_bytes: after.servers.values().map(|server| server.resident_bytes).collect(),
         })
@@ -113,6 +116,10 @@ impl Servers {
 }
 
 impl Reading {
+    pub(crate) fn shard_count(&self) -> u16 {
+        self.shards.len() as u16
+    }
+
     /// By how much the resident memory of each server has grown.
     pub(crate) fn growth_mb(&self, before: &Reading) -> Vec<u64> {
         let of_server = |(id, now): (_, &ServerStatus)| {
@@ -143,11 +150,16 @@ impl Work {
     pub(crate) fn figures(&self, elapsed: Duration) -> ServerFigures {
         let changes_by_shard: Vec<u64> = self.shards.iter().map(|shard| shard.changes).collect();
         let busiest = changes_by_shard.iter().max().map_or(0, |&most| most * self.shards.len() as u64);
+        let most_queries = self.shards.iter().map(|shard| shard.queries).max().unwrap_or(0);
         let per_change = |amount: u64| ratio(amount as f64, self.changes() as f64);
         ServerFigures {
             server_changes: self.changes(),
             changes_by_shard,
             busiest_shard_over_mean: per_change(busiest),
+            busiest_shard_query_percent: ratio(
+                100.0 * most_queries as f64,
+                self.sum(|shard| shard.queries) as f64,
+            ),
             records_per_change: per_change(self.sum(|shard| shard.records)),
             queries_per_change: per_change(self.sum(|shard| shard.queries)),
             recalls_per_change: per_change(self.sum(|shard| shard.recalls)),

@@ -16,6 +16,9 @@ pub(crate) struct Tally {
     pub(crate) saved_changes: u64,
     pub(crate) calls: u64,
     pub(crate) written_bytes: u64,
+    /// Those that were not removed before their batch was sealed, and those that then went to a shard.
+    pub(crate) sealed_bytes: u64,
+    pub(crate) resident_bytes: u64,
     pub(crate) blocking_round_trips: u64,
     /// Bytes on the sessions' sockets, both ways.
     pub(crate) wire_bytes: u64,
@@ -53,6 +56,8 @@ impl Tally {
         self.saved_changes += other.saved_changes;
         self.calls += other.calls;
         self.written_bytes += other.written_bytes;
+        self.sealed_bytes += other.sealed_bytes;
+        self.resident_bytes += other.resident_bytes;
         self.blocking_round_trips += other.blocking_round_trips;
         self.wire_bytes += other.wire_bytes;
         self.packets += other.packets;

@@ -98,7 +98,7 @@ impl Testbed {
         Packs::new(self.store.clone(), cache_bytes)
     }
 
-    fn pool(&self, packs: Packs) -> anyhow::Result<Pool> {
+    pub(crate) fn pool(&self, packs: Packs) -> anyhow::Result<Pool> {
         let addresses = self.cluster.servers.iter().map(|server| (server.id, server.address.to_string()));
         let dialer = Dialer::new(&self.credentials, addresses.collect(), self.cluster.added_round_trip)
             .context("cannot wait on sockets")?;

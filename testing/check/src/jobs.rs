@@ -2,20 +2,30 @@
 //!
 //! A job writes numbered files in order, and says when a sync has confirmed them. Some have their daemon or their supervisor
 //! killed. At the end, what is left of each is held against what it said, and against its exit status.
+//! After each sync the machine's mount looks into the job's claim. It must read the newest file, and must not be let write it.
+//! Every fifth file goes through `deputy unpack`, `clone` and `remove`.
+//! Every other job has limits, which it must be able to reach exactly, and also writes into a [crowded](quotas::CROWDED) tree.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{fmt, thread};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 
 use crate::judge::Excuses;
 use crate::load::Plan;
+<<<<<<< main
 use crate::record::{Clock, Fault, SECOND, Time, Worker};
+||||||| base
+use crate::record::{Clock, Fault, Harm, SECOND, Time, Worker};
+=======
+use crate::quotas;
+use crate::record::{Clock, Fault, Harm, SECOND, Time, Worker};
+>>>>>>> shelf
 use crate::rig::{Machine, Rig};
 
 /// One uploads everything, and the other takes small writes to the servers.
@@ -26,15 +36,38 @@ const AFTERMATH: i64 = 5 * SECOND;
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Takes the number of files, the status to end with, and the file after which to kill something, and what.
+/// A job with limits finds those in its environment.
 const SCRIPT: &str = r#"
+<<<<<<< main
     echo 0
+||||||| base
+=======
+    deputy=$(readlink /proc/$PPID/exe)
+>>>>>>> shelf
     for n in $(seq "$1"); do
-        echo "${PWD##*/} $n" >new; mv new "$n"
-        if [ $((n % 7)) = 0 ]; then sync -f .; echo "$n"; fi
+        [ ! -e new ]; [ ! -e "$n" ]
+        echo "${PWD##*/} $n" >new
+        if [ $((n % 5)) = 0 ]; then
+            tar -c new | "$deputy" unpack - trees/unpacked
+            if [ $((n % 2)) = 0 ]; then sync -f .; fi
+            "$deputy" clone trees/unpacked trees/cloned; mv trees/cloned/new new
+            "$deputy" remove trees; test ! -e trees
+        fi
+        mv new "$n"
+        [ -s "$n" ]; [ "$(ls | wc -l)" = "$n" ]
+        if [ $((n % 7)) = 0 ]; then sync -f .; echo "$n"; read -r _; fi
         if [ "$n" = "$3" ] && [ "$4" = supervisor ]; then kill -9 $PPID; fi
         if [ "$n" = "$3" ] && [ "$4" = daemon ]; then read -r daemon _ </proc/$PPID/task/$PPID/children || :; kill -9 "$daemon"; fi
+        if [ "$CROWDED" ]; then truncate -s 1M "$CROWDED/${PWD##*/}-$n" 2>/dev/null || :; fi
         sleep 0.03
     done
+    if [ "$FILES" ]; then
+        mkdir trees; n=$(($1 + 1))
+        while touch "trees/$((n + 1))" 2>/dev/null; do n=$((n + 1)); [ "$n" -le "$FILES" ]; done
+        [ "$n" = "$FILES" ]
+        truncate -s $((BYTES - $(cat [0-9]* | wc -c))) "trees/$n"
+        if truncate -s +1 "trees/$n" 2>/dev/null; then exit 1; fi
+    fi
     exit "$2""#;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +87,8 @@ struct Job {
     has_started: bool,
     /// How many of its files a sync has confirmed.
     confirmed: u32,
+    /// What was wrong with its claim, as another mount saw that.
+    breach: Option<String>,
     status: Option<i32>,
     began: Time,
     ended: Time,
@@ -65,8 +100,9 @@ pub(crate) struct Jobs {
 }
 
 impl Jobs {
-    pub(crate) fn prepare(mountpoint: &Path) -> anyhow::Result<()> {
-        Ok(MOUNTS.iter().try_for_each(|&mount| fs::create_dir(mountpoint.join(parent(mount))))?)
+    pub(crate) fn prepare(machine: &Machine) -> anyhow::Result<()> {
+        MOUNTS.iter().try_for_each(|&mount| fs::create_dir(machine.mountpoint.join(parent(mount))))?;
+        quotas::prepare(machine, &parent(MOUNTS[1]), &MOUNTS)
     }
 
     pub(crate) fn start(rig: &Rig, plan: &Plan, clock: Clock) -> Jobs {
@@ -116,6 +152,7 @@ fn run_jobs(machine: &Machine, mount: u16, plan: &Plan, clock: Clock, reports: &
             victim: [Victim::Daemon, Victim::Supervisor].get(rng.usize(..8)).copied(),
             has_started: false,
             confirmed: 0,
+            breach: None,
             status: None,
             began: clock.now(),
             ended: Time::NEVER,
@@ -135,20 +172,48 @@ impl Job {
 
     fn run(&mut self, machine: &Machine, last_before_kill: u32) -> anyhow::Result<()> {
         let mut command = machine.deputy();
-        command.arg("run").arg(machine.mountpoint.join(self.dir())).args(["--", "sh", "-ec", SCRIPT, "job"]);
+        command.arg("run").arg(machine.mountpoint.join(self.dir()));
+        command.envs(["FILES", "CROWDED"].map(|name| (name, "")));
+        if self.number % 2 == 1 {
+            let [files, bytes] = [self.files + 8, 4096].map(|it| it.to_string());
+            command.args(["--files", &files, "--bytes", &bytes]).envs([("FILES", files), ("BYTES", bytes)]);
+            command.env("CROWDED", machine.mountpoint.join(quotas::CROWDED).join(self.mount.to_string()));
+        }
+        command.args(["--", "sh", "-ec", SCRIPT, "job"]);
         command
             .args([self.files, self.own_status.cast_unsigned(), last_before_kill].map(|it| it.to_string()));
         command.args(self.victim.map(|it| format!("{it:?}").to_lowercase()));
         let log = File::options().create(true).append(true).open(&machine.jobs_log)?;
-        let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn()?;
+        let (mut input, mut was_open) = (child.stdin.take().context("no pipe")?, false);
         for line in BufReader::new(child.stdout.take().context("no pipe")?).lines() {
+<<<<<<< main
             (self.has_started, self.confirmed) = (true, line?.parse()?);
+||||||| base
+            self.confirmed = line?.parse()?;
+=======
+            self.confirmed = line?.parse()?;
+            // A loss ends the claim too. But the job has gone on since.
+            if was_open {
+                self.breach = Some("another mount opened one of its files for writing".into());
+            }
+            let newest = machine.mountpoint.join(self.dir()).join(self.confirmed.to_string());
+            if let Ok(seen) = fs::read_to_string(&newest)
+                && seen != format!("{} {}\n", self.number, self.confirmed)
+            {
+                self.breach = Some(format!("another mount read {seen:?} in file {}", self.confirmed));
+            }
+            was_open = File::options().append(true).open(newest).is_ok();
+            // It may have been killed.
+            let _ = input.write_all(b"\n");
+>>>>>>> shelf
         }
         self.status = child.wait()?.code();
         Ok(())
     }
 
     fn judge(&self, saved: u32, faults: &[Fault]) -> anyhow::Result<()> {
+        self.breach.iter().try_for_each(|breach| Err(anyhow!("{breach}")))?;
         ensure!(saved >= self.confirmed, "a sync confirmed {} files, but {saved} are saved", self.confirmed);
         let (excuses, mount, since) = (Excuses::new(faults), Worker(self.mount), self.began - AFTERMATH);
         // Only its start needs the machine's mount.
@@ -178,7 +243,7 @@ fn count_saved(dir: &Path, job: u32) -> anyhow::Result<u32> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
         entries => entries?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?,
     };
-    let count = names.iter().filter(|name| *name != "new").count() as u32;
+    let count = names.iter().filter(|name| *name != "new" && *name != "trees").count() as u32;
     for n in 1..=count {
         let contents =
             fs::read_to_string(dir.join(n.to_string())).with_context(|| format!("file {n} of {count}"))?;
@@ -202,6 +267,7 @@ mod tests {
             victim,
             has_started: true,
             confirmed: 7,
+            breach: None,
             status,
             began,
             ended,

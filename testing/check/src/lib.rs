@@ -7,13 +7,14 @@
 //! - [`faults`] harms a [`rig`], a cluster on one machine in which anything can be made to fail;
 //! - [`judge`] holds the records against the promises.
 //!
-//! A whole run also has [`jobs`] under `deputy run`, which are judged apart.
+//! A whole run also has [`jobs`] under `deputy run`, and [`quotas`], which are judged apart.
 
 mod command;
 mod faults;
 mod jobs;
 mod judge;
 mod load;
+mod quotas;
 mod record;
 mod report;
 mod rig;

@@ -163,9 +163,11 @@ impl TestRun {
         self.rig.wait_until_serving()?;
         self.start_actors(|_, _| &[Role::Auditor])?;
         self.wait_for_actors()?;
-        let (summary, violations) = jobs.judge(&self.rig.mountpoint(2), &self.injector.log);
-        self.report.say(summary);
-        self.failures.extend(violations);
+        let of_jobs = jobs.judge(&self.rig.mountpoint(2), &self.injector.log);
+        for (summary, violations) in [of_jobs, crate::quotas::judge(&self.rig.machine(2))?] {
+            self.report.say(summary);
+            self.failures.extend(violations);
+        }
         let (is_sound, findings) = self.rig.operator.fsck()?;
         ensure!(is_sound, "fsck:\n{findings}");
         self.report.say(self.rig.store.keys.check()?);
@@ -176,9 +178,11 @@ impl TestRun {
 
     /// In a thread, because a call on a mount can hang.
     fn prepare(&mut self) -> anyhow::Result<()> {
-        let (plan, mountpoint) = (self.plan.clone(), self.rig.mountpoint(0));
+        let (plan, machine) = (self.plan.clone(), self.rig.machine(0));
         let (done, result) = std::sync::mpsc::channel();
-        thread::spawn(move || done.send(Jobs::prepare(&mountpoint).and_then(|()| plan.prepare(&mountpoint))));
+        thread::spawn(move || {
+            done.send(Jobs::prepare(&machine).and_then(|()| plan.prepare(&machine.mountpoint)))
+        });
         result.recv_timeout(LONGEST_HANG).context("the first mkdir and syncfs hang")?
     }
 

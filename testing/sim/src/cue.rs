@@ -31,14 +31,20 @@ impl Cue {
         match request {
             Request::Hello { .. } => Some(Cue::Greeting),
             Request::Query { .. } | Request::NextPart { .. } => Some(Cue::Query),
+            Request::RelayPart(_) => Some(Cue::Upload),
             Request::Batch(batch) | Request::BatchToVet(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }
             Request::Renew { .. }
+            | Request::RoutineRenew { .. }
+            | Request::Attend(_)
             | Request::Handback(_)
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
+            | Request::RelayOffer(_)
+            | Request::StoreTrouble(_)
+            | Request::AskAfterStore { .. }
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)
             | Request::Relay(_)
@@ -46,6 +52,7 @@ impl Cue {
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }
+            | Request::StillUploading { .. }
             | Request::Damaged { .. }
             | Request::LockStands { .. }
             | Request::Withdraw { .. }

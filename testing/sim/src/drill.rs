@@ -24,6 +24,7 @@ impl Drill<'_> {
     pub(crate) fn run(mut self) {
         self.world.heal();
         self.world.await_calm();
+        self.world.await_additions();
         self.expect_service("once all faults had ended", secs(5));
         let evictions = self.evictions();
         self.crew.rouse(self.world);

@@ -27,6 +27,7 @@ mod nemesis;
 mod network;
 mod oracle;
 mod process;
+mod quotas;
 mod run;
 mod settings;
 mod store;
@@ -37,7 +38,9 @@ mod world;
 pub use network::{ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};
-pub use run::{Outcome, SECOND_SERIES, Summary, has_mounts, run_seed, run_seeds, try_seed};
+pub use run::{
+    FIRST_SEED_WITH_QUOTAS, Outcome, SECOND_SERIES, Summary, has_mounts, run_seed, run_seeds, try_seed, try_variation,
+};
 pub use settings::Settings;
 pub use time::{Time, millis, secs};
 pub use world::{Damage, Sighting, Task, World};

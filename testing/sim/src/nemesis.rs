@@ -50,6 +50,8 @@ enum Fault {
     /// Puts a client 0.2 to 1.5 s away.
     MoveClientAway,
     LongTail,
+    /// Others then meet its steps.
+    AddShards,
 }
 
 use Fault::*;
@@ -67,17 +69,20 @@ const FAULTS: [Fault; 40] = [
 
 /// The most clients that a run sees, crashed ones included.
 const MAX_CLIENTS: usize = 20;
+/// No more are added to so many.
+const MAX_SHARDS: usize = 6;
 
 type Remedy = Box<dyn FnOnce(&mut World)>;
 
 pub(crate) struct Nemesis {
     rng: Rng,
+    adds_shards: bool,
     remedies: Agenda<Remedy>,
 }
 
 impl Nemesis {
-    pub(crate) fn new(rng: Rng) -> Nemesis {
-        Nemesis { rng, remedies: Agenda::new() }
+    pub(crate) fn new(rng: Rng, adds_shards: bool) -> Nemesis {
+        Nemesis { rng, adds_shards, remedies: Agenda::new() }
     }
 
     /// Runs `world` for `span`, and leaves it as it is then.
@@ -86,6 +91,9 @@ impl Nemesis {
         let mut faults: Vec<Fault> = (0..kinds).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
         if self.rng.u8(..3) == 0 {
             faults.extend([Strand; 2]);
+        }
+        if self.adds_shards {
+            faults.extend(vec![AddShards; faults.len() / 2 + 1]);
         }
         let gap = span / self.rng.u32(2..10);
         while world.now() < span {
@@ -126,7 +134,7 @@ impl Nemesis {
     fn inject(&mut self, fault: Fault, suspect: Option<ClientId>, world: &mut World, crew: &mut Crew) {
         let (clients, servers) = (world.clients(), world.servers());
         let client = suspect.unwrap_or(clients[self.rng.usize(..clients.len())]);
-        let shard = ShardId(self.rng.u16(..world.settings().shards));
+        let shard = ShardId(self.rng.u16(..world.shards().len() as u16));
         let other = servers[self.rng.usize(..servers.len())];
         let server = world.leader(shard).filter(|_| self.rng.u8(..3) > 0).unwrap_or(other);
         match fault {
@@ -198,6 +206,8 @@ impl Nemesis {
                 world.set_distance(client, millis(self.rng.u64(200..=1500)));
                 self.later(world, move |world| world.set_distance(client, Duration::ZERO));
             }
+            AddShards if world.shards().len() < MAX_SHARDS => world.add_shards(self.rng.u16(1..=2)),
+            AddShards => {}
             LongTail => world.set_store_tail(true),
             StrandInTurn => {
                 let next = clients[self.rng.usize(..clients.len())];

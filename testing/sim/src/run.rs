@@ -12,17 +12,24 @@ use crate::drill::Drill;
 use crate::mount::Mix;
 use crate::nemesis::Nemesis;
 use crate::oracle::OpenMiss;
+use crate::quotas;
 use crate::settings::Settings;
 use crate::time::{millis, secs};
 use crate::workload::Workload;
 use crate::world::World;
 
+<<<<<<< main
 /// From this seed on, those with mounts have overrides too, and the others store to pages that a reader has filled.
 pub const SECOND_SERIES: u64 = 1_000_000_000;
+||||||| base
+=======
+/// From this one on, the directories that programs use have quotas.
+pub const FIRST_SEED_WITH_QUOTAS: u64 = 1_000_000_000_000;
+>>>>>>> shelf
 
 /// Whether a seed's programs go through a model of the kernel, and not straight to the client core.
 pub fn has_mounts(seed: u64) -> bool {
-    seed % 4 == 3
+    seed % 4 == 3 && seed < FIRST_SEED_WITH_QUOTAS
 }
 
 pub struct Outcome {
@@ -33,21 +40,34 @@ pub struct Outcome {
 
 /// Panics if a promise is broken, except by an [`OpenMiss`].
 pub fn run_seed(seed: u64) -> Outcome {
+    run_variation(seed, 0)
+}
+
+/// A variation has the seed's settings, its kinds of program and its number of clients, and other luck. Zero is the seed itself.
+fn run_variation(seed: u64, variation: u64) -> Outcome {
+    let salt = variation.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let varied = |rng: &mut Rng| Rng::with_seed(rng.fork().get_seed() ^ salt);
     let mut rng = Rng::with_seed(seed).fork();
-    let (world_seed, mut settings) = (rng.u64(..), Settings::draw(&mut rng));
+    let (world_seed, mut settings) = (rng.u64(..) ^ salt, Settings::draw(&mut rng));
     let is_second = seed >= SECOND_SERIES;
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::DRAWN[rng.usize(..Workload::DRAWN.len())]);
     let workloads = workloads.chain(is_second.then_some(Workload::Mapper)).collect();
     let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
     let mounts = has_mounts(seed).then(|| Mix::draw(&mut rng));
-    let mut crew = Crew::new(rng.fork(), workloads, mounts, rest);
+    let mut crew = Crew::new(varied(&mut rng), workloads, mounts, rest);
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
     // A client that is alone must show directories' true times, and only under the usual policy are most of them small.
     settings.varies_policy &= clients > 1;
     settings.cramps_residents = settings.max_resident_bytes > 0 && seed.is_multiple_of(3);
-    let mut world = World::new(world_seed, settings);
+    settings.quota_margin = (seed >= FIRST_SEED_WITH_QUOTAS).then(|| quotas::draw_margin(&mut rng));
+    let mut world =
+        World::new(world_seed, if seed % 5 < 2 { settings.balancing_eagerly() } else { settings });
+    world.set_speed(deputy_proto::ServerId((seed / 5 % 6) as u32), 20);
+    if seed >= FIRST_SEED_WITH_QUOTAS {
+        quotas::set_quotas(&mut world, rng.fork());
+    }
     (0..clients).for_each(|_| crew.hire(&mut world));
-    Nemesis::new(rng.fork()).harass(&mut world, &mut crew, span);
+    Nemesis::new(varied(&mut rng), seed % 7 == 2).harass(&mut world, &mut crew, span);
     if rng.u8(..4) == 0 {
         Drill { rng: rng.fork(), world: &mut world, crew: &mut crew }.run();
     }
@@ -65,7 +85,12 @@ pub fn run_seed(seed: u64) -> Outcome {
 
 /// As [`run_seed`], but returns the story of a failure.
 pub fn try_seed(seed: u64) -> Result<Outcome, String> {
-    catch_unwind(|| run_seed(seed)).map_err(|panic| match panic.downcast::<String>() {
+    try_variation(seed, 0)
+}
+
+/// The same for another run of that kind. What one seed has met by luck, its variations meet often, in later builds too.
+pub fn try_variation(seed: u64, variation: u64) -> Result<Outcome, String> {
+    catch_unwind(|| run_variation(seed, variation)).map_err(|panic| match panic.downcast::<String>() {
         Ok(story) => *story,
         Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or_default().into(),
     })

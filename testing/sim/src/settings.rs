@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::ServerId;
+use deputy_proto::{Amount, ServerId};
 use deputy_replica::Limits;
 use deputy_shard::Policy;
 use fastrand::Rng;
@@ -22,6 +22,8 @@ pub struct Settings {
     /// Scenarios write a few bytes where programs write megabytes, so those bytes are uploaded unless this is raised.
     pub max_resident_bytes: u32,
     pub shelve_after: Duration,
+    /// Takes the place of every quota's margin, which a few files would never use up.
+    pub quota_margin: Option<Amount>,
     // This and the other switches here gain faults or leniency for tests, and nothing to measure. They are off so that
     // a scenario meets only what it asks for, and is judged strictly. Seeds turn them on, and so does a scenario that
     // is about one. See journal/simulator.md.
@@ -30,6 +32,14 @@ pub struct Settings {
     /// Of each hundred questions to the index, how many come just after a lie about their hashes.
     pub lies: u32,
     pub limits: Limits,
+<<<<<<< main
+||||||| base
+    /// What the servers say that they run.
+    pub build: Build,
+=======
+    /// Without a balancer, things stay where a scenario has put them.
+    pub balance: Option<deputy_balance::Config>,
+>>>>>>> shelf
     /// One way.
     pub latency: Duration,
     pub disk_sync: Duration,
@@ -58,9 +68,16 @@ impl Default for Settings {
             shared_pack_grace: Policy::default().shared_pack_grace,
             max_resident_bytes: 0,
             shelve_after: secs(5),
+            quota_margin: None,
             cramps_residents: false,
             lies: 0,
             limits: Limits::default(),
+<<<<<<< main
+||||||| base
+            build: Build::default(),
+=======
+            balance: None,
+>>>>>>> shelf
             latency: Duration::from_micros(250),
             disk_sync: millis(1),
             upload: millis(5),
@@ -86,6 +103,12 @@ impl Settings {
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),
+<<<<<<< main
+||||||| base
+            build: Build::default(),
+=======
+            balance: None,
+>>>>>>> shelf
             latency: any_span(rng, millis(16)),
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),
@@ -97,18 +120,32 @@ impl Settings {
             lies: pick(rng, &[0, 0, 0, 30]),
             max_resident_bytes: pick(rng, &[0, 0, 12, 32 << 10]),
             shelve_after: pick(rng, &[Duration::ZERO, secs(5)]),
+            quota_margin: None,
             cramps_residents: false,
             forgets_evictions: false,
             counts_open_misses: true,
         };
         settings.policy.part_bytes = draw_part_bytes(rng);
         settings.policy.unread_bytes = draw_unread_bytes(rng);
+        settings.policy.crowd = draw_crowd(rng);
         settings
     }
 
     #[must_use]
     pub fn checkpointing_constantly(self) -> Settings {
         Settings { limits: Limits { checkpoint_after_bytes: 1, ..self.limits }, ..self }
+    }
+
+    /// With a balancer to which any load is high, and five seconds are long.
+    #[must_use]
+    pub fn balancing_eagerly(self) -> Settings {
+        let config = deputy_balance::Config {
+            shards: self.shards,
+            replicas: 3,
+            replace_after: secs(5),
+            busy_queries: 1,
+        };
+        Settings { balance: Some(config), ..self }
     }
 
     pub(crate) fn server_ids(&self) -> Vec<ServerId> {
@@ -139,6 +176,12 @@ fn draw_part_bytes(rng: &Rng) -> usize {
 /// The least is a few grants. It takes nothing from `rng`.
 fn draw_unread_bytes(rng: &Rng) -> usize {
     pick(&mut Rng::with_seed(rng.get_seed().rotate_left(17)), &[500, 5000, Policy::default().unread_bytes])
+}
+
+/// In a third of the runs, even one or two clients make a shard take its input on a beat. It takes nothing from `rng`.
+fn draw_crowd(rng: &Rng) -> usize {
+    let usual = Policy::default().crowd;
+    pick(&mut Rng::with_seed(rng.get_seed().rotate_left(41)), &[1, 2, usual, usual, usual, usual])
 }
 
 /// No limit is so low that a correct client would meet it.
@@ -184,5 +227,6 @@ pub(crate) fn draw_client(rng: &mut Rng, config: &mut deputy_client::Config) {
     config.min_backlog_records = pick(rng, &[1, 4, config.min_backlog_records]);
     config.max_backlog_bytes = pick(rng, &[16, 4096, config.max_backlog_bytes, config.max_backlog_bytes]);
     config.cache_items = pick(rng, &[4, 24, config.cache_items, config.cache_items]);
+    config.quiet_after = pick(rng, &[millis(100), millis(500), config.quiet_after]);
     config.busy_entries = pick(rng, &[1, 2, 3, 6, config.busy_entries]);
 }

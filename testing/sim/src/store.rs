@@ -11,8 +11,9 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, Extents, Health, Inspection, PackId, RELAY_PART_BYTES, Record, RelayPart,
-    Resident, Seq, SessionId, ShardId, probe, stable_hash,
+    Checkup, Chunk, Extents, Health, PackId, RELAY_PART_BYTES, Record, RelayPart,
+    Resident, Seq, SessionId, ShardId, Stamp, probe,
+    stable_hash,
 };
 use deputy_shard::Snapshot;
 
@@ -25,13 +26,15 @@ use crate::time::Time;
 struct Object {
     bytes: Bytes,
     is_confirmed: bool,
+    /// How often it has been replaced, as a listing would show.
+    version: u64,
     /// For each byte, whether the collector has left it.
     kept: Vec<bool>,
 }
 
 impl Object {
     fn whole(bytes: Bytes) -> Object {
-        Object { kept: vec![true; bytes.len()], bytes, is_confirmed: false }
+        Object { kept: vec![true; bytes.len()], bytes, is_confirmed: false, version: 0 }
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -48,7 +51,7 @@ impl Object {
         for at in (0..other.kept.len()).filter(|&at| other.kept[at]) {
             (bytes[at], kept[at]) = (other.bytes[at], true);
         }
-        Object { bytes: bytes.into(), kept, is_confirmed: false }
+        Object { bytes: bytes.into(), kept, is_confirmed: false, version: 0 }
     }
 
     fn has(&self, offset: u32, len: u32) -> bool {
@@ -82,16 +85,28 @@ pub(crate) struct Store {
     /// The bytes a second that it takes from clients, one upload after another, and when it will be done with those.
     pub throttle: Option<(u32, Time)>,
     pub repeats: usize,
+    /// By clients, without repeats.
+    pub uploaded_bytes: usize,
+    /// How often a server has read a shared pack through.
+    pub checkups: usize,
     pub is_stalled: bool,
     pub has_long_tail: bool,
+    /// Its throttle is so tight that a sync may take any time.
+    pub is_overloaded: bool,
     /// The clients whose packs can't reach it, not even through a leader.
     pub cut_off: Vec<ClientId>,
+<<<<<<< main
     /// Those whose packs reach it only that way.
     pub unanswered: Vec<ClientId>,
     /// By their numbers, the parts that have been relayed: each as its pack, and where the next begins.
     relayed: Vec<(PackId, usize)>,
     /// The packs with a part that has yet to be answered.
     relaying: BTreeSet<PackId>,
+||||||| base
+=======
+    /// Those whose packs it does not take from a server either.
+    pub stuck: Vec<ClientId>,
+>>>>>>> shelf
 }
 
 impl Store {
@@ -134,6 +149,7 @@ impl Store {
             broken!(Unique, "{id:?} was uploaded twice");
         }
         let key = self.send(id, !was_stored, &[]);
+        self.uploaded_bytes += bytes.len();
         self.awaited.insert(id, vec![key]);
         self.uploads.insert(key, bytes);
         self.untimed.push(key);
@@ -146,18 +162,23 @@ impl Store {
 
     /// How much longer than usual the upload that has just begun takes.
     pub(crate) fn queueing(&mut self, now: Time, key: Key) -> Duration {
+        self.queueing_of(now, self.uploads[&key].len() as u32)
+    }
+
+    /// The same for any write of so many `bytes`.
+    pub(crate) fn queueing_of(&mut self, now: Time, bytes: u32) -> Duration {
         let Some((rate, free_at)) = &mut self.throttle else { return Duration::ZERO };
-        *free_at = now.max(*free_at) + Duration::from_secs(self.uploads[&key].len() as u64) / *rate;
+        *free_at = now.max(*free_at) + Duration::from_secs(bytes.into()) / *rate;
         *free_at - now
     }
 
-    pub(crate) fn repeat_upload(&mut self, id: PackId) {
+    pub(crate) fn cancel_upload(&mut self, id: PackId) {
+        self.awaited.remove(&id).expect("only an upload that is under way is cancelled");
+    }
+
+    pub(crate) fn relay(&mut self, id: PackId, parts: &[Bytes]) -> Write {
         self.repeats += 1;
-        let key = self.send(id, false, &[]);
-        let tries = self.awaited.get_mut(&id).expect("only an upload that is under way is repeated");
-        tries.push(key);
-        self.uploads.insert(key, self.uploads[&tries[0]].clone());
-        self.untimed.push(key);
+        Write(self.send(id, false, &[]), Object::whole(parts.concat().into()))
     }
 
     /// The part of `pack` from `offset`, unless it is stored already or another part is under way.
@@ -210,7 +231,7 @@ impl Store {
     /// Whether the batch whose own pack is `own` has bytes that are not durable yet.
     pub(crate) fn is_awaited_by(&self, own: PackId) -> bool {
         self.is_uploading(own)
-            || self.is_uploading(own.remainder()) && self.pointed_into.contains(&own.remainder())
+            || own.siblings().any(|it| self.is_uploading(it) && self.pointed_into.contains(&it))
     }
 
     /// Each with its size.
@@ -256,6 +277,13 @@ impl Store {
         data.into()
     }
 
+    /// A disk cache will give these `bytes` in place of the store's. Those may have been collected already.
+    pub(crate) fn check_kept(&self, client: ClientId, pack: PackId, offset: u32, bytes: &[u8]) {
+        if self.read_confirmed(pack, offset, bytes.len() as u32).is_some_and(|stored| stored != bytes) {
+            broken!(Fresh, "{client:?} keeps other bytes than {pack} has at {offset}");
+        }
+    }
+
     /// A file's contents, as a shard has them.
     pub(crate) fn contents(&self, extents: &Extents, size: u64) -> Vec<u8> {
         let mut data = vec![0; size as usize];
@@ -269,8 +297,10 @@ impl Store {
         data
     }
 
-    pub(crate) fn copy(&mut self, from: PackId, to: PackId, chunks: &[Chunk]) -> Option<(Write, Vec<Chunk>)> {
-        let (parts, list) = shared::compose(chunks, |it| self.read_any(from, it.offset, it.len))?;
+    pub(crate) fn copy(&mut self, from: &[(PackId, Vec<Chunk>)], to: PackId) -> Option<(Write, Vec<Chunk>)> {
+        let offered = from.iter().flat_map(|(pack, chunks)| chunks.iter().map(move |chunk| (*pack, chunk)));
+        let read = |(pack, it): (PackId, &Chunk)| Some((it.hash, self.read_any(pack, it.offset, it.len)?));
+        let (parts, list) = shared::compose_from(offered.filter_map(read))?;
         probe::reached("sim: pack shared");
         Some((Write(self.send(to, true, &[]), Object::whole(parts.concat().into())), list))
     }
@@ -287,7 +317,10 @@ impl Store {
         kept.chunks_mut(BLOCK_BYTES as usize)
             .filter(|block| block.contains(&false))
             .for_each(|it| it.fill(false));
-        Write(self.send(id, is_first, &[]), Object { kept, bytes: bytes.into(), is_confirmed: false })
+        Write(
+            self.send(id, is_first, &[]),
+            Object { kept, bytes: bytes.into(), is_confirmed: false, version: 0 },
+        )
     }
 
     /// Changes a pack's last byte.
@@ -298,31 +331,28 @@ impl Store {
         pack.bytes = [rest, &[!last]].concat().into();
     }
 
-    /// What `deputy_packs::Sharer::inspect` does.
-    pub(crate) fn inspect(&self, Inspection { pack, chunks, .. }: &Inspection) -> Health {
-        let is_true = |chunk: &Chunk| {
-            self.read_any(*pack, chunk.offset, chunk.len).is_some_and(|bytes| {
-                ChunkHash::of([&bytes[..]]) == chunk.hash || probe::planted(probe::Bug::TrustOfferedHash)
-            })
-        };
-        match chunks.iter().all(is_true) {
-            _ if self.is_stalled => Health::Unknown,
-            true => Health::Sound,
-            false => Health::Damaged(Vec::new()),
-        }
+    /// Has listings show a pack as another object.
+    pub(crate) fn touch(&mut self, id: PackId) {
+        self.objects.get_mut(&Key::first(id)).expect("it is in the store").version += 1;
+    }
+
+    pub(crate) fn stamp(&self, id: PackId) -> Option<Stamp> {
+        self.objects.get(&Key::first(id)).map(|object| Stamp(object.version))
     }
 
     /// What `deputy_packs::Sharer::check` does.
-    pub(crate) fn check(&mut self, Checkup { pack, list, spares }: Checkup) -> Health {
+    pub(crate) fn check(&mut self, Checkup { pack, list, spares, .. }: Checkup) -> Health {
+        self.checkups += 1;
         let list = if list.is_empty() { self.list(pack).unwrap_or_default() } else { list };
         let own = |chunk: &Chunk| self.read_any(pack, chunk.offset, chunk.len);
         let spare = |chunk: &Chunk| match spares.iter().find(|(_, it)| it.hash == chunk.hash) {
             Some((source, it)) => self.read_any(*source, it.offset, it.len),
             None => own(chunk),
         };
+        let is_whole = self.keys(pack) == [Key::first(pack)] && shared::recompose(&list, own).is_some();
         if self.is_stalled {
             Health::Unknown
-        } else if self.merged(pack).kept.contains(&false) || shared::recompose(&list, own).is_some() {
+        } else if self.merged(pack).kept.contains(&false) || is_whole {
             Health::Sound
         } else if let Some(bytes) = shared::recompose(&list, spare).map(|parts| Bytes::from(parts.concat())) {
             let old = self.keys(pack);

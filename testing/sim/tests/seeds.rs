@@ -2,6 +2,7 @@
 
 use deputy_proto::probe::{self, Bug, Defence};
 use deputy_sim::{Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed};
+use deputy_sim::{FIRST_SEED_WITH_QUOTAS, Promise, has_mounts, run_seed, run_seeds, try_seed, try_variation};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
@@ -37,6 +38,21 @@ fn assert_promises_hold(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn a_handback_passes_no_batch_that_is_sent_again_after_a_bounce() {
     run_seed(7150);
+}
+
+#[test]
+fn two_hundred_seeds_with_quotas_break_no_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    let summary = run_seeds((FIRST_SEED_WITH_QUOTAS..).take(200), threads);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.open_misses.is_empty(), "{}", summary.describe_open_misses());
+}
+
+#[test]
+fn a_client_that_ignores_the_margin_of_a_quota_is_caught() {
+    probe::plant(Some(Bug::IgnoreMargin));
+    let is_caught = |seed| try_seed(seed).is_err_and(|story| story.contains("was carried out, though"));
+    assert!((FIRST_SEED_WITH_QUOTAS..).take(2000).any(is_caught));
 }
 
 #[test]
@@ -213,6 +229,11 @@ fn a_replica_that_goes_by_its_own_limits_is_caught() {
 }
 
 #[test]
+fn a_relayed_pack_that_is_confirmed_before_the_store_has_it_is_caught() {
+    assert_caught(Bug::ConfirmRelayEarly, Promise::Saved);
+}
+
+#[test]
 fn a_false_hash_that_is_believed_is_caught() {
     assert_caught(Bug::TrustOfferedHash, Promise::Fresh);
 }
@@ -242,15 +263,50 @@ fn a_collector_that_misses_an_extent_is_caught() {
     assert_caught(Bug::HideGainedExtents, Promise::Saved);
 }
 
-/// Some seed with mounts must fail without `defence`, and pass with it.
+/// These have needed the rarer defences. They only shorten the search, until the simulator changes.
+const TRIED_FIRST: [u64; 9] = [999, 1027, 1655, 1943, 2327, 2359, 4839, 29_883, 35_715];
+
+/// A seed whose variations need `defence` far more often than seeds do, whatever changes the luck of each. It only shortens the search.
+fn likely_seed(defence: Defence) -> Option<u64> {
+    use Defence::*;
+    match defence {
+        SettleEssentials => Some(7),
+        DropBypassedPages => Some(11),
+        PurgePages => Some(31),
+        AwaitWatchers => Some(39),
+        NoMoveWhileNaming => Some(51),
+        OneMovePerSystemCall => Some(167),
+        SpareMovedVictims => Some(627),
+        AwaitOverwriters => Some(1083),
+        SettleAppends => Some(1935),
+        UpdateOvertakenAnswers => Some(1943),
+        RecountLinks | HideTargets => Some(2167),
+        AwaitReaders => Some(2359),
+        AwaitCuts | NoMoveIntoItself | DecoyTargets => Some(10_679),
+        SettlePages | AwaitSizeForPages => Some(29_883),
+        _ => None,
+    }
+}
+
+/// Some run with mounts must fail without `defence`, and pass with it.
 fn assert_needed(defence: Defence) {
-    let fails_with = |bug, seed| {
+    let fails_with = |bug, (seed, variation)| {
         probe::plant(bug);
-        try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
+        try_variation(seed, variation)
+            .is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
     };
-    let is_caught = |&seed: &u64| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
-    let seed = seeds(true).take(20_000).par_bridge().find_any(is_caught);
-    println!("{defence:?} is needed by seed {}", seed.unwrap_or_else(|| panic!("no seed needs {defence:?}")));
+    let is_caught =
+        |&run: &(u64, u64)| fails_with(Some(Bug::Without(defence)), run) && !fails_with(None, run);
+    let likely = likely_seed(defence).into_iter().flat_map(|seed| (0..1000).map(move |it| (seed, it)));
+    let run = TRIED_FIRST
+        .map(|seed| (seed, 0))
+        .into_iter()
+        .chain(likely)
+        .chain(seeds(true).take(20_000).map(|seed| (seed, 0)))
+        .par_bridge()
+        .find_any(is_caught);
+    let (seed, variation) = run.unwrap_or_else(|| panic!("no seed needs {defence:?}"));
+    println!("{defence:?} is needed by seed {seed}, in variation {variation}");
 }
 
 #[test]

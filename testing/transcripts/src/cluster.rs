@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Client, Done, Event, FsError, Handle, Now, Piece};
+use deputy_packs::relay::{Action, Relay, Test, Ticket};
 use deputy_proto::{Ino, Instant, Note, PackId, Principal, Reply, Request, ServerId, ShardId, Timestamp};
-use deputy_shard::{ConnId, Output, Shard, StoreTest};
+use deputy_shard::{ConnId, Output, Shard};
 
 use crate::describe::Paths;
 use crate::network::{ClientName, Network, Node};
@@ -22,7 +23,8 @@ enum Message {
     Note { from: ShardId, to: ShardId, note: Note },
     Upload { from: ClientName, pack: PackId },
     Uploaded { to: ClientName, pack: PackId },
-    TestStore { from: ShardId, test: StoreTest },
+    TestStore { from: ShardId, test: Test },
+    Relayed { from: ShardId, ticket: Ticket, pack: PackId },
 }
 
 struct Mount {
@@ -33,6 +35,8 @@ struct Mount {
 /// A shard's leader, whose entries commit at once.
 struct Leader {
     core: Shard,
+    /// Its server's.
+    relay: Relay,
     config: deputy_shard::Config,
     log: Vec<Vec<u8>>,
 }
@@ -42,7 +46,7 @@ impl Leader {
         let mut core = Shard::new(config);
         log.iter().for_each(|entry| core.apply(now, entry).expect("the log replays"));
         core.lead(now, 0);
-        Leader { core, config, log }
+        Leader { core, relay: Relay::new(usize::MAX), config, log }
     }
 }
 
@@ -186,6 +190,9 @@ impl Cluster {
 
     fn deliver(&mut self, message: Message) {
         match message {
+            Message::Request { conn, to, request: Request::RelayPart(part), .. } => {
+                self.drive_relay(to, |relay, now| relay.on_part(now, conn, part))
+            }
             Message::Request { from, conn, to, request } if self.client_on(conn).is_some() => {
                 self.drive_shard(to, |core, now| {
                     core.on_request(now, conn, Principal(from.0.into()), request)
@@ -205,7 +212,10 @@ impl Cluster {
             }
             Message::Uploaded { to, pack } => self.drive_client(to, |core, now| core.on_uploaded(now, pack)),
             Message::TestStore { from, test } => {
-                self.drive_shard(from, |core, now| core.on_store_tested(now, test, true))
+                self.drive_relay(from, |relay, now| relay.on_tested(now, test, true))
+            }
+            Message::Relayed { from, ticket, .. } => {
+                self.drive_relay(from, |relay, now| relay.on_written(now, ticket, true))
             }
         }
     }
@@ -215,7 +225,7 @@ impl Cluster {
             Message::Request { request, .. } => self.paths.request(request),
             Message::Reply { reply, .. } => self.paths.reply(reply),
             Message::Note { note, .. } => (Detail::Messages, self.paths.note(note.clone())),
-            Message::Upload { pack, .. } => {
+            Message::Upload { pack, .. } | Message::Relayed { pack, .. } => {
                 (Detail::Messages, format!("upload the pack of batch {}", pack.batch))
             }
             Message::Uploaded { .. } => (Detail::Messages, "stored".to_owned()),
@@ -263,18 +273,21 @@ impl Cluster {
         for event in std::iter::from_fn(|| core.poll_event()).collect::<Vec<_>>() {
             match event {
                 Event::Done { id, result } => self.results.push_back((id, result)),
-                Event::Send { shard, request, .. } => {
+                Event::Send { shard, request, .. } | Event::Relay { shard, request, .. } => {
                     self.send(
                         node,
                         Node::Shard(shard),
                         Message::Request { from: client, conn, to: shard, request },
                     );
                 }
+<<<<<<< main
                 Event::Expedite { .. } | Event::Relay { .. } => {}
+||||||| base
+                Event::Expedite { .. } => {}
+=======
+                Event::Expedite { .. } | Event::CancelUpload { .. } | Event::EndRelaying => {}
+>>>>>>> shelf
                 Event::Hash(job) => self.hash(client, job),
-                Event::UploadAgain { pack } => {
-                    self.send(node, Node::Store, Message::Upload { from: client, pack })
-                }
                 Event::Upload { pack, parts, .. } => {
                     self.packs.insert(pack, parts.concat().into());
                     self.send(node, Node::Store, Message::Upload { from: client, pack });
@@ -285,6 +298,7 @@ impl Cluster {
                 }
                 Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
+                Event::Keep { .. } | Event::Era { .. } => {}
                 Event::Losses(_)
                 | Event::Purge(_)
                 | Event::PurgeOver { .. }
@@ -299,6 +313,11 @@ impl Cluster {
     fn drive_shard(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, Instant)) {
         let (Leader { core, log, .. }, node) = (&mut self.leaders[usize::from(shard.0)], Node::Shard(shard));
         input(core, self.now);
+        // There is no other replica to wait for.
+        core.on_heartbeat();
+        if core.begin_confirmation(self.now) {
+            core.on_confirmed(self.now);
+        }
         while let Some(entry) = core.propose(self.now) {
             core.apply(self.now, &entry).expect("a leader's own entry applies");
             log.push(entry);
@@ -319,12 +338,30 @@ impl Cluster {
                 Output::Check(checkup) => unreachable!("no script damages a pack: {checkup:?}"),
                 Output::Relay { .. } => unreachable!("no script has followers"),
                 Output::DroppedCommit { batch, why } => unreachable!("{batch} was committed, but {why}"),
-                Output::Inspect(it) => unreachable!("no script has a shared pack: {it:?}"),
-                Output::TestStore(test) => {
-                    self.send(node, Node::Store, Message::TestStore { from: shard, test })
+                Output::RollCall(_) | Output::TimeStore { .. } => unreachable!("no script repeats bytes"),
+                Output::RelayOffer { conn, offer } => {
+                    self.drive_relay(shard, |relay, now| relay.on_offer(now, conn, offer))
                 }
                 Output::Evicted { label, reason, .. } => {
                     self.log(node, &format!("evicted {label}: {reason}"))
+                }
+            }
+        }
+    }
+
+    fn drive_relay(&mut self, from: ShardId, input: impl FnOnce(&mut Relay, Instant)) {
+        let (relay, node) = (&mut self.leaders[usize::from(from.0)].relay, Node::Shard(from));
+        input(relay, self.now);
+        for action in Vec::from_iter(std::iter::from_fn(|| relay.poll())) {
+            match action {
+                Action::Reply { conn, reply, .. } => {
+                    if let Some(client) = self.client_on(conn) {
+                        self.send(node, Node::Client(client), Message::Reply { from, conn, reply });
+                    }
+                }
+                Action::Test(test) => self.send(node, Node::Store, Message::TestStore { from, test }),
+                Action::Write { ticket, pack, .. } => {
+                    self.send(node, Node::Store, Message::Relayed { from, ticket, pack })
                 }
             }
         }

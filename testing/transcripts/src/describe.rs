@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use deputy_proto::{
     Answer, Batch, Change, Edit, Finding, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note,
-    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, Reply, Request, Span,
+    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, RelayAnswer, Reply, Request,
+    Span,
 };
 
 use crate::transcript::{Detail, span};
@@ -72,6 +73,10 @@ impl Paths {
         let text = match request {
             Request::Hello { resume: None, .. } => "hello".to_owned(),
             Request::Hello { resume: Some(_), .. } => "hello again".to_owned(),
+            Request::RoutineRenew { .. } => return (Detail::Renewals, "renew".to_owned()),
+            Request::Attend(attendance) => {
+                return (Detail::Renewals, format!("{attendance:?}").to_lowercase());
+            }
             Request::Renew { progress, .. } => {
                 let text = match progress {
                     Progress::Done => "renew".to_owned(),
@@ -97,9 +102,15 @@ impl Paths {
                 format!("restate: {}", shorten(names.collect()).join("; "))
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
+<<<<<<< main
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
             Request::LookFor { .. } => "look for a token".into(),
             Request::Relay(part) => format!("relay {}", part.contents.pack),
+||||||| base
+=======
+            Request::RelayOffer(offer) => format!("relay the pack of batch {}?", offer.pack.batch),
+            Request::RelayPart(part) => format!("{} bytes of the pack", part.bytes.len()),
+>>>>>>> shelf
             Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
             Request::Withdraw { .. } => "answer that query now".to_owned(),
@@ -116,7 +127,7 @@ impl Paths {
                 format!("{}, reading {prefetch} ahead", self.intent(*ino, intent))
             }
             Query::Numbers { .. } => "inode numbers".to_owned(),
-            Query::Lock(wants) => match wants.purpose {
+            Query::Lock(wants) | Query::LockWithin(wants, _) => match wants.purpose {
                 LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),
                 LockPurpose::Try | LockPurpose::Wait | LockPurpose::Poll => {
                     format!("lock {}", self.path(wants.ino))
@@ -125,6 +136,9 @@ impl Paths {
             Query::Announce { ino, .. } => format!("announce the size of {}", self.path(*ino)),
             Query::Resident(_) => "resident bytes".to_owned(),
             Query::Space => "space".to_owned(),
+            Query::Account(top) => format!("the account of {}", self.path(*top)),
+            Query::Accounts { .. } => "accounts".to_owned(),
+            Query::Locate { ino, .. } => format!("the location of {}", self.path(*ino)),
         }
     }
 
@@ -152,6 +166,7 @@ impl Paths {
                 format!("change name {}{}", self.child(ino, name), wider(range))
             }
             Intent::ExactStat => format!("true times of {}", self.path(ino)),
+            Intent::Move => format!("move {}", self.path(ino)),
             Intent::Finish => format!("finish {}", self.path(ino)),
             Intent::Flush => format!("have the writers of {} flush", self.path(ino)),
             Intent::Open(_) => format!("who has {} open", self.path(ino)),
@@ -187,6 +202,13 @@ impl Paths {
             Record::Watch { ino, is_watching: true } => format!("watch {}", self.path(*ino)),
             Record::Watch { ino, .. } => format!("stop watching {}", self.path(*ino)),
             Record::Unpin { ino } => format!("unpin {}", self.path(*ino)),
+            Record::Stamp { volume, inodes } => {
+                format!("put {} inodes into the volume of {}", inodes.len(), self.path(volume.top))
+            }
+            Record::Birth { ino, .. } => format!("date the birth of {}", self.path(*ino)),
+            Record::Charge { charge, inodes } => {
+                format!("charge {} inodes to {} quotas", inodes.len(), charge.tops().len())
+            }
             Record::BeginCustody { ino } => format!("take custody of the locks on {}", self.path(*ino)),
             Record::Lock { ino, lock } => format!("I have a {} lock on {}", mode(lock.mode), self.path(*ino)),
             Record::EndCustody { ino } => format!("end custody of the locks on {}", self.path(*ino)),
@@ -205,6 +227,10 @@ impl Paths {
                 format!("link {} as {}", self.path(target.ino), self.place(place))
             }
             Change::Unlink { place, .. } => format!("unlink {}", self.place(place)),
+            Change::FirstLink { place, .. } => format!("first link {}", self.place(place)),
+            Change::Exchange { sides: [(one, _), (other, _)], .. } => {
+                format!("exchange {} and {}", self.place(one), self.place(other))
+            }
             Change::Rename { from, to, .. } => format!("rename {} to {}", self.place(from), self.place(to)),
             Change::Relocate { dir, home, .. } => format!("relocate {} to shard{home}", self.path(*dir)),
         }
@@ -241,7 +267,13 @@ impl Paths {
                 format!("a call has waited {call_age:?} for {}", self.path(*ino))
             }
             Reply::Forfeited { .. } => "your read rights are forfeit".to_owned(),
-            Reply::Overtaken { .. } => "upload again".to_owned(),
+            Reply::Relay { answer, .. } => match answer {
+                RelayAnswer::Send => "send the pack",
+                RelayAnswer::NotYet => "not yet",
+                RelayAnswer::Declined => "try another server",
+                RelayAnswer::Stored => "the pack is stored",
+            }
+            .to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
             other => format!("{other:?}"),
         };
@@ -257,6 +289,7 @@ impl Paths {
             Answer::Early { grant: early, .. } => format!("early grant: {}", grant(early)),
             Answer::Glimpse(_) => "glimpse".to_owned(),
             Answer::Moved(home) => format!("moved to shard{home}"),
+            Answer::CalledOff => "called off".to_owned(),
             Answer::Finished => "finished".to_owned(),
             Answer::Stalled => "stalled".to_owned(),
             Answer::Flushed => "flushed".to_owned(),
@@ -267,9 +300,15 @@ impl Paths {
                 format!("a {} lock is in the way", mode(*held))
             }
             Answer::Custody => "take custody of its locks".to_owned(),
+            Answer::Within(volume) => format!("it is in the volume of {}", self.path(volume.top)),
             Answer::AskAgain => "ask again".to_owned(),
             Answer::Resident(_) => "resident bytes".to_owned(),
             Answer::Space(_) => "space".to_owned(),
+            Answer::Account { account, .. } => {
+                format!("{} files, {} bytes", account.used.files, account.used.bytes)
+            }
+            Answer::Accounts(accounts) => format!("{} accounts", accounts.len()),
+            Answer::Located(_) => "location".to_owned(),
             other => format!("{other:?}"),
         }
     }
@@ -288,9 +327,11 @@ impl Paths {
 
     pub(crate) fn note(&self, note: Note) -> String {
         match note {
+            Note::Shards { count, .. } => format!("{} of {} shards are open", count.open, count.known),
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
             Note::GaveUp { .. } => "gave up on a mount".to_owned(),
+            Note::Stock(_) => "stock".to_owned(),
             Note::Damaged { pack } => format!("{pack} may be damaged"),
             Note::Prepared { .. } | Note::Finding { finding: Finding::Vote(Some(_)), .. } => {
                 "vote".to_owned()
@@ -301,6 +342,8 @@ impl Paths {
                 format!("what is above {}?", Vec::from_iter(dirs.iter().map(|&it| self.path(it))).join(", "))
             }
             Note::Finding { .. } => "finding".to_owned(),
+            Note::Elected { .. } => "a new leader".to_owned(),
+            Note::Silent { .. } => "a mount is silent".to_owned(),
             Note::Ping => "ping".to_owned(),
             Note::Serving { .. } => "serving".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),

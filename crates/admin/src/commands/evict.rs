@@ -18,7 +18,7 @@ pub struct Args {
     /// The session, as `deputy who` shows it
     #[arg(value_name = "SHARD:SESSION", value_parser = parse_session, required_unless_present = "label")]
     pub session: Option<(ShardId, SessionId)>,
-    /// Instead: every session with this label, on all shards
+    /// End every session with this label, on all shards
     #[arg(long, conflicts_with = "session")]
     pub label: Option<String>,
 }
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         doomed.push((shard, id));
     }
     if let Some(label) = &args.label {
-        for shard in cluster.shard_ids() {
+        for shard in admin.shards() {
             let labelled =
                 admin.sessions(shard)?.into_iter().filter(|session| session.label == cut_label(label));
             doomed.extend(labelled.map(|session| (shard, session.id)));

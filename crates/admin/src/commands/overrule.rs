@@ -11,11 +11,13 @@ use deputy_replica::{
     Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting, outlasting,
 };
 
+use super::fsck;
 use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus, Twin};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ELECTION_TIME: Duration = Duration::from_secs(8);
+const MENDING_TIME: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server records an override with several calls to the store. One that dies meanwhile is missed by its heartbeats.
 const RECORDING_TIME: Duration = Duration::from_secs(600);
@@ -44,12 +46,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let only = args.shard.map(ShardId);
-    if let Some(shard) = only.filter(|shard| shard.0 >= cluster.shards) {
-        bail!(AdminError::NoSuchShard(shard));
-    }
     let mut admin = Admin::new(&cluster)?;
     admin.readmitted = args.from.map(ServerId);
     let statuses = once_acquainted(&mut admin);
+<<<<<<< main
     if let Some(from) = admin.readmitted.filter(|from| !statuses.servers.contains_key(from)) {
         bail!("there is no server {from}. If it has been removed, use a cluster.toml that lists it");
     }
@@ -65,10 +65,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             server.id
         );
     }
-    let asked =
-        Override { from: args.from.map(ServerId), stopped: args.stopped.into_iter().map(ServerId).collect() };
+||||||| base
+=======
+    if let Some(shard) = only.filter(|shard| shard.0 >= cluster.shards.max(statuses.shards().len() as u16)) {
+        bail!(AdminError::NoSuchShard(shard));
+    }
+>>>>>>> shelf
+    let asked = Override {
+    from: args.from.map(ServerId),
+    stopped: args.stopped.into_iter().map(ServerId).collect(),
+    replicas: Some(cluster.replicas.into()),
+};
+    let is_lost = |shard: ShardId| shard.0 >= cluster.shards && statuses.has_no_trace_of(shard);
     let (mut waiting, mut refusals) = (Vec::new(), Vec::new());
-    for shard in cluster.shard_ids().filter(|&shard| only.is_none_or(|only| only == shard)) {
+    for shard in statuses.shards().filter(|&shard| only.is_none_or(|only| only == shard)) {
+        if is_lost(shard) {
+            println!(
+                "Shard {shard} was added, and no server that answers has a copy of it. It would go on empty."
+            );
+            refusals.extend(
+                statuses.check_silence(&asked.stopped).err().map(|it| format!("Shard {shard}: {it}")),
+            );
+            waiting.push(shard);
+            continue;
+        }
         let survey = survey(&statuses, shard);
         match asked.plan(&survey) {
             Err(Refusal::NotWaiting) => continue,
@@ -94,18 +114,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          the disks of the others are intact and current; otherwise it may lose saved changes. To go on, add \
          --accept-data-loss"
     );
+<<<<<<< main
     let mut longer_notice = Duration::ZERO;
     announce_roster(&mut admin, &statuses)?;
+||||||| base
+=======
+    let mut choices = Vec::new();
+>>>>>>> shelf
     for &shard in &waiting {
-        match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
-            Ok(choice) => {
-                longer_notice = longer_notice.max(choice.longer_notice());
-                println!("Shard {shard} will {}", going_on(&choice));
-            }
-            Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
-            Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
-        }
+    if is_lost(shard) {
+        admin.make_empty_copy(shard, cluster.replicas.into())?;
     }
+    match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
+<<<<<<< main
+        Ok(choice) => {
+            longer_notice = longer_notice.max(choice.longer_notice());
+            println!("Shard {shard} will {}", going_on(&choice));
+        }
+||||||| base
+        Ok(None) => println!("Shard {shard} will go on without the changes that this build refuses."),
+=======
+        Ok(choice) => {
+            println!("Shard {shard} will {}", going_on(&choice));
+            choices.push((shard, choice));
+        }
+>>>>>>> shelf
+        Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
+        Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
+    }
+}
     println!(
         "Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout."
     );
@@ -116,9 +153,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     let (shards, patience) = (waiting.iter().copied(), PATIENCE + cluster.recall_timeout / 2 + longer_notice);
-    match await_leaders(&mut Admin::new(&cluster)?, shards, patience) {
-        true => println!("The shards serve."),
-        false => println!("Not every shard serves yet. `deputy status` says why."),
+    let mut admin = Admin::new(&cluster)?;
+    let mut all_serve = await_leaders(&mut admin, shards.clone(), patience);
+    for (shard, choice) in choices {
+        if !all_serve && asked.finish(&mut ShardServers { admin: &mut admin, shard }, &choice)? {
+            println!("Shard {shard} had lost that order in a crash, and will {}", going_on(&choice));
+            all_serve = await_leaders(&mut admin, shards.clone(), patience);
+        }
+    }
+    if !all_serve {
+        println!(
+            "Not every shard serves yet. `deputy status` says why. Once all do, run `deputy fsck --repair`."
+        );
+        return Ok(());
+    }
+    println!("The shards serve.");
+    match admin.mend_parents(MENDING_TIME) {
+        Ok((mended, held)) => {
+            for violation in mended {
+                println!("Repaired: {}", fsck::describe(&mut admin, &violation, &[]));
+            }
+            for violation in held {
+                println!(
+                    "To be repaired once no client holds it: {}",
+                    fsck::describe(&mut admin, &violation, &[])
+                );
+            }
+        }
+        Err(error) => println!("The directories could not be checked: {error}. Run `deputy fsck --repair`."),
     }
     Ok(())
 }

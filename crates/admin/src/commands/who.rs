@@ -23,7 +23,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut out = io::stdout().lock();
     let verdict = if holders.is_empty() { "Nobody holds it." } else { "It is held by:" };
     writeln!(out, "{} is inode {ino} on shard {shard}. {verdict}", args.path.display())?;
-    for Holder { session, label, mode, span } in holders {
+    for Holder { session, label, certificate, mode, span } in holders {
         let mode = match mode {
             Mode::Read => "reading",
             Mode::Write => "writing",
@@ -33,7 +33,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Span::Names(range) if range.is_single() => format!("the name {}", range.start),
             Span::Names(range) => format!("names from {} up to {}", range.start, range.end),
         };
-        writeln!(out, "  session {shard}:{session} ({}), for {mode} {part}", label.escape_debug())?;
+        writeln!(
+            out,
+            "  session {shard}:{session} ({}), for {mode} {part}; certificate {certificate}",
+            label.escape_debug()
+        )?;
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The arguments of calls.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, Kind, Timestamp};
+use deputy_proto::{Ino, Kind, Quota, Timestamp};
 
 /// The caller's own number for a call. No two calls in progress may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +31,8 @@ pub enum Victim {
     None,
     /// The name must be this inode's. If it is not, a call that would have succeeded fails as stale.
     Only(Ino),
+    /// `RENAME_EXCHANGE`: there must be one, and it gets the old name.
+    Exchanged,
 }
 
 impl Victim {
@@ -99,4 +101,17 @@ pub struct Allocation {
 pub enum Sought {
     Data,
     Hole,
+}
+
+/// Changes to a quota. `None` leaves a limit as it is, and `Some(None)` lifts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    pub files: Option<Option<u64>>,
+    pub bytes: Option<Option<u64>>,
+}
+
+impl Limits {
+    pub fn applied_to(self, old: Quota) -> Quota {
+        Quota { files: self.files.unwrap_or(old.files), bytes: self.bytes.unwrap_or(old.bytes) }
+    }
 }

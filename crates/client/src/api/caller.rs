@@ -72,6 +72,8 @@ pub enum Capability {
     DacReadSearch = 2,
     Fowner = 3,
     Fsetid = 4,
+    SysAdmin = 21,
+    Mknod = 27,
     Setfcap = 31,
 }
 
@@ -103,6 +105,11 @@ impl Credentials {
 
     /// Whether the files that it writes keep their setuid and setgid bits. A user namespace of its own does not help.
     pub fn keeps_privileges(&self) -> bool {
-        self.has(Capability::Fsetid) && self.uids.contains(&EVERY_ID)
+        self.has(Capability::Fsetid) && self.is_of_machine()
+    }
+
+    /// Whether its user namespace is the machine's own.
+    pub fn is_of_machine(&self) -> bool {
+        self.uids.contains(&EVERY_ID)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Instant, ServerId, Timestamp};
+use deputy_proto::{Amount, Instant, ServerId, Timestamp};
 
 /// Both clocks, read together. `instant` must keep counting while the machine sleeps.
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,12 +13,15 @@ pub struct Now {
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// How many the cluster was founded with. It tells of any more.
     pub shards: u16,
     pub servers: Vec<ServerId>,
     /// What operators see this client as.
     pub label: String,
+    /// Differs from that of every other client, past or present, with the same label and certificate. The driver draws it.
+    pub instance: u64,
     // Gains that an eviction loses no answered change. Off for its price: one job took 132 to 154 s against 4.3 to 4.8
-    // (docs/PERFORMANCE.md). A mount turns it on for `--sync`, and where it can't be sure to fail a syncfs. See
+    // (journal/figures-of-earlier-builds.md). A mount turns it on for `--sync`, and where it can't be sure to fail a syncfs. See
     // journal/bug-syncfs-succeeds-after-a-kill.md.
     /// Answer no change until it is saved.
     pub synchronous: bool,
@@ -36,8 +39,12 @@ pub struct Config {
     /// How long it stays open instead, from its first write. An object costs the store more than its bytes do, and the bytes
     /// of a file that is removed meanwhile are never sent.
     pub write_linger: Duration,
+    /// A lease that has been of no use for this long is left to run out.
+    pub quiet_after: Duration,
     /// `statfs` shows what other clients have saved at most this much later.
     pub space_lifetime: Duration,
+    /// Takes the place of every quota's [margin](deputy_proto::Quota::margin). Only for tests, whose trees are small.
+    pub quota_margin: Option<Box<Amount>>,
     /// A batch is sealed when it has this many records.
     pub batch_records: u32,
     /// A batch is sealed when it has this many bytes of contents, and the chunk that is being written is complete.
@@ -68,12 +75,15 @@ impl Config {
             shards,
             servers,
             label,
+            instance: 0,
             synchronous: false,
             has_kernel: false,
             closes_late: false,
             linger: Duration::from_millis(100),
             write_linger: Duration::from_secs(3),
+            quiet_after: Duration::from_secs(3),
             space_lifetime: Duration::from_secs(1),
+            quota_margin: None,
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_shared_bytes: 1024,

@@ -53,6 +53,12 @@ pub enum FsError {
     /// `EAGAIN`
     #[error("the lock is held by another")]
     Locked,
+    /// `EBUSY`
+    #[error("another client has claimed the tree")]
+    Busy,
+    /// `EXDEV`
+    #[error("that would cross the edge of a claimed tree, or of a quota")]
+    CrossesEdge,
     /// `ETXTBSY`
     #[error("another client is running the file, or has it open for writing")]
     TextBusy,
@@ -70,6 +76,9 @@ pub enum FsError {
     /// `ENOSPC`
     #[error("the servers are full")]
     NoSpace,
+    /// `EDQUOT`
+    #[error("the tree has reached its quota")]
+    OverQuota,
     /// `ENOLCK` for a lock, else `ENOSPC`
     #[error("the session has reached a limit")]
     Exhausted,
@@ -79,4 +88,9 @@ pub enum FsError {
     /// `EIO`. Only whoever fetches a [`Piece::Packed`](crate::Piece::Packed) can find this out.
     #[error("the file's contents are damaged or missing in the object store")]
     Unreadable,
+    /// `EKEYREVOKED`
+    #[error("this client's certificate has been revoked")]
+    Revoked,
+    #[error("this build is too old or too new for most of the servers")]
+    WrongVersion,
 }

@@ -28,7 +28,7 @@ impl HashJob {
     }
 
     pub fn run(self) -> Hashed {
-        let mut joined = Vec::new();
+        let mut joined = Vec::with_capacity(self.chunks.iter().map(Range::len).max().unwrap_or(0));
         let hash = |range: Range<u32>| {
             // BLAKE3 uses wide vectors only on long, aligned input, which is worth a copy.
             let hash = ChunkHash::of([self.bytes.contiguous(range.clone(), &mut joined)]);

@@ -12,7 +12,7 @@ mod pack_bytes;
 mod results;
 
 pub use args::{
-    Allocation, CallId, Handle, NewInode, Position, SetAttr, SetTime, Sought, Victim, XattrChange,
+    Allocation, CallId, Handle, Limits, NewInode, Position, SetAttr, SetTime, Sought, Victim, XattrChange,
 };
 pub use caller::{Caller, Capability, Credentials, Gate, Standing};
 pub use config::{Config, Now};
@@ -22,4 +22,6 @@ pub use hashing::{HashJob, Hashed};
 pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};
 pub(crate) use pack_bytes::PackBytes;
-pub use results::{Created, Departure, Done, Found, Listing, LookupResult, Opened, Piece, Stat, Unnamed};
+pub use results::{
+    Created, Departure, Done, Found, Hindrance, Listing, LookupResult, Opened, Piece, Stat, Unnamed,
+};

@@ -3,13 +3,13 @@
 //! The core checks what the shape of the tree demands, and what its [`Caller`](crate::Caller) is permitted.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space, Xattrs};
+use deputy_proto::{Account, Ino, Location, LockOwner, OpenMode, Place, Space, Xattrs};
 
 use super::CallId;
 use super::args::{self, Allocation, Handle, NewInode, Position, Victim, XattrChange};
 use super::loss::{LossId, Losses};
 use super::results::{
-    Created, Departure, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat, Unnamed,
+    Created, Departure, Done, Found, FromDone, Hindrance, Listing, LookupResult, Opened, Piece, Stat, Unnamed,
 };
 
 /// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
@@ -82,7 +82,7 @@ operations! {
 
     /// Creates an inode without opening it.
     Make { place: Place, perm: u16, inode: NewInode } -> Found;
-    /// `open` with `O_CREAT`.
+    /// `open` with `O_CREAT`. At a [nameless](Place::nameless) place it is `O_TMPFILE`, and `exclusive` forbids a later `Link`.
     Create { place: Place, perm: u16, exclusive: bool, truncate: bool, mode: OpenMode } -> Created;
     /// A `Create` that fails with `Stale` keeps its name from other clients for a moment, so that the kernel can look again. This
     /// says that it has. Never waits.
@@ -105,6 +105,8 @@ operations! {
     } -> Vec<Piece>;
     /// Writes all of `data`, which may be at most a few megabytes.
     Write { handle: Handle, position: Position, data: Bytes } -> ();
+    /// A write-back can't be made, which is a loss. Never waits.
+    LoseStores { handle: Handle } -> ();
     /// `None` if the file ends first.
     Seek { handle: Handle, offset: u64, sought: args::Sought } -> Option<u64>;
     Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();
@@ -125,6 +127,39 @@ operations! {
     TestLock { handle: Handle, lock: deputy_proto::Lock } -> Option<deputy_proto::Lock>;
     /// Costs nothing if `owner` holds no lock on the file.
     Unlock { handle: Handle, owner: LockOwner, first: u64, last: u64 } -> ();
+    /// Tries to move a shared directory to the shard `home`, and waits until that is saved. All its writers need this client meanwhile.
+    Relocate { dir: Ino, home: deputy_proto::ShardId } -> ();
     /// Sums over all shards.
     StatFs -> Space;
+
+    /// Keeps all other clients from changing or locking anything in or below `dir`, and returns when that is saved. `token` must
+    /// be random. A client has one claim at most, and makes no other call meanwhile. Whatever comes of it, `Unclaim` must follow.
+    Claim { dir: Ino, token: u64, label: Bytes, expiry: Option<Box<deputy_proto::Expiry>> } -> Option<Hindrance>;
+    /// Fails with `Lost` if another client has ended this one's claim. So do its syncs, and its changes in that tree.
+    CheckClaim -> ();
+    /// Ends this client's claim, if it has one. It works after a loss too, and returns when that is saved.
+    Unclaim -> ();
+    /// The same for anybody's claim on `dir`.
+    EndClaim { dir: Ino } -> ();
+    /// The directory in `dir` that is the top of this client's claim, or above that.
+    WayToClaim { dir: Ino } -> Option<Ino>;
+    /// The inode at `place`, if this client has made it and that is not saved yet.
+    UnsavedAt { place: Place } -> Option<Ino>;
+    /// For a tree whose job has gone. Gives its expiry a time, if that has none by `clock`. If it is due, ends any claim, moves the tree aside, and
+    /// returns where to. The caller removes it.
+    Expire { dir: Ino, clock: [u8; 8], now: deputy_proto::Timestamp } -> Option<Place>;
+
+    /// Gives an empty directory a quota, or changes the one that a directory has. Returns when that is saved. It asks for no permission.
+    SetQuota {
+        dir: Ino,
+        limits: args::Limits,
+        /// The directory need not be empty if this client has claimed it. Then it makes no other call meanwhile.
+        counts_entries: bool,
+    } -> ();
+    /// The quotas that limit a file, or the entries of a directory. Their use includes what this client has yet to save.
+    QuotasOver { ino: Ino } -> Vec<Account>;
+    /// All quotas, with the use that is saved.
+    ListQuotas -> Vec<Account>;
+    /// It takes no right, and so shows only what is saved.
+    Locate { ino: Ino, children: Vec<Ino> } -> Option<Location>;
 }

@@ -1,7 +1,7 @@
 //! The results of calls.
 
 use bytes::Bytes;
-use deputy_proto::{AclDigest, Attr, Entries, Ino, Kind, Lock, OpenMode, PackId, Space, Xattrs};
+use deputy_proto::{AclDigest, Attr, Birth, Entries, Ino, Kind, Lock, OpenMode, PackId, Space, Xattrs};
 
 use super::args::Handle;
 use super::loss::Losses;
@@ -12,6 +12,8 @@ pub struct Stat {
     pub attr: Attr,
     /// How many of a file's bytes are in holes.
     pub holes: u64,
+    /// Only a getattr is sure to have it.
+    pub birth: Birth,
     pub acl: AclDigest,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
     pub version: u64,
@@ -80,6 +82,19 @@ pub struct Unnamed {
     pub has_links_left: bool,
 }
 
+/// Why a tree can't be claimed. Each path leads from its top.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Hindrance {
+    #[error("{path} is claimed by the job {label}")]
+    Claim { path: String, label: String },
+    #[error("{0} has a hard link outside the directory")]
+    Link(String),
+    #[error("another mount has {0} open for writing")]
+    Writer(String),
+    #[error("another mount has a lock on {0}")]
+    Lock(String),
+}
+
 /// Part of what a read returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Piece {
@@ -140,6 +155,11 @@ results! {
     Offset(Option<u64>),
     Space(Space),
     Losses(Losses),
+    Claimed(Option<Hindrance>),
+    Expired(Option<deputy_proto::Place>),
+    Way(Option<deputy_proto::Ino>),
+    Accounts(Vec<deputy_proto::Account>),
+    Located(Option<deputy_proto::Location>),
 }
 
 pub(super) trait FromDone: Sized {

@@ -6,8 +6,11 @@
 //! The cache sends nothing to a shard. `writeback` pairs each change here with its record in a stream.
 
 mod changes;
+mod claims;
 mod contents;
 mod dir;
+mod earlier_times;
+mod meters;
 mod node;
 mod reservations;
 mod rights;
@@ -19,7 +22,11 @@ use std::ops::Index;
 use deputy_proto::{Ino, Instant, Kind, Place, ShardId, Target, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::claims::Claims;
+pub(crate) use self::claims::{Step, Walk};
 pub(crate) use self::dir::{Dir, NameRight};
+use self::earlier_times::EarlierTimes;
+pub(crate) use self::meters::{ChargeWalk, Meter};
 pub(crate) use self::node::{Dentry, Node, file_range};
 use self::table::Table;
 use crate::api::Config;
@@ -33,6 +40,8 @@ const MAX_PLACES: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct Cache {
     nodes: Table,
+    /// How many of them each shard is the home of.
+    counts: FxHashMap<ShardId, usize>,
     /// At least the sum of the nodes' weights. It is recounted only when it passes `max_weight`.
     weight_at_most: usize,
     max_weight: usize,
@@ -54,15 +63,26 @@ pub(crate) struct Cache {
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
+<<<<<<< main
     unfinished: FxHashMap<Ino, (Instant, u64)>,
     /// Those of them in which it has ignored a grant to write names. The shard counts it as a writer until it releases the whole.
     ignored_names: FxHashSet<Ino>,
     /// Numbers those events, since several can come at one instant.
     name_writings: u64,
+||||||| base
+    unfinished: FxHashMap<Ino, (Instant, u64)>,
+=======
+    unfinished: FxHashMap<Ino, (Instant, u64)>,
+    earlier_times: EarlierTimes,
+    /// The directories that a shard may have in doubt, since a session ended in the middle of a transaction there.
+    left_in_doubt: FxHashSet<Ino>,
+>>>>>>> shelf
     /// When the latest `syncfs` began that has saved its work.
     synced_at: Instant,
     /// Each with its end, oldest first.
     reservations: Vec<(Place, Instant)>,
+    claims: Claims,
+    meters: meters::Meters,
 }
 
 /// For an inode that the caller knows to be cached.
@@ -76,7 +96,12 @@ impl Index<Ino> for Cache {
 
 impl Cache {
     pub(crate) fn new(config: &Config) -> Cache {
-        Cache { max_weight: config.cache_items, has_kernel: config.has_kernel, ..Cache::default() }
+        Cache {
+            max_weight: config.cache_items,
+            has_kernel: config.has_kernel,
+            meters: meters::Meters::new(config),
+            ..Cache::default()
+        }
     }
 
     pub(crate) fn has_kernel(&self) -> bool {
@@ -117,6 +142,21 @@ impl Cache {
         self.nodes.iter().filter(|(_, node)| node.home == shard).map(|(&ino, _)| ino).collect()
     }
 
+    pub(crate) fn has_any_from(&self, shard: ShardId) -> bool {
+        self.counts.get(&shard).is_some_and(|&count| count > 0)
+    }
+
+    fn count_from(&mut self, shard: ShardId) -> &mut usize {
+        self.counts.entry(shard).or_default()
+    }
+
+    fn insert(&mut self, ino: Ino, node: Node) {
+        *self.count_from(node.home) += 1;
+        if let Some(old) = self.nodes.insert(ino, Box::new(node)) {
+            *self.count_from(old.home) -= 1;
+        }
+    }
+
     /// A version that no `Stat` has had.
     pub(crate) fn next_version(&mut self) -> u64 {
         self.last_version += 1;
@@ -126,6 +166,7 @@ impl Cache {
     /// Drops a node whose rights are gone.
     pub(crate) fn remove(&mut self, rt: &mut Runtime, ino: Ino) -> Option<Box<Node>> {
         let node = self.nodes.remove(&ino)?;
+        *self.count_from(node.home) -= 1;
         self.wasted_rights += u64::from(node.is_unused());
         if node.home != ino.origin() {
             self.note_home(rt, ino, node.home);

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Extents, Ino, Instant, Kind, MAX_FILE_BYTES, Mode, OpenMode, PackId, Seq, ShardId, Span, Target,
-    Timestamp, Xattrs,
+    Attr, Birth, Charge, Extents, Ino, Instant, Kind, MAX_FILE_BYTES, Mode, OpenMode, PackId, Seq, ShardId,
+    Span, Target, Timestamp, Volume, Xattrs,
 };
 
 use super::contents::Contents;
@@ -30,6 +30,10 @@ pub(crate) struct Node {
     pub(super) version: u64,
     pub(super) open_elsewhere: OpenMode,
     pub(super) is_watched: bool,
+    pub(super) is_in_use: bool,
+    pub(super) birth: Birth,
+    pub(super) volume: Option<Volume>,
+    pub(super) charge: Charge,
 
     pub(super) used_at: Instant,
     pub(super) changed_at: Instant,
@@ -68,6 +72,10 @@ impl Node {
             version,
             open_elsewhere: OpenMode::READ,
             is_watched: false,
+            is_in_use: false,
+            birth: Birth::at(attr.atime),
+            volume: None,
+            charge: Charge::default(),
             used_at: now,
             changed_at: Instant::default(),
             was_downgraded: false,
@@ -90,9 +98,14 @@ impl Node {
             ino,
             attr: self.attr,
             holes: self.holes(),
+            birth: self.birth,
             acl: self.xattrs.acl_digest(),
             version: self.version,
         }
+    }
+
+    pub(crate) fn birth(&self) -> Birth {
+        self.birth
     }
 
     pub(crate) fn xattrs(&self) -> &Xattrs {
@@ -151,6 +164,25 @@ impl Node {
     /// Whether another client must be told each new size.
     pub(crate) fn is_watched(&self) -> bool {
         self.is_watched
+    }
+
+    /// Whether another client may have it open or locked.
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.is_in_use
+    }
+
+    pub(crate) fn volume(&self) -> Option<Volume> {
+        self.volume
+    }
+
+    pub(crate) fn charge(&self) -> &Charge {
+        &self.charge
+    }
+
+    /// Whether it counts towards any quota.
+    #[inline]
+    pub(crate) fn is_charged(&self) -> bool {
+        !self.charge.tops().is_empty()
     }
 
     /// The right on the whole inode, if any.

@@ -15,8 +15,10 @@ pub(crate) enum Stage {
 
 /// A sync that has saved its work, and waits until all clients show the true times of the directories that it has finished.
 pub(crate) struct Finishing {
-    /// Those whose shards have yet to say so.
-    pub(crate) dirs: Vec<Ino>,
+    /// The queries for names that it has withdrawn, and that may be granted all the same.
+    pub(crate) withdrawn: Vec<QueryId>,
+    /// Once those are answered, the directories whose shards have yet to say so.
+    pub(crate) dirs: Option<Vec<Ino>>,
     pub(crate) began: Instant,
     /// The cache's count, once it had given those names back.
     pub(crate) name_writings: u64,

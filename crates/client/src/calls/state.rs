@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Answer, Glimpse, Ino, Instant, PackRange, QueryId, RecallKind, Seq, ShardId, Target};
+use deputy_proto::{
+    Answer, Glimpse, Ino, Instant, PackRange, QueryId, RecallKind, Seq, ShardId, Target, Volume,
+};
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
@@ -79,6 +81,12 @@ pub(crate) struct Retries {
     pub(crate) has_had_right_without_room: bool,
     pub(crate) has_lost_right_for_room: bool,
     pub(crate) shortage: Option<Shortage>,
+    /// The volume that a file to be locked is said to be in, and the one in which no other client's claim was found.
+    pub(crate) lock_volume: Option<Volume>,
+    pub(crate) cleared_volume: Option<Volume>,
+    pub(crate) charging: Option<Box<crate::cache::ChargeWalk>>,
+    /// Until when it waits for readings of a quota that it could do without.
+    pub(crate) glances_until: Option<Instant>,
 }
 
 /// The shard has refused a call a right, because the session has as many as it may.
@@ -159,6 +167,11 @@ impl CallState {
         if !self.waits.contains(&wait) {
             self.waits.push(wait);
         }
+    }
+
+    /// For many `waits`, which must all differ.
+    pub(crate) fn also_wake_on_each(&mut self, waits: impl Iterator<Item = Wait>) {
+        self.waits.extend(waits);
     }
 
     /// Whether this is not its first attempt.
@@ -289,6 +302,10 @@ impl CallState {
 impl CallState {
     pub(crate) fn push_answer(&mut self, about: Ino, answer: Answer) {
         self.answers.push((about, answer));
+    }
+
+    pub(crate) fn answers(&self) -> &[(Ino, Answer)] {
+        &self.answers
     }
 
     pub(crate) fn answers_about(&self, ino: Ino) -> impl Iterator<Item = &Answer> {

@@ -3,7 +3,7 @@
 mod replies;
 mod schedule;
 
-use deputy_proto::{Ino, Instant, LockCheck, PackId, Reply, ServerId, ShardId};
+use deputy_proto::{Ino, Instant, LockCheck, PackId, Reply, Request, ServerId, ShardId};
 
 use crate::api::{
     Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Hashed, Now, Purge, Resize, Stakes,
@@ -15,6 +15,7 @@ use crate::loss::OpenLosses;
 use crate::predict::{Findings, Prefixes, ReadAhead, Spreading};
 use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
+use crate::relay::Relay;
 use crate::runtime::{OpError, Runtime};
 use crate::session::Sessions;
 use crate::writeback::Writeback;
@@ -23,6 +24,7 @@ use crate::writeback::Writeback;
 pub struct Client {
     base: Base,
     recalls: Recalls,
+    relay: Relay,
     calls: Calls,
     losses: OpenLosses,
     prefixes: Prefixes,
@@ -64,6 +66,7 @@ impl Client {
         Client {
             base: Base { rt: Runtime::default(), sessions, cache, handles: Handles::default() },
             recalls: Recalls::default(),
+            relay: Relay::default(),
             calls: Calls::default(),
             losses: OpenLosses::default(),
             prefixes: Prefixes::default(),
@@ -76,6 +79,10 @@ impl Client {
             closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
         }
+    }
+
+    pub fn ticks(&mut self) -> &mut crate::runtime::Ticks {
+        self.base.rt.ticks()
     }
 
     /// Takes on a loss that an earlier client has left. It must be accepted like any other. Call before any change.
@@ -196,8 +203,19 @@ impl Client {
 
     pub fn on_uploaded(&mut self, now: Now, pack: PackId) {
         self.base.rt.set_now(now);
-        self.base.sessions.on_uploaded(&mut self.base.rt, pack);
+        self.end_upload(pack);
         self.resume_waiters();
+    }
+
+    pub fn on_upload_refused(&mut self, now: Now, pack: PackId) {
+        self.base.rt.set_now(now);
+        self.relay.on_refused(pack);
+        self.poll_relay();
+    }
+
+    /// Where to send a request that is for no shard. A revoked client sends none.
+    pub fn any_server(&self) -> Option<ServerId> {
+        (!self.base.sessions.is_revoked()).then(|| self.base.sessions.any_server())
     }
 
     pub fn on_purged(&mut self, now: Now, purge: Purge) {
@@ -244,8 +262,14 @@ impl Client {
         self.base.writeback().give_up_idle_custody();
         recall::regain_suspended(&mut self.base.writeback());
         self.recalls.purges.on_timer(&mut self.base.writeback());
-        self.base.sessions.align_renewals(now.instant);
+        let Base { rt, sessions, cache, handles } = &mut self.base;
+        sessions.wake_needed(rt);
+        sessions.align_renewals(now.instant);
+        sessions.quieten(rt, |shard| {
+            !self.recalls.is_empty() || handles.has_any_on(shard) || cache.has_any_from(shard)
+        });
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
+        self.poll_relay();
         self.resume_waiters();
     }
 
@@ -255,7 +279,18 @@ impl Client {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.base.rt.poll_event()
+        let event = self.base.rt.poll_event()?;
+        if let Event::Send { server, shard, request } = &event {
+            if matches!(request, Request::Query { .. } | Request::Renew { .. } | Request::RoutineRenew { .. })
+            {
+                self.base.writeback().send_riders(*server);
+            }
+            let due = self.base.sessions.on_leaving(self.base.rt.now(), *shard, request);
+            due.into_iter().for_each(|shard| self.renew_if_due(shard));
+        } else if let Event::Upload { pack, parts, .. } = &event {
+            self.relay.on_upload(self.base.rt.now(), *pack, parts);
+        }
+        Some(event)
     }
 
     pub fn set_servers(&mut self, servers: Vec<ServerId>) {

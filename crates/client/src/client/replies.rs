@@ -1,17 +1,25 @@
 //! Routing what a shard says to the parts that it concerns.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId};
+use deputy_proto::{Answer, Ino, Intent, PackId, Progress, Record, Reply, Seq, ServerId, ShardId, Span};
 
 use super::Client;
 use crate::api::{Event, Loss, LossCause};
 use crate::loss::LostWork;
 use crate::recall::{self, Responder};
 use crate::reclaim;
+use crate::runtime::Wait;
 use crate::session::{Inbound, OpenQuery, Subject};
 
 impl Client {
     pub(super) fn route_reply(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
+        if let Reply::Relay { id, answer } = reply {
+            if let Some(pack) = self.relay.on_answer(&mut self.base.rt, (server, shard), id, answer) {
+                self.end_upload(pack);
+                self.poll_relay();
+            }
+            return;
+        }
         if matches!(reply, Reply::Renewed { .. }) {
             self.wake_all_now_and_then();
         }
@@ -48,6 +56,7 @@ impl Client {
                     recall,
                 );
             }
+            Inbound::Remote(dir, inodes) => self.spreading.note_remote(dir, inodes),
             Inbound::Urge(ino, call_age) => self.recalls.urge(ino, self.base.rt.now().before(call_age)),
             Inbound::Inquiry(inquiry) => {
                 inquiry.custody.into_iter().for_each(|ino| self.base.writeback().on_custody_recalled(ino));
@@ -56,8 +65,30 @@ impl Client {
             Inbound::Resize { ino, number, saved } => {
                 self.base.writeback().resize(ino, Some((number, &saved)))
             }
+<<<<<<< main
             Inbound::CheckLock(check) if self.closes_late && check.ino.origin() == shard => {
                 self.base.rt.emit(Event::CheckLock(Box::new(check)));
+||||||| base
+            Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
+            Inbound::GivenUp => {
+                let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
+                let loss = Loss { cause, at, changes: 0, locks: 0, paths: Vec::new() };
+                self.losses.add(&mut self.base.rt, loss);
+=======
+            Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
+            Inbound::LeftToOthers(dirs) => {
+                let wb = self.base.writeback();
+                for dir in dirs {
+                    if !wb.stream(shard).is_releasing(dir, &Span::Whole) {
+                        wb.cache.leave_finishing_to_others(dir);
+                    }
+                }
+            }
+            Inbound::GivenUp => {
+                let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
+                let loss = Loss { cause, at, changes: 0, locks: 0, paths: Vec::new() };
+                self.losses.add(&mut self.base.rt, loss);
+>>>>>>> shelf
             }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
             Inbound::LockTurn { ino, call } => self.calls.end_pause(&mut self.base.rt, ino, call),
@@ -67,11 +98,6 @@ impl Client {
                 self.recalls.purges.begin_all(&mut self.base.writeback(), shard);
                 recall::on_forfeit(&mut self.base.writeback(), shard, number);
             }
-            Inbound::Overtaken(older_than) => {
-                for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
-                    self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);
-                }
-            }
         }
     }
 
@@ -80,9 +106,36 @@ impl Client {
         self.losses.add(&mut self.base.rt, loss);
     }
 
+    fn progress(&self, shard: ShardId) -> Progress {
+        let rt = &self.base.rt;
+        rt.discount_starvation(self.recalls.progress(shard, &self.base.sessions, rt.now()))
+    }
+
+    pub(super) fn renew_if_due(&mut self, shard: ShardId) {
+        let progress = self.progress(shard);
+        self.base.sessions[shard].renew_if_due(&mut self.base.rt, progress);
+    }
+
+    pub(super) fn end_upload(&mut self, pack: PackId) {
+        self.relay.on_uploaded(pack);
+        self.base.sessions.on_uploaded(&mut self.base.rt, pack);
+    }
+
+    pub(super) fn poll_relay(&mut self) {
+        let (sessions, now) = (&self.base.sessions, self.base.rt.now());
+        if self.relay.is_idle() {
+            return;
+        }
+        let is_held_up = |&shard: &ShardId| {
+            matches!(self.recalls.progress(shard, sessions, now), Progress::Uploading { .. })
+        };
+        let askers = sessions.shards().filter(is_held_up);
+        let urgent = Vec::from_iter(askers.flat_map(|asker| self.recalls.awaited_streams(asker, sessions)));
+        self.relay.poll(&mut self.base.rt, sessions, &urgent, !self.calls.is_empty());
+    }
+
     pub(super) fn poll_session(&mut self, shard: ShardId) {
-        let mut wb = self.base.writeback();
-        let progress = wb.rt.discount_starvation(self.recalls.progress(shard, wb.sessions, wb.rt.now()));
+        let (progress, mut wb) = (self.progress(shard), self.base.writeback());
         if let Progress::Uploading { .. } = progress {
             for awaited in self.recalls.awaited_streams(shard, wb.sessions) {
                 wb.sessions[awaited].expedite_uploads(wb.rt);
@@ -99,6 +152,7 @@ impl Client {
         let owner = owner.filter(|&owner| self.calls.contains(owner));
         let ino = match subject {
             Subject::Right(ino, _) | Subject::Lock(ino) | Subject::Announcement(ino) => ino,
+            Subject::Account(ino) | Subject::Location(ino) => ino,
             Subject::Numbers | Subject::Space | Subject::Resident => Ino::first_of(shard),
         };
         let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
@@ -110,6 +164,11 @@ impl Client {
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
             Answer::Announced { is_watched } => wb.cache.set_watched(ino, is_watched),
             Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
+            Answer::Account { account, exits, saved } => {
+                wb.rt.waiters_mut().wake(Wait::Meter(ino));
+                let shards = wb.sessions.open_shards().len();
+                return wb.cache.meters().on_account(shard, shards, *account, exits, saved);
+            }
             Answer::Resident(ref found) => wb.sessions.residences().on_answer(found),
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             Answer::Gone => wb.handles.stop_regaining(ino),
@@ -159,7 +218,15 @@ impl Client {
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
         }
+<<<<<<< main
         self.recalls.purges.begin_all(wb, shard);
+||||||| base
+=======
+        if wb.stream(shard).records_from(Seq(0)).any(|it| matches!(it, Record::Prepare { .. })) {
+            wb.cache.note_left_in_doubt(shard, wb.sessions[shard].stream().saved());
+        }
+        wb.cache.retain_earlier_times(|of, _| of != shard);
+>>>>>>> shelf
         let mut stream = wb.sessions.remove(wb.rt, shard);
         wb.repoint(stream.take_saved_diversions());
         let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
@@ -190,6 +257,7 @@ impl Client {
 
         wb.cache.inodes_from(shard).into_iter().for_each(|ino| wb.discard(ino));
         wb.cache.forget_homes_on(shard);
+        wb.cache.meters().on_session_end(shard);
         self.recalls.on_session_end(shard);
         self.calls.on_session_end(wb.rt, shard, known_saved);
         recall::regain_suspended(wb);
@@ -246,7 +314,15 @@ mod tests {
                 &mut client.base.rt,
                 server,
                 shard,
-                Reply::Welcome { sent, session, saved, lease, term: Default::default(), era: 0 },
+                Reply::Welcome {
+                    sent,
+                    session,
+                    saved,
+                    lease,
+                    term: Default::default(),
+                    era: 0,
+                    era_began: Default::default(),
+                },
             );
             while client.poll_event().is_some() {}
         }

@@ -113,7 +113,11 @@ impl Client {
             recalls,
             calls,
         );
-        ops::run(&mut attempt, call, self.is_synchronous)
+        let result = ops::run(&mut attempt, call, self.is_synchronous);
+        if let Err(OpError::WouldBlock(_)) = result {
+            self.base.sessions.wake_needed(&mut self.base.rt);
+        }
+        result
     }
 
     /// For tests, after an input: retries every sleeping call, and panics if one ends or starts a round trip.
@@ -155,15 +159,30 @@ mod tests {
         client.call(at(0), CallId(1), Caller::default(), Call::GetAttr { ino: FILE });
         client.audit_waits();
         let lease = Duration::from_secs(5);
-        let welcome =
-            Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 };
+        let welcome = Reply::Welcome {
+            sent: ms(0),
+            session: SessionId(1),
+            saved: Seq(0),
+            lease,
+            term: 1,
+            era: 0,
+            era_began: Default::default(),
+        };
         client.base.sessions.on_reply(&mut client.base.rt, ServerId(0), SHARD, welcome);
         client.audit_waits();
     }
 
     fn welcome() -> Reply {
         let lease = Duration::from_secs(5);
-        Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 }
+        Reply::Welcome {
+            sent: ms(0),
+            session: SessionId(1),
+            saved: Seq(0),
+            lease,
+            term: 1,
+            era: 0,
+            era_began: Default::default(),
+        }
     }
 
     #[test]
@@ -211,9 +230,15 @@ mod tests {
             loop {
                 let reply = match client.poll_event()? {
                     Event::Done { result, .. } => return Some((now, result.err())),
-                    Event::Send { request: Request::Hello { sent, .. }, .. } => {
-                        Reply::Welcome { sent, session: SessionId(1), saved, lease, term: 1, era: 0 }
-                    }
+                    Event::Send { request: Request::Hello { sent, .. }, .. } => Reply::Welcome {
+                        sent,
+                        session: SessionId(1),
+                        saved,
+                        lease,
+                        term: 1,
+                        era: 0,
+                        era_began: Default::default(),
+                    },
                     Event::Send { request: Request::Renew { sent, .. }, .. } => {
                         Reply::Renewed { sent, lease }
                     }
@@ -240,7 +265,15 @@ mod tests {
         let lock = Lock { owner, mode: Mode::Write, first: 0, last: u64::MAX, pid: 1 };
         client.call(at(0), CallId(1), Caller::default(), Call::Lock { handle, lock, wait: false });
         let (saved, lease) = (Seq(0), Duration::from_secs(5));
-        let welcome = Reply::Welcome { sent: ms(0), session: SessionId(1), saved, lease, term: 1, era: 0 };
+        let welcome = Reply::Welcome {
+            sent: ms(0),
+            session: SessionId(1),
+            saved,
+            lease,
+            term: 1,
+            era: 0,
+            era_began: Default::default(),
+        };
         client.on_reply(at(0), ServerId(0), SHARD, welcome);
         while client.poll_event().is_some() {}
 

@@ -35,6 +35,10 @@ impl Custodies {
         self.files.contains_key(&ino)
     }
 
+    pub(super) fn files(&self) -> impl Iterator<Item = Ino> {
+        self.files.keys().copied()
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.files.len() + self.locks < MAX_ITEMS
     }

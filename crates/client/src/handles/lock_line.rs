@@ -69,6 +69,10 @@ impl LockLine {
         self.unlocks.iter().map(|(_, unlock)| unlock)
     }
 
+    pub(super) fn files(&self) -> impl Iterator<Item = Ino> {
+        self.unlocks().map(|unlock| unlock.ino).chain(self.asks.keys().map(|&(ino, _)| ino))
+    }
+
     pub(crate) fn pieces_to_free(&self, shard: ShardId) -> usize {
         self.unlocks().filter(|unlock| unlock.ino.origin() == shard).map(|unlock| unlock.frees).sum()
     }

@@ -73,6 +73,8 @@ struct OpenFile {
     /// If it is being run, its extents and size when this client last held it.
     program: Option<Box<(Extents, u64)>>,
     last_write_end: u64,
+    /// It was made without a name, and may be given its first.
+    is_linkable: bool,
     /// Everyone who may hold a lock on it, with each descriptor that they have taken one through.
     lockers: BTreeSet<(LockOwner, Handle)>,
     /// The client's work count when the first of them did.
@@ -198,17 +200,17 @@ impl Handles {
         self.files.contains_key(&ino)
     }
 
-    /// Whether it is open for anything but to be run. A program must keep the bytes that it began with.
-    pub(crate) fn needs_fresh_pages(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| file.modes.iter().any(|(it, _)| !self.descriptors[it].runs))
+    pub(crate) fn is_only_run(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.modes.iter().all(|(it, _)| self.descriptors[it].runs))
     }
 
-    /// Whether it does so even under a lease. Nobody changes a reserved file, but a reader's pages may outlast the reservation.
+    /// Whether another client could change it while it is open. Nobody changes a reserved file, but a reader's pages may outlast
+    /// the reservation.
     pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
-        match self.files.get(&ino).filter(|file| file.mode().reserves()) {
-            Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
-            None => self.needs_fresh_pages(ino) || self.unprotected_programs(ino).next().is_some(),
-        }
+        self.files.get(&ino).is_some_and(|file| match file.mode().reserves() {
+            true => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
+            false =>  file.modes.iter().any(|(_, mode)| !mode.executes) || self.unprotected_programs(ino).next().is_some(),
+        })
     }
 
     /// The descriptors that run it and keep no writer out, as from an eviction until its right is back.
@@ -226,6 +228,12 @@ impl Handles {
 
     pub(crate) fn open_files(&self) -> impl Iterator<Item = Ino> {
         self.files.keys().copied()
+    }
+
+    /// Whether a file of `shard` is open, or has locks that this client holds, decides on or has yet to give back.
+    pub(crate) fn has_any_on(&self, shard: ShardId) -> bool {
+        let mut files = self.open_files().chain(self.custodies.files()).chain(self.lock_line.files());
+        self.held_locks.pieces(shard) > 0 || files.any(|ino| ino.origin() == shard)
     }
 
     pub(crate) fn is_open_for_writing(&self, ino: Ino) -> bool {
@@ -324,6 +332,14 @@ impl Handles {
     /// Where this client's last write to an open file ended.
     pub(crate) fn last_write_end(&mut self, ino: Ino) -> &mut u64 {
         &mut self.files.get_mut(&ino).expect("the file is open").last_write_end
+    }
+
+    pub(crate) fn is_linkable(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.is_linkable)
+    }
+
+    pub(crate) fn set_linkable(&mut self, ino: Ino, is_linkable: bool) {
+        self.files.get_mut(&ino).into_iter().for_each(|file| file.is_linkable = is_linkable);
     }
 
     pub(crate) fn watches(&mut self) -> &mut Watches {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Ino, Instant, Intent, Mode, Name, NameRange, Place, Query, QueryId, ShardId, Span,
+    Answer, Claim, Expiry, Ino, Instant, Intent, Mode, Name, NameRange, Place, Query, QueryId, ShardId, Span,
+    Volume,
 };
 
 use super::permission::Access;
@@ -37,6 +38,8 @@ pub(crate) struct Attempt<'a> {
     pub(super) other_calls: &'a Calls,
     /// A file that others watch and that this attempt may change, with what is announced of it.
     pub(super) watched: Option<(Ino, Unasked)>,
+    /// What the call is sure to need after the inode that it asks for. If there is none, that is guessed.
+    pub(super) next_needed: Vec<Ino>,
 }
 
 impl<'a> Attempt<'a> {
@@ -64,6 +67,7 @@ impl<'a> Attempt<'a> {
             recalls,
             other_calls,
             watched: None,
+            next_needed: Vec::new(),
         }
     }
 
@@ -132,6 +136,7 @@ impl<'a> Attempt<'a> {
             return Err(FsError::Invalid.into());
         }
         self.call.note_needed(place.dir);
+        self.refuse_if_claimed(place.dir)?;
         let Some(dentry) = self.cached_entry(place, Mode::Write)? else {
             let range = self.prefixes.range_for_change(place, self.wb.rt.now());
             return Err(self.query(place.dir, Intent::Change { name: place.name.clone(), range }));
@@ -143,7 +148,17 @@ impl<'a> Attempt<'a> {
     /// Makes sure of a right on the whole inode.
     pub(super) fn ensure_whole(&mut self, ino: Ino, mode: Mode) -> OpResult<&Node> {
         self.call.note_needed(ino);
-        if !self.cached(ino)?.is_some_and(|node| node.holds(mode)) {
+        self.call.also_wake_on(Wait::Inode(ino));
+        if mode == Mode::Write {
+            self.refuse_if_claimed(ino)?;
+        }
+        self.ensure_held(ino, mode)
+    }
+
+    /// The same, whoever has claimed it, and without keeping it against recalls while the call waits for more.
+    #[inline]
+    pub(super) fn ensure_held(&mut self, ino: Ino, mode: Mode) -> OpResult<&Node> {
+        if !self.usable(ino)?.is_some_and(|node| node.holds(mode)) {
             return Err(self.query(ino, Intent::Whole(mode)));
         }
         if mode == Mode::Write {
@@ -159,6 +174,55 @@ impl<'a> Attempt<'a> {
             Some(node) => Ok(node.parent().ok_or(FsError::NotDir)?),
             None => Err(self.query(dir, Intent::Anchor)),
         }
+    }
+
+    /// No change is made without a right, and each right says what volume its inode is in.
+    #[inline]
+    pub(super) fn refuse_if_claimed(&mut self, ino: Ino) -> OpResult<()> {
+        self.wb.cache.get(ino).and_then(Node::volume).map_or(Ok(()), |volume| self.ensure_may_change(volume))
+    }
+
+    /// Fails while `volume` is another client's claim, and once it has ceased to be this one's.
+    pub(super) fn ensure_may_change(&mut self, volume: Volume) -> OpResult<()> {
+        match (self.is_claimed(volume)?, self.wb.cache.claims().own == Some(volume)) {
+            (true, false) => Err(FsError::Busy.into()),
+            (false, true) => Err(FsError::Lost.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// If so, its top is cached.
+    pub(super) fn is_claimed(&mut self, volume: Volume) -> OpResult<bool> {
+        if self.wb.cache.claims().has_ended(volume) {
+            return Ok(false);
+        }
+        let is_claimed = self.claim_on(volume.top)? == Some(volume);
+        if !is_claimed {
+            // If this client has ended the claim, that could still be lost.
+            self.ensure_inode_saved(volume.top)?;
+            self.wb.cache.claims().note_ended(volume);
+        }
+        Ok(is_claimed)
+    }
+
+    pub(super) fn claim_on(&mut self, top: Ino) -> OpResult<Option<Volume>> {
+        match self.ensure_anchored(top) {
+            Ok(_) => {
+                Ok(Claim::of(self.wb.cache[top].xattrs()).map(|claim| Volume { top, token: claim.token }))
+            }
+            Err(OpError::Failed(FsError::Stale)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn expiry_of(&mut self, top: Ino) -> OpResult<Option<Expiry>> {
+        self.claim_on(top)?;
+        Ok(self.wb.cache.get(top).and_then(|node| Expiry::of(node.xattrs())))
+    }
+
+    pub(super) fn ensure_inode_saved(&mut self, ino: Ino) -> OpResult<()> {
+        let last = self.wb.cache.get(ino).map(|node| (node.home(), node.last_batch()));
+        last.map_or(Ok(()), |(shard, seq)| self.wb.ensure_saved(shard, seq))
     }
 
     /// Blocks while a change would get in the way of an older call's relocation.
@@ -223,7 +287,7 @@ impl<'a> Attempt<'a> {
 
     fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
         let (now, shard) = (self.now(), self.wb.cache.home_of(ino));
-        if !self.wb.sessions.has_shard(shard) {
+        if !self.wb.sessions.exists(self.wb.rt, shard)? {
             return Err(FsError::Stale.into());
         }
         match self.call.refusal(ino) {
@@ -286,7 +350,10 @@ impl<'a> Attempt<'a> {
     fn right_query(&mut self, ino: Ino, intent: Intent, call_age: Duration) -> Query {
         let (now, calls) = (self.now(), self.call.ticket().number());
         let tally = Tally { now, calls, wasted: self.wb.cache.wasted_rights() };
-        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent, tally);
+        let (also, prefetch) = match self.next_needed.len() {
+            0 => self.read_ahead.plan(self.wb.cache, ino, &intent, tally),
+            count => (std::mem::take(&mut self.next_needed), count as u32),
+        };
         Query::Right { ino, intent, also, prefetch, call_age }
     }
 
@@ -331,8 +398,15 @@ impl<'a> Attempt<'a> {
             | Intent::List
             | Intent::Whole(_)
             | Intent::Open(_)
+<<<<<<< main
             | Intent::Finish
             | Intent::Flush => Span::Whole,
+||||||| base
+            | Intent::Finish => Span::Whole,
+=======
+            | Intent::Finish
+            | Intent::Move => Span::Whole,
+>>>>>>> shelf
         })
     }
 }

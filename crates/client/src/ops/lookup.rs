@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_proto::probe;
-use deputy_proto::{AclDigest, Attr, Glimpse, Ino, Intent, Kind, Mode, Place};
+use deputy_proto::{AclDigest, Attr, Birth, Glimpse, Ino, Intent, Kind, Mode, Place};
 
 use super::attempt::Attempt;
 use super::permission::Access;
@@ -66,7 +66,13 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
 
 pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Departure {
     let is_valid = || at.wb.sessions[at.wb.cache.home_of(place.dir)].ensure_lease(at.now()).is_ok();
+<<<<<<< main
     match at.wb.cache.departed(place) {
+||||||| base
+    match at.wb.cache.has_departed(place) {
+=======
+    match at.wb.cache.departed_from(place) {
+>>>>>>> shelf
         _ if at.other_calls.is_without_effect(rename) => Departure::NotYet,
         Some(dir) if is_valid() => Departure::Unseen(dir),
         _ => Departure::Unknown,
@@ -77,6 +83,10 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
     if at.lost_names(ino).is_some() {
         probe::reached("showed a directory beside a lost transaction");
         return Ok(held_as_changing(at, ino));
+    }
+    if at.wb.cache.was_left_in_doubt(ino) {
+        super::times::learn(at, ino)?;
+        at.wb.cache.end_doubt(at.wb.rt, ino);
     }
     if let Some(node) = at.cached(ino)?.filter(|node| node.holds(Mode::Read)) {
         let (stat, home, awaited) = (node.stat(ino), node.home(), node.mtime_awaits());
@@ -92,18 +102,43 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
     let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
-    Ok(Stat { holes, acl: acl.unwrap_or_default(), ..unheld(at, ino, attr, ino) })
+<<<<<<< main
+    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(dir), |glimpse| glimpse.birth);
+||||||| base
+    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(ino), |glimpse| glimpse.birth);
+=======
+    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(), |glimpse| glimpse.birth);
+>>>>>>> shelf
+    Ok(Stat { holes, birth, acl: acl.unwrap_or_default(), ..unheld(at, ino, attr, ino) })
 }
 
 fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
+<<<<<<< main
     let stat = at.wb.cache[dir].stat(dir);
     Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat }
+||||||| base
+    probe::reached("showed a directory beside a lost transaction");
+    let stat = at.wb.cache[ino].stat(ino);
+    return Ok(Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat });
+=======
+    probe::reached("showed a directory beside a lost transaction");
+    return stat_beside_loss(at, ino);
+>>>>>>> shelf
+}
+/// For a directory that has [lost names](Attempt::lost_names). Its earlier transactions may yet be saved, and so count.
+fn stat_beside_loss(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Stat> {
+    let (stat, shard) = (at.wb.cache[dir].stat(dir), at.wb.cache[dir].home());
+    at.call.also_wake_on(Wait::Ready);
+    at.wb.sessions.ensure_partners_stand(at.now(), shard)?;
+    let known = at.wb.cache.attr_without(dir, at.wb.stream(shard).holds().aborted());
+    let attr = known.unwrap_or_else(|| at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()));
+    Ok(Stat { attr, ..stat })
 }
 
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
 fn unheld(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
     let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
-    Stat { ino, attr, holes: 0, acl: AclDigest::default(), version }
+    Stat { ino, attr, holes: 0, birth: Birth::UNKNOWN, acl: AclDigest::default(), version }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
@@ -125,8 +160,7 @@ pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
             if let Some((shard, seq)) = at.call.barrier(own_changes)
                 && let Err(unsaved) = at.wb.ensure_saved(shard, seq)
             {
-                at.wb.sessions.hurry_for_reader(at.wb.rt, at.wb.rt.now());
-                at.call.also_wake_on(Wait::Time(at.wb.sessions[shard].repeat_late_upload(at.wb.rt)));
+                at.wb.sessions.hurry_for_reader(at.wb.rt, Some((shard, seq)), at.wb.rt.now());
                 return Err(unsaved);
             }
             Err(at.query(dir, Intent::List))

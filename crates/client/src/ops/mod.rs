@@ -6,7 +6,9 @@
 
 mod announce;
 mod attempt;
+mod claims;
 mod dispatch;
+mod expiry;
 mod files;
 mod foresight;
 mod locks;
@@ -15,8 +17,10 @@ mod lost_races;
 mod names;
 mod open_modes;
 mod permission;
+mod quotas;
 mod relocate;
 mod resident;
+mod room;
 mod stat_fs;
 mod sync;
 mod times;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use deputy_namespace::effects;
 use deputy_proto::probe;
 use deputy_proto::{
-    Attr, Change, Ino, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId, Target,
-    Timestamp, Xattrs,
+    Amount, Attr, Change, Ino, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId,
+    Target, Timestamp, Xattrs,
 };
 use smallvec::SmallVec;
 
@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
-use super::{files, relocate, xattrs};
+use super::{claims, files, relocate, room, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
@@ -33,6 +33,9 @@ pub(super) fn create(
     truncate: bool,
     mode: OpenMode,
 ) -> OpResult<Created> {
+    if place.is_nameless() {
+        return create_nameless(at, place, perm, !exclusive, mode);
+    }
     let Some(existing) = at.ensure_name(place)? else {
         let found = create_inode(at, place, perm, &NewInode::File)?;
         return Ok(Created { found, handle: at.wb.handles.open_file(found.stat.ino, mode), mode });
@@ -55,6 +58,26 @@ pub(super) fn create(
             Err(FsError::Stale.into())
         }
     }
+}
+
+/// Its directory gives it a shard, a group and an ACL, and does not change.
+fn create_nameless(
+    at: &mut Attempt<'_>,
+    place: &Place,
+    perm: u16,
+    is_linkable: bool,
+    mode: OpenMode,
+) -> OpResult<Created> {
+    at.ensure_anchored(place.dir)?;
+    at.refuse_if_claimed(place.dir)?;
+    if at.wb.cache[place.dir].attr().nlink == 0 {
+        return Err(FsError::NotFound.into());
+    }
+    let found = create_inode(at, place, perm, &NewInode::File)?;
+    let handle = at.wb.handles.open_file(found.stat.ino, mode);
+    at.wb.handles.set_linkable(found.stat.ino, is_linkable);
+    at.wb.cache.add_orphan(found.stat.ino);
+    Ok(Created { found, handle, mode })
 }
 
 fn is_plain_to_open(at: &mut Attempt<'_>, dir: Ino, ino: Ino, mode: OpenMode) -> OpResult<bool> {
@@ -86,7 +109,7 @@ fn is_shared(at: &Attempt<'_>, dir: Ino) -> bool {
     !node.holds(Mode::Write) || node.is_unchanged() || at.prefixes.is_shared_parent(dir)
 }
 
-/// `place` must be held and free.
+/// `place` must be held and free, or else nameless.
 fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
     let (kind, size, link) = match inode {
         NewInode::File => (Kind::File, 0, Bytes::new()),
@@ -102,20 +125,28 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     at.access(place.dir).change_entries()?;
     let perm = at.access(place.dir).perm_of_new(kind, perm)?;
     at.wb.ensure_space(at.wb.cache[place.dir].home())?;
-    let top = relocate::spread(at, place.dir, kind)?;
+    let is_charged = room::ensure_for_entry(at, place.dir)?;
+    let is_named = !place.is_nameless();
+    let top = if is_named { relocate::spread(at, place.dir, kind)? } else { None };
+    let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.file_time() };
     let parent = &at.wb.cache[place.dir];
-    let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
+    let shard = parent.home();
     let was_empty = parent.holds(Mode::Write) && parent.dir().is_some_and(|dir| dir.entries().is_empty());
     let (xattrs, perm) = xattrs::inherit(parent.xattrs(), kind, perm, at.call.caller().umask)?;
-    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
+    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.file_time());
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
     at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
 
     let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, xattrs, link });
-    at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
-    at.read_ahead.on_created(place.dir);
-    if was_empty {
+    if is_charged {
+        at.wb.recount(ino, Amount::NOTHING);
+    }
+    if is_named {
+        at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+        at.read_ahead.on_created(place.dir);
+    }
+    if is_named && was_empty {
         at.read_ahead.handovers().on_taken(place.dir, at.wb.rt.now());
     }
     top.into_iter().for_each(|top| at.spreading.note_entry(top));
@@ -160,19 +191,31 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
     }
     at.access(place.dir).change_entries()?;
     let time = change_time(at, place.dir);
+    let is_first = at.wb.handles.is_linkable(ino);
     let node = at.ensure_whole(ino, Mode::Write)?;
     let (mut attr, holes, version) = (*node.attr(), node.holes(), node.version());
-    let acl = node.xattrs().acl_digest();
+    let (acl, birth) = (node.xattrs().acl_digest(), node.birth());
     match attr.nlink {
         _ if node.is_dir() => return Err(FsError::NotPermitted.into()),
-        0 => return Err(FsError::NotFound.into()),
+        0 if !is_first => return Err(FsError::NotFound.into()),
         MAX_LINKS.. => return Err(FsError::TooManyLinks.into()),
         _ => attr.linked(time),
     }
     at.access(ino).link()?;
-    let found = Found { stat: Stat { ino, attr, holes, acl, version } };
-    let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
+    let found = Found { stat: Stat { ino, attr, holes, birth, acl, version } };
+    let target = Target { ino, kind: attr.kind };
+    let change = match is_first {
+        true => {
+            room::ensure_for_first_link(at, ino)?;
+            Change::FirstLink { place: place.clone(), target, time }
+        }
+        false => Change::Link { place: place.clone(), target, time },
+    };
     make_change(at, change)?;
+    if is_first {
+        at.wb.handles.set_linkable(ino, false);
+        at.wb.count_named(ino);
+    }
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
     Ok(found)
 }
@@ -227,6 +270,10 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     match existing {
         Some(_) if victim == Victim::None => return Err(FsError::Exists.into()),
         Some(same) if same.ino == target.ino => return Ok(unnamed),
+        _ if victim == Victim::Exchanged => {
+            let other = existing.ok_or(FsError::NotFound)?;
+            return exchange(at, [(from.clone(), target), (to.clone(), other)]).map(|()| unnamed);
+        }
         _ => {}
     }
     let is_dir = target.kind == Kind::Dir;
@@ -248,6 +295,29 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
     at.read_ahead.on_unnamed(from.dir);
     Ok(unnamed)
+}
+
+/// Both names must be held.
+fn exchange(at: &mut Attempt<'_>, sides: [(Place, Target); 2]) -> OpResult<()> {
+    let [(one, first), (other, second)] = sides.each_ref().map(|(place, target)| (place.dir, *target));
+    let moves = [(first, one, other), (second, other, one)];
+    for (target, from, to) in moves.into_iter().filter(|(target, ..)| target.kind == Kind::Dir) {
+        ensure_no_cycle(at, target.ino, from, to)?;
+    }
+    // All clients take the two in the same order.
+    for ino in [first.ino.min(second.ino), first.ino.max(second.ino)] {
+        at.ensure_whole(ino, Mode::Write)?;
+    }
+    for (target, from, to) in moves {
+        at.access(from).remove(&at.wb.cache[target.ino])?;
+        if from != to {
+            at.access(target.ino).move_to_another_parent()?;
+        }
+    }
+    let time = change_time(at, one).max(change_time(at, other));
+    make_change(at, Change::Exchange { sides, time })?;
+    at.wb.cancel_expiry(second.ino);
+    Ok(())
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the
@@ -288,13 +358,29 @@ fn ensure_no_cycle(at: &mut Attempt<'_>, moved: Ino, from: Ino, to: Ino) -> OpRe
     Err(FsError::Invalid.into())
 }
 
-fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
-    at.wb.cache[dir].next_change_time(at.wb.rt)
+fn change_time(at: &mut Attempt<'_>, dir: Ino) -> Timestamp {
+    let (node, present) = (&at.wb.cache[dir], at.wb.rt.file_time());
+    let (time, open_batch) = (node.next_change_time(at.wb.rt), at.wb.stream(node.home()).open_seq());
+    let ticks = at.wb.rt.ticks();
+    if time == present {
+        ticks.note_first(dir, open_batch);
+    } else if node.attr().ctime == present
+        && node.last_batch() == open_batch
+        && ticks.may_repeat(dir, open_batch)
+    {
+        return present;
+    } else if node.holds(Mode::Read) {
+        // Otherwise it shows the present, whatever its stamp.
+        ticks.note_ahead(at.call.id(), time);
+    }
+    time
 }
 
 /// Makes a change for which every right is held.
 #[inline]
 fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
+    claims::refuse_crossing(at, &change)?;
+    room::refuse_crossing(at, &change)?;
     let mut shards = SmallVec::<[ShardId; 4]>::new();
     for home in effects(&change).map(|effect| at.wb.cache.home_of(effect.subject())) {
         if !shards.contains(&home) {

@@ -1,14 +1,18 @@
 //! Moving a directory to another shard, to spread the load.
 
-use deputy_proto::{Ino, Instant, Kind, Mode, ShardId, probe, stable_hash};
+use std::time::Duration;
+
+use deputy_proto::{
+    Answer, Ino, Instant, Intent, Kind, MAX_RELOCATED_ENTRIES, Mode, ShardId, partitions, probe, stable_hash,
+};
 
 use super::attempt::Attempt;
-use crate::runtime::{OpResult, Wait};
+use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
 use crate::stream::{ENTRY_BYTES, SLOW_UPLOAD};
 
-/// The most entries that a directory takes with it. They go in one record.
-const MAX_ENTRIES: usize = 2048;
+/// A move that the balancer has ordered is given up after this.
+const REQUEST_LIFE: Duration = Duration::from_secs(4);
 /// Half of what a shard lets follow a full window.
 const SMALL_RECORD_BYTES: usize = 64 << 10;
 
@@ -18,24 +22,82 @@ pub(super) fn spread(at: &mut Attempt<'_>, dir: Ino, kind: Kind) -> OpResult<Opt
     let node = &at.wb.cache[dir];
     let Some(held) = node.dir().filter(|_| node.holds(Mode::Write)) else { return Ok(None) };
     let (mut top, entries, home) = (held.top(), held.entries().len(), node.home());
-    if entries == 0 && (top == Some(dir) || node.is_unchanged()) {
+    let is_anothers = entries == 0 && node.is_unchanged();
+    if is_anothers || entries == 0 && top == Some(dir) {
         at.spreading.begin_tree(dir, node.parent().unwrap_or(dir), at.wb.rt.now());
+        at.wb.sessions[hashed_home(at.wb.sessions, dir, is_anothers)].foresee_use(at.wb.rt.now());
         top = Some(dir);
         at.wb.cache.set_top(dir, top);
     }
     // A directory moves only once, and only from the shard on which its tree began.
     if let Some(top) = top.filter(|top| [dir.origin(), top.origin()] == [home; 2])
         && (at.call.retries().relocates_until.is_some() || at.spreading.is_due(top, entries, kind))
-        && !try_to_relocate(at, dir, hashed_home(at.wb.sessions, top))?
+        && !try_to_relocate(at, dir, hashed_home(at.wb.sessions, top, is_anothers))?
     {
         at.spreading.put_off(top);
     }
     Ok(top)
 }
 
-fn hashed_home(sessions: &Sessions, top: Ino) -> ShardId {
+/// The balancer finds the shard of `dir` too busy. This client has no other work.
+pub(super) fn on_request(at: &mut Attempt<'_>, dir: Ino, home: ShardId) -> OpResult<()> {
+    at.spreading.begin_request(dir);
+    let outcome = take_and_relocate(at, dir, home);
+    if !matches!(outcome, Err(OpError::WouldBlock(_))) {
+        at.spreading.end_request(dir);
+    }
+    outcome
+}
+
+fn take_and_relocate(at: &mut Attempt<'_>, dir: Ino, home: ShardId) -> OpResult<()> {
+    if at.wb.cache.home_of(dir) != dir.origin() {
+        return at.ensure_inode_saved(dir);
+    }
+    if !at.wb.sessions.exists(at.wb.rt, home.max(dir.origin()))? {
+        return Ok(());
+    }
+    let (deadline, sessions) = (at.call.began() + REQUEST_LIFE, &at.wb.sessions);
+    let is_able = !at.losses.any() && !sessions.is_any_doomed() && !sessions.is_closing();
+    let is_called_off = at.call.answers_about(dir).any(|it| matches!(it, Answer::CalledOff | Answer::Gone));
+    if !is_able || is_called_off || at.now() >= deadline {
+        return Ok(());
+    }
+    at.call.also_wake_on(Wait::Time(deadline));
+    at.call.also_wake_on(Wait::Inode(dir));
+    at.call.also_wake_on(Wait::Ready);
+    if !ensure_welcome(at, home)? {
+        return Ok(());
+    }
+    at.call.note_needed(dir);
+    if !at.wb.cache.get(dir).is_some_and(|node| node.holds(Mode::Write)) {
+        return Err(at.query(dir, Intent::Move));
+    }
+    let node = at.ensure_held(dir, Mode::Write)?;
+    if node.is_dir() && node.attr().nlink > 0 && try_to_relocate(at, dir, home)? {
+        probe::reached("relocated a directory at the balancer's order");
+        return at.ensure_inode_saved(dir);
+    }
+    Ok(())
+}
+
+/// Whether `home` has room, once this client can write there.
+fn ensure_welcome(at: &mut Attempt<'_>, home: ShardId) -> OpResult<bool> {
+    at.wb.sessions.ensure_attached(at.wb.rt, home)?;
+    if !at.wb.has_space(home)? {
+        return Ok(false);
+    }
+    at.wb.sessions.ensure_number(at.wb.rt, home)?;
+    let now = at.now();
+    at.wb.sessions[home].ensure_lease(now)?;
+    Ok(true)
+}
+
+/// A directory that another client made may be one that all use. All ask the index too, so it avoids those shards if there are plenty.
+fn hashed_home(sessions: &Sessions, top: Ino, is_anothers: bool) -> ShardId {
+    let shards = sessions.open_shards().len() as u16;
+    let first = Some(partitions(shards)).filter(|&it| is_anothers && shards >= 3 * it).unwrap_or(0);
     // A client's numbers come at regular intervals, so this takes a hash that mixes well.
-    ShardId((stable_hash(&top.0.to_le_bytes()) % sessions.shards().len() as u64) as u16)
+    ShardId(first + (stable_hash(&top.0.to_le_bytes()) % u64::from(shards - first)) as u16)
 }
 
 /// No program has asked for a move, so a call waits for one only briefly.
@@ -58,12 +120,12 @@ fn try_to_relocate(at: &mut Attempt<'_>, dir: Ino, home: ShardId) -> OpResult<bo
     }
     at.call.also_wake_on(Wait::Time(deadline));
     at.call.also_wake_on(Wait::Inode(dir));
-    at.wb.sessions.ensure_attached(at.wb.rt, home)?;
-    if !at.wb.has_space(home)? {
+    // It keeps the directory meanwhile. Once other writers have names in it, a move must stop them all.
+    at.call.note_missing(dir);
+    at.call.note_lacking_an_answer();
+    if !ensure_welcome(at, home)? {
         return Ok(false);
     }
-    at.wb.sessions.ensure_number(at.wb.rt, home)?;
-    at.wb.sessions[home].ensure_lease(now)?;
     ensure_way_is_clear(at, shards)?;
     let is_doomed = |&shard: &ShardId| at.wb.stream(shard).holds().doomed().is_some();
     let can_move =
@@ -74,13 +136,16 @@ fn try_to_relocate(at: &mut Attempt<'_>, dir: Ino, home: ShardId) -> OpResult<bo
     Ok(can_move)
 }
 
-/// The inodes in a directory stay where they are, and become remote. Any other client that held one would not hear of that.
+/// The inodes in a directory stay where they are, and become remote. Any other client that wrote one would not hear of that, unless the shard has seen to it.
 fn can_leave_entries_behind(at: &Attempt<'_>, dir: Ino) -> bool {
     let cache = &*at.wb.cache;
-    let Some(entries) = cache[dir].dir().map(|it| it.entries()).filter(|it| it.len() <= MAX_ENTRIES) else {
+    let Some(entries) =
+        cache[dir].dir().map(|it| it.entries()).filter(|it| it.len() <= MAX_RELOCATED_ENTRIES)
+    else {
         return false;
     };
-    entries.iter().all(|(_, target)| cache.get(target.ino).is_some_and(|node| node.holds(Mode::Write)))
+    let is_held = |ino| cache.get(ino).is_some_and(|node| node.holds(Mode::Write));
+    entries.iter().all(|(_, target)| is_held(target.ino) || at.spreading.is_remote(dir, target.ino))
 }
 
 /// A shard that has filled up meanwhile takes what its window allowed, and only a small record more.

@@ -19,7 +19,7 @@ pub(super) fn get(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Xattrs> {
         (false, None) => return Err(at.query(ino, Intent::Stat)),
     };
     Access::new(at.call.caller(), attr, xattrs).read_xattrs()?;
-    Ok(xattrs.shown_with(attr.perm))
+    Ok(xattrs.shown_with(attr.perm).without_hidden())
 }
 
 pub(super) fn change(at: &mut Attempt<'_>, ino: Ino, change: &XattrChange) -> OpResult<()> {

@@ -84,6 +84,12 @@ impl Prefixes {
         self.dirs.entry(dir).and_modify(|history| history.is_finished = true);
     }
 
+    /// The same for each directory that `is_done`, unless it has been changed since the sync `began`.
+    pub(crate) fn note_all_finished(&mut self, began: Instant, is_done: impl Fn(Ino) -> bool) {
+        let done = self.dirs.iter_mut().filter(|(dir, history)| history.used_at < began && is_done(**dir));
+        done.for_each(|(_, history)| history.is_finished = true);
+    }
+
     /// Another client wants to change `name`.
     pub(crate) fn note_conflict(&mut self, dir: Ino, name: &Name, now: Instant) {
         if let Some(history) = self.dirs.get_mut(&dir) {

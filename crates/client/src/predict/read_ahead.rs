@@ -58,6 +58,11 @@ impl ReadAhead {
             Answer::Granted(grants) if grants.first().is_some_and(|it| it.span == Span::Whole) => {
                 grants.len() - 1
             }
+            // It is shared, and so no part of a tree that this client is taking over.
+            Answer::Granted(grants) if !grants.is_empty() => {
+                self.streaks[Need::WriteDir as usize].end_at(ino);
+                0
+            }
             _ => 0,
         };
         self.streaks.iter_mut().for_each(|streak| streak.on_answer(ino, fetched as u32, now));
@@ -102,7 +107,13 @@ impl ReadAhead {
         match intent {
             // It is a directory that others are using.
             _ if node.is_some_and(|node| node.whole().is_none()) => None,
+<<<<<<< main
             Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish | Intent::Flush => None,
+||||||| base
+            Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish => None,
+=======
+            Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish | Intent::Move => None,
+>>>>>>> shelf
             Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Whole(Mode::Read) => {
                 Some(Need::Read)
             }
@@ -135,4 +146,21 @@ impl ReadAhead {
 fn climb(cache: &Cache, dir: Ino) -> impl Iterator<Item = Ino> {
     std::iter::successors(Some(dir), |&dir| cache.parent_of(dir).filter(|&parent| parent != dir))
         .take(MAX_CLIMB)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{dir_grant, only};
+
+    #[test]
+    fn changes_in_shared_directories_side_by_side_are_no_streak() {
+        let (mut ahead, tally) = (ReadAhead::default(), Tally::default());
+        for dir in 10..20 {
+            let streak = &mut ahead.streaks[Need::WriteDir as usize];
+            assert_eq!(streak.on_miss(&[Ino(dir), Ino::ROOT], Tally { calls: dir, ..tally }), None);
+            let grant = dir_grant(Mode::Write, Span::Names(only("x")), &[]);
+            ahead.on_answer(Ino(dir), &Answer::Granted(vec![grant]), tally.now);
+        }
+    }
 }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, Kind, probe};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::api::Config;
 
@@ -26,6 +26,8 @@ pub(crate) struct Spreading {
     trees: FxHashMap<Ino, Tree>,
     /// For some parents, how many of the next tops stay where they are. None is zero.
     short_lived: FxHashMap<Ino, u32>,
+    /// The shared directories that this client is to move, each with the inodes in it that are marked as remote.
+    requested: FxHashMap<Ino, FxHashSet<Ino>>,
 }
 
 struct Tree {
@@ -43,7 +45,24 @@ impl Spreading {
             busy_entries: config.busy_entries,
             trees: FxHashMap::default(),
             short_lived: FxHashMap::default(),
+            requested: FxHashMap::default(),
         }
+    }
+
+    pub(crate) fn begin_request(&mut self, dir: Ino) {
+        self.requested.entry(dir).or_default();
+    }
+
+    pub(crate) fn end_request(&mut self, dir: Ino) {
+        self.requested.remove(&dir);
+    }
+
+    pub(crate) fn note_remote(&mut self, dir: Ino, inodes: Vec<Ino>) {
+        self.requested.entry(dir).and_modify(|remote| remote.extend(inodes));
+    }
+
+    pub(crate) fn is_remote(&self, dir: Ino, ino: Ino) -> bool {
+        self.requested.get(&dir).is_some_and(|remote| remote.contains(&ino))
     }
 
     /// `top` is about to get its first entry. It does nothing if that is no news.

@@ -84,6 +84,13 @@ impl Streak {
         (self.window * GROWTH).min(affordable.clamp(BLIND_WINDOW.into(), MAX_PREFETCH.into()) as u32)
     }
 
+    /// If the last miss was of `ino`, the next is a first one again.
+    pub(super) fn end_at(&mut self, ino: Ino) {
+        if self.path.first() == Some(&ino) {
+            *self = Streak::default();
+        }
+    }
+
     /// Nothing is `fetched` if another client is using the inode, or there was nothing more to give.
     pub(super) fn on_answer(&mut self, ino: Ino, fetched: u32, now: Instant) {
         if self.path.first() == Some(&ino) {

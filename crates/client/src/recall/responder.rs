@@ -66,7 +66,7 @@ impl<'a> Responder<'a> {
             match self.prepare(&mut open, &mut recalls.purges) {
                 Readiness::Blocked => {
                     let holdup = self.wb.sessions.holdup(shard, open.since, self.wb.rt.now());
-                    self.report_soon(shard, holdup, open.since);
+                    self.report_soon((shard, Some(self.batch_to_follow(&open))), holdup, open.since);
                     recalls.open.push(open);
                     continue;
                 }
@@ -96,7 +96,7 @@ impl<'a> Responder<'a> {
         if !inquiry.txn.is_some_and(may_overtake) {
             let holdup = open.holdup(self.wb.sessions, self.wb.rt.now());
             if holdup.is_some() || inquiry.txn.is_some_and(|batch| self.wb.stream(shard).can_send(batch)) {
-                self.report_soon(shard, holdup, since);
+                self.report_soon((shard, None), holdup, since);
                 return false;
             }
         }
@@ -104,13 +104,20 @@ impl<'a> Responder<'a> {
         true
     }
 
-    /// Lets `shard` hear of a wait that began `since` then, and presses whatever is the `holdup`.
-    fn report_soon(&mut self, shard: ShardId, holdup: Option<Progress>, since: Instant) {
+    /// Lets `shard` hear of a wait that began `since` then, and presses whatever is the `holdup`. It may be known which `batch` is awaited.
+    fn report_soon(
+        &mut self,
+        (shard, batch): (ShardId, Option<Seq>),
+        holdup: Option<Progress>,
+        since: Instant,
+    ) {
         match holdup {
             Some(Progress::AwaitingShard { shard, .. }) => {
                 self.wb.sessions[shard].renew_soon(self.wb.rt, since)
             }
-            Some(Progress::Uploading { .. }) => self.wb.sessions.hurry_for_reader(self.wb.rt, since),
+            Some(Progress::Uploading { .. }) => {
+                self.wb.sessions.hurry_for_reader(self.wb.rt, batch.map(|seq| (shard, seq)), since)
+            }
             _ => {}
         }
         // The shard counts on quick reports for as long as the present obstacle is young, however old the wait.
@@ -143,7 +150,7 @@ impl<'a> Responder<'a> {
         let ino = open.recall.ino;
         if self.needs_purge(ino)
             && self.decide(open, ino) == GiveUp::Everything
-            && purges.ensure(&mut self.wb, open.shard, ino) > now
+            && purges.ensure(&mut self.wb, open.shard, ino, self.calls.needs(ino))
         {
             // Dirty pages are written back first.
             if std::mem::take(&mut open.awaits_batch) {

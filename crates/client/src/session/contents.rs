@@ -1,39 +1,50 @@
 //! Seeing the bytes of sealed batches to the object store, with the help of the index.
 //!
-//! The index is one shard's leader, so its messages take the link to that shard. None is owed an answer.
+//! Requests for the index need no session, and none is owed an answer.
 
 use std::time::Duration;
 
-use deputy_proto::{INDEX_SHARD, Instant, PackId, Request, Seq, ShardId, Whereabouts};
+use deputy_proto::{Instant, PackId, Request, Seq, ServerId, ShardId, Whereabouts};
 
 use super::Sessions;
-use super::link::LinkState;
 use crate::api::{Event, Hashed, Piece};
 use crate::runtime::{Runtime, Wait};
-use crate::stream::{Reach, Upload};
+use crate::stream::Upload;
 
-/// How long another client's recall, or a listing, may be kept waiting for hashes and for the index.
-const MAX_SEARCH_FOR_READER: Duration = Duration::from_millis(250);
+/// How often a partition hears that a batch is still uploading the chunks that it has claimed there.
+const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
+/// Between two offers that are repeated to one partition.
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Sessions {
     pub(crate) fn on_hashed(&mut self, rt: &mut Runtime, Hashed { pack, chunks }: Hashed) {
-        let index = &mut self.sessions[usize::from(INDEX_SHARD.0)];
-        if index.link.state() == LinkState::Idle && !self.is_closing {
-            // Too late for this batch, but not for those that follow.
-            index.send_hello(rt, &self.greeting);
-        }
-        if let Some(stream) = self[pack.shard].stream_of(pack) {
-            stream.on_hashed(pack.batch, chunks);
+        if let Some(stream) = self.sessions[usize::from(pack.shard.0)].stream_of(pack) {
+            stream.on_hashed(pack.batch, chunks, &self.partitions);
             self.advance_searches(rt, pack.shard);
         }
     }
 
-    pub(super) fn on_found(&mut self, rt: &mut Runtime, pack: PackId, whereabouts: Vec<Whereabouts>) {
+    pub(super) fn on_found(
+        &mut self,
+        rt: &mut Runtime,
+        (server, partition): (ServerId, ShardId),
+        pack: PackId,
+        whereabouts: Vec<Whereabouts>,
+    ) {
+        self.partitions.on_answer(partition, server, !whereabouts.contains(&Whereabouts::Unread));
         let session = self.sessions.get_mut(usize::from(pack.shard.0));
         if let Some(stream) = session.and_then(|session| session.stream_of(pack)) {
-            stream.on_found(rt.now(), pack.batch, whereabouts);
+            if stream.on_found(rt.now(), (pack.batch, partition), whereabouts, &mut self.partitions) {
+                self.reminders.entry((pack, partition)).or_insert(rt.now() + REMINDER_INTERVAL);
+            }
+            rt.waiters_mut().wake(Wait::Ready);
             self.advance_searches(rt, pack.shard);
         }
+    }
+
+    /// The partition that knows of chunks of `len` bytes.
+    pub(crate) fn partition_of(&self, len: u32) -> ShardId {
+        self.partitions.of(len)
     }
 
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
@@ -43,7 +54,7 @@ impl Sessions {
             self.resize_batches();
         }
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
-            self.tell_index(rt, offer);
+            self.offer(rt, offer);
         }
     }
 
@@ -51,39 +62,77 @@ impl Sessions {
         self.sessions.iter_mut().for_each(|session| session.set_batch_bytes(self.pace.batch_bytes()));
     }
 
-    pub(super) fn repeat_an_offer(&mut self, rt: &mut Runtime) {
-        if let Some(offer) = self.offers.next_to_repeat() {
-            self.send_to_index(rt, offer);
+    fn repeat_offers(&mut self, rt: &mut Runtime) {
+        if self.repeats_offers_at.take_if(|at| *at <= rt.now()).is_none() {
+            return;
+        }
+        for partition in self.partitions.all() {
+            if let Some(offer) = self.offers[usize::from(partition.0)].next_to_repeat() {
+                self.repeats_offers_at = Some(rt.now() + OFFER_INTERVAL);
+                self.send_to_index(rt, partition, offer);
+            }
         }
     }
 
-    /// A call of this client waits for the batches of `shard` up to `seq`.
+    /// A call of this client waits for the batches of `shard` up to `seq`. If those are held, it may wait for any.
     pub(crate) fn hurry(&mut self, rt: &mut Runtime, shard: ShardId, seq: Seq) {
-        self[shard].hurry(rt, seq, None);
+        if self[shard].stream().holds().awaited_by(seq).next().is_some() {
+            self.sessions.iter_mut().for_each(|session| session.hurry(rt, Seq(u64::MAX), None));
+        } else {
+            self[shard].hurry(rt, seq, None);
+        }
     }
 
-    /// Another client, or a reader of this one, has been waiting `since` then, for bytes that may be in any stream.
-    pub(crate) fn hurry_for_reader(&mut self, rt: &mut Runtime, since: Instant) {
-        let deadline = Some(since + MAX_SEARCH_FOR_READER);
-        self.sessions.iter_mut().for_each(|session| session.hurry(rt, Seq(u64::MAX), deadline));
+    /// Another client, or a reader of this one, has been waiting `since` then for the `batch` of one shard, or else for any.
+    pub(crate) fn hurry_for_reader(
+        &mut self,
+        rt: &mut Runtime,
+        batch: Option<(ShardId, Seq)>,
+        since: Instant,
+    ) {
+        match batch.filter(|&(shard, _)| self[shard].stream().holds().first().is_none()) {
+            Some((shard, seq)) => self[shard].hurry(rt, seq, Some(since)),
+            None => {
+                self.sessions.iter_mut().for_each(|session| session.hurry(rt, Seq(u64::MAX), Some(since)))
+            }
+        }
     }
 
-    /// The index's leader has welcomed this client anew, so no question that is open will be answered.
-    pub(super) fn on_new_index(&mut self, rt: &mut Runtime) {
-        self.offers.on_new_leader();
-        self.sessions.iter_mut().for_each(|session| session.on_new_index(rt));
+    /// Whatever `server` has been sent for this `partition` is lost. It may have named the `leader`.
+    pub(super) fn on_index_lost(
+        &mut self,
+        rt: &mut Runtime,
+        server: ServerId,
+        partition: ShardId,
+        leader: Option<ServerId>,
+    ) {
+        self.partitions.forget_leader(partition, server);
+        if self.partitions.server(partition) == Some(server) && self.partitions.on_moved(partition, leader) {
+            if self.offers[usize::from(partition.0)].on_new_leader() {
+                rt.set_timer(*self.repeats_offers_at.get_or_insert(rt.now() + OFFER_INTERVAL));
+            }
+            if self.oldest_upload().is_some() {
+                rt.set_timer(rt.now());
+            }
+        }
+    }
+
+    /// `server` leads `shard`, and so has its partition, if there is one.
+    pub(super) fn on_leader_known(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) {
+        if let Some(former) = self.partitions.server(shard).filter(|&it| it != server) {
+            self.on_index_lost(rt, former, shard, Some(server));
+        }
     }
 
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
-        let index = match &self[INDEX_SHARD].link {
-            link if link.is_answering() => Reach::Answering,
-            link if link.is_attached() => Reach::Overdue,
-            link => link.seeks_leader_since().map_or(Reach::Lost, |since| Reach::Seeking { since }),
-        };
         let found_before = rt.counters().found_bytes;
-        for request in self[shard].advance_searches(rt, index) {
-            self.tell_index(rt, request);
-        }
+        let (questions, offers) =
+            self.sessions[usize::from(shard.0)].advance_searches(rt, &mut self.partitions);
+        questions.into_iter().for_each(|(partition, question)| self.send_to_index(rt, partition, question));
+        offers.into_iter().for_each(|offer| self.offer(rt, offer));
+        self.remind_index(rt, shard);
+        self.repeat_offers(rt);
+        self.repeats_offers_at.into_iter().for_each(|at| rt.set_timer(at));
         if let found @ 1.. = rt.counters().found_bytes - found_before {
             self.pace.on_spared(found as usize);
             self.resize_batches();
@@ -91,21 +140,56 @@ impl Sessions {
         }
     }
 
-    fn tell_index(&mut self, rt: &mut Runtime, request: Request) {
-        if matches!(request, Request::Offer { .. }) {
-            self.offers.push(request.clone());
-        }
-        self.send_to_index(rt, request);
+    fn remind_index(&mut self, rt: &mut Runtime, shard: ShardId) {
+        let mut reminders = std::mem::take(&mut self.reminders);
+        reminders.retain(|&(pack, partition), due| {
+            if pack.shard != shard {
+                return true;
+            }
+            let Some(upload) = self[shard].stream_of(pack).and_then(|it| it.upload_of(pack.batch)) else {
+                return false;
+            };
+            if *due <= rt.now() {
+                *due = rt.now() + REMINDER_INTERVAL;
+                if upload.pack.is_some() {
+                    self.send_to_index(rt, partition, Request::StillUploading { pack, bytes: upload.bytes });
+                }
+            }
+            rt.set_timer(*due);
+            true
+        });
+        self.reminders = reminders;
     }
 
+<<<<<<< main
     fn send_to_index(&self, rt: &mut Runtime, request: Request) {
         self.send_if_attached(rt, INDEX_SHARD, request);
     }
+||||||| base
+=======
+    fn send_to_index(&self, rt: &mut Runtime, partition: ShardId, request: Request) {
+        if let Some(server) = self.partitions.server(partition) {
+            rt.emit(Event::Send { server, shard: partition, request });
+        }
+    }
+>>>>>>> shelf
 
     pub(crate) fn send_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {
         let link = &self[shard].link;
         if link.is_attached() {
             rt.emit(Event::Send { server: link.server(), shard, request });
+        }
+    }
+
+    /// Offers each partition its own chunks.
+    fn offer(&mut self, rt: &mut Runtime, offer: Request) {
+        let Request::Offer { pack, mut chunks } = offer else { return };
+        chunks.sort_by_key(|chunk| self.partitions.of(chunk.len));
+        for own in chunks.chunk_by(|a, b| self.partitions.of(a.len) == self.partitions.of(b.len)) {
+            let (partition, offer) =
+                (self.partitions.of(own[0].len), Request::Offer { pack, chunks: own.into() });
+            self.offers[usize::from(partition.0)].push(offer.clone());
+            self.send_to_index(rt, partition, offer);
         }
     }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant, Request, Seen, SessionId, cut_label};
+use deputy_proto::{
+    Distance, Instant, Request, Seen, SessionId, cut_label, Opening, ShardId, encode, stable_hash, };
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -11,14 +12,21 @@ const LONGEST_FAR_GAP: Duration = Duration::from_secs(3);
 
 pub(super) struct Greeting {
     label: String,
+    /// A hash of the label and the instance.
+    identity: u64,
     /// The latest stretch of time in which it always had some lease, or had just heard a server.
     in_touch: (Instant, Instant),
 }
 
 impl Greeting {
-    pub(super) fn new(label: &str) -> Greeting {
+    pub(super) fn new(label: &str, instance: u64) -> Greeting {
         let label = cut_label(label);
-        Greeting { label, in_touch: Default::default() }
+        Greeting { identity: stable_hash(&encode(&(&label, instance))), label, in_touch: Default::default() }
+    }
+
+    /// An order of the shards that differs from client to client.
+    pub(super) fn liking_for(&self, shard: ShardId) -> u64 {
+        stable_hash(&encode(&(self.identity, shard)))
     }
 
     pub(super) fn on_redirected(&mut self, now: Instant, distance: Distance) {
@@ -31,9 +39,17 @@ impl Greeting {
         self.in_touch = (if now < until { since } else { now }, until.max(expires_at).max(now + gap));
     }
 
-    pub(super) fn hello(&self, sent: Instant, resume: Option<SessionId>, seen: Seen) -> Request {
+    /// With no session to `resume`, it opens the one that follows the `last`.
+    pub(super) fn hello(
+        &self,
+        sent: Instant,
+        resume: Option<SessionId>,
+        last: Option<SessionId>,
+        seen: Seen,
+    ) -> Request {
         let (since, until) = self.in_touch;
         let in_touch_for = if sent < until { sent.since(since) } else { Duration::ZERO };
-        Request::Hello { sent, resume, label: self.label.clone(), in_touch_for, seen }
+        let opening = resume.is_none().then(|| Opening(stable_hash(&encode(&(self.identity, last)))));
+        Request::Hello { sent, resume, opening, label: self.label.clone(), in_touch_for, seen }
     }
 }

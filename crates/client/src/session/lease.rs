@@ -2,9 +2,10 @@
 //!
 //! A lease is counted from when the request was sent, so it ends here before it ends at the shard.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use deputy_proto::Instant;
+use deputy_proto::{Instant, ROUTINE_WAIT};
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 /// While a recall is open, renewals report the client's progress this often.
@@ -22,11 +23,77 @@ pub(super) struct Lease {
     /// When the latest renewal was sent, and when the latest one that got a reply was.
     last_sent: Instant,
     last_confirmed: Instant,
+    /// When the latest was sent that the leader may keep waiting.
+    last_routine: Option<Instant>,
     /// Nothing extends it any more.
     is_final: bool,
+    /// Somebody waits for the next renewal.
+    is_hurried: bool,
+    duty: Duty,
+    /// A call only reads a lease, and that is its use.
+    used_at: Cell<Instant>,
+}
+
+/// See `quiet`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Duty {
+    #[default]
+    Renewing,
+    Sentry,
+    Quiet {
+        since: Instant,
+    },
 }
 
 impl Lease {
+    #[inline]
+    pub(super) fn note_use(&self, now: Instant) {
+        self.used_at.set(now);
+    }
+
+    pub(super) fn used_at(&self) -> Instant {
+        self.used_at.get()
+    }
+
+    pub(super) fn duty(&self) -> Duty {
+        self.duty
+    }
+
+    pub(super) fn set_duty(&mut self, duty: Duty) {
+        self.duty = duty;
+    }
+
+    pub(super) fn is_quiet(&self) -> bool {
+        matches!(self.duty, Duty::Quiet { .. })
+    }
+
+    pub(super) fn is_needed_again(&self) -> bool {
+        matches!(self.duty, Duty::Quiet { since } if self.used_at() >= since)
+    }
+
+    /// Counts as a use. If it was quiet, a renewal is due at once.
+    pub(super) fn wake(&mut self, now: Instant) {
+        self.note_use(now);
+        if self.is_quiet() {
+            self.duty = Duty::Renewing;
+            self.renew_now(now);
+        }
+    }
+
+    pub(super) fn is_due(&self, now: Instant) -> bool {
+        self.renew_at <= now && !self.is_quiet()
+    }
+
+    /// Whether half the time to the next renewal has passed.
+    pub(super) fn is_half_due(&self, now: Instant) -> bool {
+        self.is_due(now + self.renewal_interval / 2)
+    }
+
+    /// Whether a renewal that is sent now can wait a moment for its answer.
+    pub(super) fn is_routine(&self, now: Instant) -> bool {
+        !self.is_hurried && self.is_confirmed() && self.expires_at.since(now) >= 8 * ROUTINE_WAIT
+    }
+
     pub(super) fn expires_at(&self) -> Instant {
         self.expires_at
     }
@@ -49,7 +116,8 @@ impl Lease {
 
     pub(super) fn on_welcome(&mut self, sent: Instant, length: Duration) {
         self.on_renewed(sent, length);
-        self.renew_at = sent + self.renewal_interval;
+        (self.renew_at, self.duty) = (sent + self.renewal_interval, Duty::Renewing);
+        self.note_use(sent);
     }
 
     pub(super) fn on_renewed(&mut self, sent: Instant, length: Duration) {
@@ -63,7 +131,7 @@ impl Lease {
     }
 
     pub(super) fn renew_now(&mut self, now: Instant) {
-        self.renew_at = now;
+        (self.renew_at, self.is_hurried) = (now, true);
     }
 
     pub(super) fn let_run_out(&mut self) {
@@ -76,15 +144,20 @@ impl Lease {
 
     /// Returns whether a renewal is due, and if so schedules the one after it.
     pub(super) fn take_due_renewal(&mut self, now: Instant) -> bool {
-        let is_due = self.renew_at <= now;
+        let is_due = self.is_due(now);
         if is_due {
             self.renew_at = now + self.renewal_interval;
         }
         is_due
     }
 
-    pub(super) fn on_requested(&mut self, now: Instant) {
-        self.last_sent = now;
+    pub(super) fn on_requested(&mut self, now: Instant, is_routine: bool) {
+        (self.last_sent, self.is_hurried) = (now, false);
+        self.last_routine = is_routine.then_some(now).or(self.last_routine);
+    }
+
+    pub(super) fn was_routine(&self, sent: Instant) -> bool {
+        self.last_routine == Some(sent)
     }
 
     /// Whether the latest renewal has been answered.
@@ -99,7 +172,7 @@ impl Lease {
 
     /// Makes the next renewal due now, if half its interval has passed.
     pub(super) fn renew_early(&mut self, now: Instant) {
-        if self.renew_at.since(now) <= self.renewal_interval / 2 {
+        if self.is_half_due(now) {
             self.renew_at = now;
         }
     }
@@ -134,7 +207,7 @@ mod tests {
     fn a_shorter_lease_is_renewed_sooner() {
         let mut lease = lease();
         assert!(lease.take_due_renewal(ms(1000)));
-        lease.on_requested(ms(1000));
+        lease.on_requested(ms(1000), false);
         lease.on_renewed(ms(1000), LENGTH / 2);
         assert_eq!((lease.expires_at(), lease.renew_at()), (ms(2200), ms(1500)));
     }

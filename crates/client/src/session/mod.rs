@@ -6,7 +6,10 @@
 //! and say goodbye.
 
 mod contents;
+mod eras;
 mod greeting;
+mod growth;
+mod leader_search;
 mod lease;
 mod link;
 mod numbers;
@@ -14,19 +17,22 @@ mod offers;
 mod order;
 mod pace;
 mod queries;
+mod quiet;
 mod residences;
 mod shard_session;
 mod txns;
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Answer, Glimpse, INDEX_SHARD, Ino, Inquiry, Instant, Intent, LockCheck, Progress, Query, QueryId, Recall,
+    Answer, Glimpse, Ino, Inquiry, Instant, Intent, LockCheck, PackId, Progress, Query, QueryId, Recall,
     Refusal, Reply, Request, Seq, ServerId, ShardId,
 };
 
+use self::eras::{Era, Eras};
 use self::greeting::Greeting;
 use self::link::LinkState;
 use self::offers::Offers;
@@ -34,19 +40,30 @@ use self::pace::Pace;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 use self::residences::Residences;
 pub(crate) use self::shard_session::Session;
-use crate::api::{Config, Event};
+use crate::api::{Config, Event, FsError};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
-use crate::stream::{SLOW_UPLOAD, Stream, Upload};
+use crate::stream::{Partitions, SLOW_UPLOAD, Stream, Upload};
 
 pub(crate) struct Sessions {
     /// Indexed by shard.
     sessions: Vec<Session>,
+    /// Those after these are still being added.
+    open_shards: u16,
+    config: Config,
     queries: Queries,
-    offers: Offers,
+    partitions: Partitions,
+    /// Indexed by partition.
+    offers: Vec<Offers>,
+    repeats_offers_at: Option<Instant>,
+    /// The batches that have claimed chunks in a partition, and when to tell it next that they are uploading.
+    reminders: BTreeMap<(PackId, ShardId), Instant>,
     pace: Pace,
     residences: Residences,
     servers: Vec<ServerId>,
+    /// When each last said that it does not lead some shard.
+    turned_away_at: BTreeMap<ServerId, Instant>,
     greeting: Greeting,
+    quiet_after: Duration,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
     max_dirty_bytes: usize,
     max_dirty_bytes_when_slow: usize,
@@ -59,8 +76,17 @@ pub(crate) struct Sessions {
     /// False only if no stream has a hold, a transaction, or an unsaved change to a remote file. That spares most calls a search.
     are_entangled: bool,
     is_closing: bool,
+<<<<<<< main
     /// The inode numbers that it knows may be other files' now, so it opens no session again.
     is_disowned: bool,
+||||||| base
+=======
+    /// No shard will give this client another session.
+    is_revoked: bool,
+    /// The servers whose last word was that they have no format in common with this client.
+    of_other_formats: Vec<ServerId>,
+    eras: Eras,
+>>>>>>> shelf
 }
 
 /// What is left of a reply for the rest of the client to act on.
@@ -77,6 +103,7 @@ pub(crate) enum Inbound {
     Recall(Recall),
     /// The oldest call that waits for this inode is so old.
     Urge(Ino, Duration),
+    Remote(Ino, Vec<Ino>),
     Inquiry(Inquiry),
     Resize {
         ino: Ino,
@@ -88,10 +115,10 @@ pub(crate) enum Inbound {
         ino: Ino,
         call: u64,
     },
+    /// Others still wrote names in these directories when this client had given its own back.
+    LeftToOthers(Vec<Ino>),
     /// The shard has taken the session's read rights, for this many times now.
     Forfeited(u64),
-    /// The shard's leader has overtaken the uploads that are older than this.
-    Overtaken(Duration),
     /// The shard has lost work that it had confirmed.
     GivenUp,
     /// The cluster has another history than this client knows, with the same ids. Every session has ended.
@@ -116,12 +143,19 @@ impl Sessions {
     pub(crate) fn new(config: &Config) -> Sessions {
         Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
+            open_shards: config.shards,
+            config: config.clone(),
             queries: Queries::default(),
-            offers: Offers::default(),
+            partitions: Partitions::new(config),
+            offers: (0..deputy_proto::partitions(config.shards)).map(|_| Offers::default()).collect(),
+            repeats_offers_at: None,
+            reminders: BTreeMap::new(),
             pace: Pace::new(config),
             residences: Residences::default(),
             servers: config.servers.clone(),
-            greeting: Greeting::new(&config.label),
+            turned_away_at: BTreeMap::new(),
+            greeting: Greeting::new(&config.label, config.instance),
+            quiet_after: config.quiet_after,
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
             work_count: 0,
@@ -130,6 +164,9 @@ impl Sessions {
             are_entangled: false,
             is_closing: false,
             is_disowned: false,
+            is_revoked: false,
+            of_other_formats: Vec::new(),
+            eras: Eras::default(),
         }
     }
 
@@ -154,7 +191,24 @@ impl Sessions {
     }
 
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.partitions.set_servers(servers.clone());
         self.servers = servers;
+    }
+
+    /// The server that comes so many `turns` after the one that `shard` is sought at.
+    pub(crate) fn server_after_leader(&self, shard: ShardId, turns: usize) -> ServerId {
+        let leader = self[shard].link.server();
+        let first = self.servers.iter().position(|&server| server == leader);
+        first.map_or(leader, |first| self.servers[(first + turns) % self.servers.len()])
+    }
+
+    /// One that is known to answer, if there is any.
+    pub(crate) fn any_server(&self) -> ServerId {
+        self[self.shards().find(|&shard| self[shard].link.is_attached()).unwrap_or(ShardId(0))].link.server()
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.is_revoked
     }
 
     pub(crate) fn is_any_open(&self) -> bool {
@@ -202,12 +256,21 @@ impl Sessions {
         let uploaded = stream.buffered_bytes() - stream.dirty_bytes();
         let is_slow =
             || self.streams().filter_map(Stream::oldest_upload).any(|it| now.since(it.began) > SLOW_UPLOAD);
-        dirty + uploaded >= self.max_dirty_bytes || dirty > self.max_dirty_bytes_when_slow && is_slow()
+        dirty + uploaded >= self.max_dirty_bytes
+            || self.holds_without_spared(dirty, |bytes| bytes > self.max_dirty_bytes_when_slow) && is_slow()
     }
 
     /// Whether the sealed batches are all that the object store would take in a second.
     pub(crate) fn is_ahead_of_store(&self, now: Instant) -> bool {
-        self.streams().map(Stream::sealed_bytes).sum::<usize>() >= self.pace.window(now)
+        self.holds_without_spared(self.streams().map(Stream::sealed_bytes).sum(), |bytes| {
+            self.pace.is_full(now, bytes)
+        })
+    }
+
+    /// Bytes that have been found, or that others upload, add nothing to the store's load. So up to two batches of them are left out of `bytes`.
+    fn holds_without_spared(&self, bytes: usize, is_too_many: impl Fn(usize) -> bool) -> bool {
+        let spared = || self.streams().map(Stream::spared_bytes).sum::<usize>();
+        is_too_many(bytes) && is_too_many(bytes - spared().min(2 * self.max_dirty_bytes_when_slow))
     }
 
     fn streams(&self) -> impl Iterator<Item = &Stream> {
@@ -219,6 +282,10 @@ impl Sessions {
         let session = &mut self.sessions[usize::from(shard.0)];
         match session.link.state() {
             LinkState::Attached { .. } => return Ok(()),
+            _ if self.is_revoked && session.id().is_none() => return Err(FsError::Revoked.into()),
+            _ if 2 * self.of_other_formats.len() > self.servers.len() && session.id().is_none() => {
+                return Err(FsError::WrongVersion.into());
+            }
             LinkState::Idle if !self.is_closing && !self.is_disowned && session.id().is_none() => {
                 rt.counters_mut().blocking_round_trips += 1;
                 session.send_hello(rt, &self.greeting);
@@ -234,7 +301,12 @@ impl Sessions {
         self.send_query(rt, shard, Some(owner), query)
     }
 
-    /// The same for a query that no call waits for yet.
+    /// Whether a query that no call waits for can be sent now, and would crowd out none.
+    pub(crate) fn may_query_ahead(&self, shard: ShardId) -> bool {
+        self[shard].link.is_attached() && !self.is_closing && self.queries.is_half_empty()
+    }
+
+    /// Sends a query that no call waits for yet.
     pub(crate) fn query_ahead(&mut self, rt: &mut Runtime, shard: ShardId, query: Query) {
         self.send_query(rt, shard, None, query);
     }
@@ -248,11 +320,13 @@ impl Sessions {
 
     /// Asks for a right on a file that no call is waiting for, unless that would be a repeat or crowd out calls.
     pub(crate) fn query_in_background(&mut self, rt: &mut Runtime, home: ShardId, ino: Ino, intent: Intent) {
-        if self[home].link.is_attached()
-            && !self.is_closing
-            && self.queries.is_half_empty()
-            && self.queries.find_right(ino, &intent).is_none()
-        {
+<<<<<<< main
+        if self[home].link.is_attached(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
+||||||| base
+        if self[file.origin()].link.is_attached(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
+=======
+        if self.may_query_ahead(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
+>>>>>>> shelf
             let (also, prefetch, call_age) = Default::default();
             let query = Query::Right { ino, intent, also, prefetch, call_age };
             self.send_query(rt, home, None, query);
@@ -306,17 +380,29 @@ impl Sessions {
         reply: Reply,
     ) -> Option<Inbound> {
         let session = &mut self.sessions[usize::from(shard.0)];
+        if !matches!(reply, Reply::Refused(_)) {
+            self.of_other_formats.retain(|&it| it != server);
+        }
         // The leader owes no reply to the requests that are sent from here, so they bypass `Session::send`.
         match reply {
             Reply::Welcome { sent, term, .. } if session.link.is_superseded(server, sent, term) => {
                 probe::reached("ignored the welcome of a deposed leader");
                 session.link.forget_hello(server);
             }
-            Reply::Welcome { sent, session: id, saved, lease, term, era }
+            Reply::Welcome { sent, session: id, saved, lease, term, era, era_began }
                 if session.link.awaits_welcome(server, sent) && session.id().is_none_or(|own| own == id) =>
             {
                 self.queries.cancel(rt, shard);
                 self.residences.on_welcome(shard);
+                let dated = Era { number: era, began: era_began };
+                let is_anothers = session.id().is_some() && self.eras.has_come_again(shard, dated);
+                self.eras.on_welcome(rt, shard, dated, !self[Ino::ROOT.origin()].link.is_attached());
+                self.eras.on_lease(rt, shard, sent);
+                let session = &mut self.sessions[usize::from(shard.0)];
+                if is_anothers {
+                    self.disown(rt, shard);
+                    return None;
+                }
                 session.on_welcome(rt, (server, term), (id, saved), sent, lease);
                 self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
                 session.on_saved(rt, saved);
@@ -329,9 +415,7 @@ impl Sessions {
                     self[shard].replay(rt)
                 }
                 self.end_holds(rt, shard);
-                if shard == INDEX_SHARD {
-                    self.on_new_index(rt);
-                }
+                self.on_leader_known(rt, server, shard);
                 return Some(Inbound::Welcome);
             }
             Reply::Ended { session: id, saved }
@@ -355,6 +439,7 @@ impl Sessions {
                 if let Some(sent) = hello {
                     session.link.on_turned_away(server, sent);
                 }
+                self.turned_away_at.insert(server, rt.now());
                 self.greeting.on_redirected(rt.now(), session.link.distance());
                 if session.link.on_not_leader(server, leader, rt.now()) {
                     rt.emit(Event::Send { server, shard, request: Request::Stranded });
@@ -374,8 +459,25 @@ impl Sessions {
                 self.end_all_for_good(rt);
                 return Some(Inbound::Disowned);
             }
+            Reply::Refused(refusal @ Refusal::Revoked) => {
+                rt.waiters_mut().wake(Wait::Attach(shard));
+                if !std::mem::replace(&mut self.is_revoked, true) {
+                    rt.emit(Event::Refused { server, refusal });
+                }
+            }
+            Reply::Refused(Refusal::NotYours(id)) if session.id() == Some(id) => self.disown(rt, shard),
+            // That server has been away, and has yet to hear of it. The connection's end sends this client to the next.
+            Reply::Refused(Refusal::NoSuchShard(added)) if added.0 >= self.config.shards => {}
+            Reply::Refused(Refusal::Version { .. }) if self.of_other_formats.contains(&server) => {}
+            Reply::Refused(refusal @ Refusal::Version { .. }) => {
+                self.of_other_formats.push(server);
+                self.shards().for_each(|shard| rt.waiters_mut().wake(Wait::Attach(shard)));
+                rt.emit(Event::Refused { server, refusal });
+            }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
-            Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
+            Reply::Found { pack, whereabouts } => self.on_found(rt, (server, shard), pack, whereabouts),
+            Reply::IndexElsewhere { leader } => self.on_index_lost(rt, server, shard, leader),
+            Reply::Shards(count) => self.on_shards(rt, count),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
             Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),
             Reply::Pong if session.link.is_attached() => {
@@ -396,22 +498,37 @@ impl Sessions {
         None
     }
 
+    /// Ends a session of a history that was given up, whose id another client has got since.
+    fn disown(&mut self, rt: &mut Runtime, shard: ShardId) {
+        if self.ended.iter().all(|it| it.0 != shard) {
+            self[shard].link.detach();
+            self.queries.cancel(rt, shard);
+            self.end_holds(rt, shard);
+            self.ended.push((shard, None));
+        }
+    }
+
     fn on_leader_reply(&mut self, rt: &mut Runtime, shard: ShardId, reply: Reply) -> Option<Inbound> {
         let session = &mut self.sessions[usize::from(shard.0)];
         match is_unprompted(&reply) {
             true => session.link.on_unprompted(rt.now()),
             false => session.link.on_reply(),
         }
+        if asks_for_something(&reply) {
+            session.lease.wake(rt.now());
+            rt.set_timer(session.lease.renew_at());
+        }
         match reply {
+            Reply::Elected { shard, term } => self.on_elected(rt, shard, term),
             Reply::Renewed { sent, lease } => {
                 session.on_renewed(rt, sent, lease);
                 self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
-                if shard == INDEX_SHARD {
-                    self.repeat_an_offer(rt);
-                }
+                self.eras.on_lease(rt, shard, sent);
                 return Some(Inbound::TimersChanged);
             }
             Reply::Bookmark(read) => session.send(rt, Request::Bookmark(read)),
+            #[cfg(feature = "next-format")]
+            Reply::Next { .. } => {}
             Reply::Hail => {
                 session.lease.renew_now(rt.now());
                 return Some(Inbound::TimersChanged);
@@ -430,7 +547,10 @@ impl Sessions {
                 session.seen.prepared = session.id().map(|id| (id, at));
                 self.on_prepared(rt, (shard, batch));
             }
-            Reply::HandedBack { through } => session.on_handbacks_saved(rt, through),
+            Reply::HandedBack { through, left_to_others } => {
+                session.on_handbacks_saved(rt, through);
+                return Some(Inbound::LeftToOthers(left_to_others));
+            }
             Reply::Part { query, part } => session.tell(rt, self.queries.on_part(query, &part)?),
             Reply::Answer { id, saved, at, parts, answer } => {
                 session.seen.answered = session.seen.answered.max(at);
@@ -442,9 +562,9 @@ impl Sessions {
                     }
                 }
             }
-            Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
+            Reply::Remote { dir, inodes } => return Some(Inbound::Remote(dir, inodes)),
             Reply::Urge { ino, call_age } => return Some(Inbound::Urge(ino, call_age)),
             Reply::Resize { ino, number, saved } if ino.origin() == shard => {
                 return Some(Inbound::Resize { ino, number, saved });
@@ -460,6 +580,8 @@ impl Sessions {
 
     /// Returns whether the session with `shard` was using that connection. If so it must be polled.
     pub(crate) fn on_disconnect(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) -> bool {
+        self.on_index_lost(rt, server, shard, None);
+        self.turned_away_at.remove(&server);
         let link = &mut self[shard].link;
         let hint = link.on_disconnect(server, rt.now()).then_some(server);
         let leaving = if hint.is_some() { link.server() } else { server };
@@ -473,6 +595,7 @@ impl Sessions {
         shard: ShardId,
         hint: Option<ServerId>,
     ) -> bool {
+        self.pace_search(rt.now(), shard);
         let link = &mut self.sessions[usize::from(shard.0)].link;
         let is_in_use = link.is_using(server);
         if is_in_use {
@@ -482,17 +605,44 @@ impl Sessions {
         is_in_use
     }
 
-    /// When one renewal is due, brings forward those that are half due. Soon all fall due together, and
-    /// those for one server share a packet.
+    /// The leases from one server are renewed together, in one packet: when one is due, so are those that are half due.
     pub(crate) fn align_renewals(&mut self, now: Instant) {
-        if self.sessions.iter().any(|session| session.link.is_attached() && session.lease.renew_at() <= now) {
-            self.sessions.iter_mut().for_each(|session| session.lease.renew_early(now));
+        for shard in self.shards() {
+            if self[shard].link.is_attached() && self[shard].lease.is_due(now) {
+                let server = self[shard].link.server();
+                let there = self.sessions.iter_mut().filter(|it| it.link.is_using(server));
+                there.for_each(|session| session.lease.renew_early(now));
+            }
         }
+    }
+
+    /// A request is leaving for `shard`. Returns the sessions whose renewals are now due, to share its packet.
+    pub(crate) fn on_leaving(&mut self, now: Instant, shard: ShardId, request: &Request) -> Vec<ShardId> {
+        if matches!(
+            request,
+            Request::Renew { .. }
+                | Request::RoutineRenew { .. }
+                | Request::Attend(_)
+                | Request::Goodbye { .. }
+        ) {
+            return Vec::new();
+        }
+        self[shard].lease.wake(now);
+        if !self[shard].may_renew_early(now) || !self[shard].lease.is_confirmed() {
+            return Vec::new();
+        }
+        let server = self[shard].link.server();
+        let due = Vec::from_iter(
+            self.shards().filter(|&it| self[it].link.is_using(server) && self[it].may_renew_early(now)),
+        );
+        due.iter().for_each(|&it| self[it].lease.renew_early(now));
+        due
     }
 
     /// Does what is due on one session, and sets the timer for what is next. A renewal reports `progress`.
     /// Returns whether it is time to flush the stream.
     pub(crate) fn poll(&mut self, rt: &mut Runtime, shard: ShardId, progress: Progress) -> bool {
+        self.pace_search(rt.now(), shard);
         let link = &mut self[shard].link;
         link.allow_for(rt.starvation());
         if link.times_out_at().is_some_and(|at| at <= rt.now()) {
@@ -504,11 +654,7 @@ impl Sessions {
         let session = &mut self.sessions[usize::from(shard.0)];
         if let Some((server, sent)) = session.link.scout(rt.now(), &self.servers) {
             probe::reached("looked for another leader");
-            rt.emit(Event::Send {
-                server,
-                shard,
-                request: self.greeting.hello(sent, session.id(), session.seen),
-            });
+            rt.emit(Event::Send { server, shard, request: session.hello(&self.greeting, sent) });
         }
         session.poll(rt, &self.greeting, progress)
     }
@@ -567,9 +713,14 @@ impl Sessions {
 
 /// Whether a leader may go on saying this though it hears nothing from the client.
 fn is_unprompted(reply: &Reply) -> bool {
+    asks_for_something(reply) || matches!(reply, Reply::Elected { .. })
+}
+
+fn asks_for_something(reply: &Reply) -> bool {
     use Reply::*;
     matches!(
         reply,
+<<<<<<< main
         Recall(_)
             | Urge { .. }
             | Inquiry(_)
@@ -578,6 +729,11 @@ fn is_unprompted(reply: &Reply) -> bool {
             | Overtaken { .. }
             | Hail
             | Resize { .. }
+||||||| base
+        Recall(_) | Urge { .. } | Inquiry(_) | CheckLock(_) | Overtaken { .. } | Hail | Resize { .. }
+=======
+        Recall(_) | Urge { .. } | Remote { .. } | Inquiry(_) | CheckLock(_) | Hail | Resize { .. }
+>>>>>>> shelf
     )
 }
 

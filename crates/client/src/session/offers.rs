@@ -1,6 +1,6 @@
-//! What this client has lately offered to the index. A new leader knows none of it, so it is offered again.
+//! What this client has lately offered to one partition of the index. A new leader knows none of it, so it is offered again.
 //!
-//! That goes one offer at a time, with the renewals: every client does it at once, and one thread takes it all in.
+//! That goes one offer at a time: every client does it at once, and one thread takes it all in.
 
 use std::collections::VecDeque;
 
@@ -26,8 +26,10 @@ impl Offers {
         self.made.push_back(offer);
     }
 
-    pub(super) fn on_new_leader(&mut self) {
+    /// Returns whether there is any to repeat.
+    pub(super) fn on_new_leader(&mut self) -> bool {
         self.unheard = self.made.len();
+        self.unheard > 0
     }
 
     /// The newest first, since its pack is the likeliest to be there still.

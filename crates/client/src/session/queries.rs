@@ -31,6 +31,8 @@ pub(crate) enum Subject {
     Space,
     Resident,
     Announcement(Ino),
+    Account(Ino),
+    Location(Ino),
 }
 
 impl OpenQuery {
@@ -65,8 +67,10 @@ impl Queries {
         let subject = match query {
             Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
             Query::Numbers { .. } => Subject::Numbers,
-            Query::Lock(wants) => Subject::Lock(wants.ino),
-            Query::Space => Subject::Space,
+            Query::Lock(wants) | Query::LockWithin(wants, _) => Subject::Lock(wants.ino),
+            Query::Space | Query::Accounts { .. } => Subject::Space,
+            Query::Account(top) => Subject::Account(*top),
+            Query::Locate { ino, .. } => Subject::Location(*ino),
             Query::Resident(_) => Subject::Resident,
             Query::Announce { ino, .. } => Subject::Announcement(*ino),
         };
@@ -139,6 +143,23 @@ impl Queries {
         self.find(|query| query.owner == Some(owner) && query.would_serve(ino, intent))
     }
 
+    /// Those that may bring names to write, each with its directory.
+    pub(crate) fn for_names_to_write(&self) -> impl Iterator<Item = (QueryId, Ino, &OpenQuery)> {
+        self.open.iter().filter_map(|(&id, query)| match query.subject {
+            Subject::Right(
+                dir,
+                Intent::Change { .. }
+                | Intent::Lookup { creating: Some(_), .. }
+                | Intent::Lookup { taking: true, .. },
+            ) => Some((id, dir, query)),
+            _ => None,
+        })
+    }
+
+    pub(super) fn has_any_to(&self, shard: ShardId) -> bool {
+        self.find(|query| query.shard == shard).is_some()
+    }
+
     pub(super) fn find_numbers(&self, shard: ShardId) -> Option<QueryId> {
         self.find(|query| query.shard == shard && matches!(query.subject, Subject::Numbers))
     }
@@ -162,6 +183,10 @@ impl Queries {
         self.find(|query| {
             query.owner == Some(owner) && matches!(query.subject, Subject::Right(_, Intent::Open(_)))
         })
+    }
+
+    pub(crate) fn find_account(&self, shard: ShardId, top: Ino) -> Option<QueryId> {
+        self.find(|query| query.shard == shard && matches!(query.subject, Subject::Account(it) if it == top))
     }
 
     pub(crate) fn find_resident(&self, owner: Ticket) -> Option<QueryId> {

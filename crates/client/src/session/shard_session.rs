@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Distance, EarlyGrant, EarlyGrantId, Ino, Instant, PackId, Progress, Request, Seen, Seq, ServerId,
-    SessionId, ShardId, Space,
+    Attendance, Distance, EarlyGrant, EarlyGrantId, Ino, Instant, PackId, Progress, ROUTINE_WAIT, Request,
+    Seen, Seq, ServerId, SessionId, ShardId, Space,
 };
 
 use super::greeting::Greeting;
@@ -14,24 +14,22 @@ use super::link::{Link, LinkState};
 use super::numbers::Numbers;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
-use crate::stream::{Diversion, Hold, Reach, Stream, Window};
+use crate::stream::{Diverted, Hold, Partitions, Stream, ToIndex, Window};
 
 /// No change waits longer for a renewal, however rare those are.
 const LONGEST_TRICKLE: Duration = Duration::from_secs(1);
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const NEAR: Duration = Duration::from_millis(250);
-/// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
-const MAX_REPEATS: usize = 2;
 /// By then a first repeat has usually ended, unless this client's own way to the store is at fault.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
-/// No shard tells a client to repeat an upload that only its own reader waits for. It does so by itself after this long.
-const LATE_UPLOAD: Duration = Duration::from_secs(2);
 
 /// Without an `id` it has no lease, no numbers and nothing in its stream.
 pub(crate) struct Session {
     shard: ShardId,
     id: Option<SessionId>,
+    /// That of the latest session, which may have ended.
+    last_id: Option<SessionId>,
     pub(super) link: Link,
     pub(super) lease: Lease,
     pub(super) numbers: Numbers,
@@ -45,11 +43,12 @@ pub(crate) struct Session {
     /// only to a batch whose writes linger.
     flush_at: Option<Instant>,
     steady_until: Instant,
+    /// When a routine renewal should have been answered. If a cut began while the leader kept it, no packet is under way to show that.
+    probe_at: Option<Instant>,
     /// What the shard last said of its space, and when. It is forgotten when this client changes that.
     space: Option<(Space, Instant)>,
     /// It has said goodbye.
     has_left: bool,
-    last_repeated: Option<PackId>,
 }
 
 impl Session {
@@ -59,6 +58,7 @@ impl Session {
         Session {
             shard,
             id: None,
+            last_id: None,
             link: Link::new(leader),
             lease: Lease::default(),
             numbers: Numbers::default(),
@@ -69,9 +69,9 @@ impl Session {
             space_lifetime: config.space_lifetime,
             flush_at: None,
             steady_until: Instant::default(),
+            probe_at: None,
             space: None,
             has_left: false,
-            last_repeated: None,
         }
     }
 
@@ -80,6 +80,7 @@ impl Session {
     }
 
     pub(crate) fn recent_space(&self, now: Instant) -> Option<Space> {
+        self.lease.note_use(now);
         self.space.filter(|&(_, at)| now.since(at) < self.space_lifetime).map(|(space, _)| space)
     }
 
@@ -105,6 +106,7 @@ impl Session {
     #[inline]
     pub(crate) fn append(&mut self, rt: &mut Runtime) -> &mut Stream {
         if self.flush_at.is_none() {
+            self.lease.note_use(rt.now());
             // A steady trickle shares a packet and a commit with each renewal. So a client that trickles changes to
             // many shards costs little more than an idle one.
             let is_steady = self.link.is_attached() && rt.now() < self.steady_until;
@@ -141,6 +143,29 @@ impl Session {
         self.transmit(rt);
     }
 
+    pub(crate) fn has_anything_for(&self, server: ServerId) -> bool {
+        self.link.is_using(server) && self.link.is_attached() && self.needs_flush()
+    }
+
+    /// Whether to flush now, since a packet is leaving in any case. A temporary file's bytes wait for it to be removed.
+    pub(crate) fn take_ride(&mut self, now: Instant) -> bool {
+        let rides = match self.stream.writes_linger_until() {
+            Some(_) => self.stream.is_ripe_for_a_ride(now),
+            None => now < self.steady_until && self.lease.is_half_due(now),
+        };
+        if rides {
+            self.steady_until = now + STEADY_FOR;
+        }
+        rides
+    }
+
+    /// What is added next is in no hurry, and can wait for a renewal.
+    pub(crate) fn expect_rider(&mut self, rt: &mut Runtime) {
+        if self.flush_at.is_none() && self.link.is_attached() {
+            rt.set_timer(*self.flush_at.insert(self.lease.renew_at()));
+        }
+    }
+
     /// After a sync, the next batch lingers only briefly again.
     pub(crate) fn end_steady_flow(&mut self) {
         self.steady_until = Instant::default();
@@ -159,16 +184,12 @@ impl Session {
         self.stream.set_batch_bytes(bytes);
     }
 
-    pub(super) fn on_new_index(&mut self, rt: &mut Runtime) {
-        self.stream.on_new_index(rt);
-    }
-
-    pub(super) fn hurry(&mut self, rt: &mut Runtime, through: Seq, deadline: Option<Instant>) {
-        self.stream.hurry(rt, through, deadline);
+    pub(super) fn hurry(&mut self, rt: &mut Runtime, through: Seq, reader_since: Option<Instant>) {
+        self.stream.hurry(rt, through, reader_since);
     }
 
     /// Returns the requests for the index.
-    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, index: Reach) -> Vec<Request> {
+    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, index: &mut Partitions) -> ToIndex {
         let questions = self.stream.advance_searches(rt, index);
         self.transmit(rt);
         questions
@@ -189,7 +210,7 @@ impl Session {
         self.transmit(rt);
     }
 
-    pub(crate) fn take_saved_diversions(&mut self) -> Vec<Diversion> {
+    pub(crate) fn take_saved_diversions(&mut self) -> Vec<Diverted> {
         self.stream.take_saved_diversions()
     }
 
@@ -200,6 +221,7 @@ impl Session {
         }
     }
 
+<<<<<<< main
     /// Sends the oldest uploads again, if they are `older_than` this.
     pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
         let now = rt.now();
@@ -226,6 +248,31 @@ impl Session {
         rt.now() + LATE_UPLOAD / 2
     }
 
+||||||| base
+    /// Sends the oldest uploads again, if they are `older_than` this.
+    pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
+        let now = rt.now();
+        let slow = self.stream.uploads().filter(|upload| now.since(upload.since) >= older_than);
+        for pack in slow.filter_map(|upload| upload.pack).take(MAX_REPEATS) {
+            probe::reached("repeated a slow upload");
+            rt.emit(Event::UploadAgain { pack });
+        }
+    }
+
+    /// Sends the oldest upload again if it is [`LATE_UPLOAD`], but only once. Returns when to look again.
+    pub(crate) fn repeat_late_upload(&mut self, rt: &mut Runtime) -> Instant {
+        let late = self.stream.oldest_upload().filter(|upload| rt.now().since(upload.since) >= LATE_UPLOAD);
+        if let Some(pack) = late.and_then(|upload| upload.pack)
+            && self.last_repeated.replace(pack) != Some(pack)
+        {
+            probe::reached("repeated an upload for a listing of its own");
+            rt.emit(Event::UploadAgain { pack });
+        }
+        rt.now() + LATE_UPLOAD / 2
+    }
+
+=======
+>>>>>>> shelf
     pub(super) fn on_saved_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
         if self.stream.on_saved_elsewhere(shard, saved) {
             self.transmit(rt);
@@ -262,6 +309,27 @@ impl Session {
         self.link.distance() != Distance::Near || !self.link.is_answering()
     }
 
+    /// Whether it has a lease from a leader that is near, and answers.
+    pub(super) fn is_in_touch(&self, now: Instant) -> bool {
+        self.link.is_attached()
+            && self.link.overdue(now).is_none()
+            && self.is_near()
+            && now < self.lease.expires_at()
+    }
+
+    /// Whether the shard has answered all that it has to send.
+    pub(super) fn is_settled(&self) -> bool {
+        !self.needs_flush()
+            && !self.stream.has_unsaved_work()
+            && self.stream.is_drained()
+            && self.lease.is_confirmed()
+    }
+
+    /// Whether a renewal that went with a request now would spare a packet. Not if a batch is waiting to go with it later.
+    pub(super) fn may_renew_early(&self, now: Instant) -> bool {
+        self.link.is_attached() && self.lease.is_half_due(now) && self.flush_at != Some(self.lease.renew_at())
+    }
+
     pub(super) fn has_left(&self) -> bool {
         self.has_left
     }
@@ -277,12 +345,24 @@ impl Session {
     }
 
     pub(crate) fn ensure_lease(&self, now: Instant) -> OpResult<()> {
+        self.lease.note_use(now);
         if now < self.lease.expires_at() { Ok(()) } else { Err(Wait::Lease(self.shard).into()) }
+    }
+
+    /// A call will probably need the lease soon.
+    pub(crate) fn foresee_use(&self, now: Instant) {
+        self.lease.note_use(now);
+    }
+
+    /// Whether the shard gives a lease, or has not been asked for one.
+    pub(crate) fn seems_to_serve(&self, now: Instant) -> bool {
+        self.lease.is_quiet() || self.ensure_lease(now).is_ok()
     }
 
     /// Brings the next renewal forward, so that the shard hears from this client during a wait that began `since` then.
     pub(crate) fn renew_soon(&mut self, rt: &mut Runtime, since: Instant) {
         if self.link.is_attached() {
+            self.lease.wake(rt.now());
             self.lease.renew_soon(rt.now(), since);
             rt.set_timer(self.lease.renew_at());
         }
@@ -322,9 +402,13 @@ impl Session {
         }
     }
 
+    pub(super) fn hello(&self, greeting: &Greeting, sent: Instant) -> Request {
+        greeting.hello(sent, self.id, self.last_id, self.seen)
+    }
+
     pub(super) fn send_hello(&mut self, rt: &mut Runtime, greeting: &Greeting) {
         if let Some(sent) = self.link.connect(rt.now()) {
-            self.send(rt, greeting.hello(sent, self.id, self.seen));
+            self.send(rt, self.hello(greeting, sent));
         }
     }
 
@@ -337,12 +421,35 @@ impl Session {
         }
     }
 
+    /// The link must be attached.
+    pub(crate) fn renew_if_due(&mut self, rt: &mut Runtime, progress: Progress) {
+        if self.lease.take_due_renewal(rt.now()) {
+            self.send_renewal(rt, progress);
+        }
+        if self.probe_at.take_if(|at| *at <= rt.now()).is_some() && !self.lease.is_confirmed() {
+            self.tell(rt, Request::Attend(Attendance::Waiting));
+        }
+        rt.set_timer(self.probe_at.into_iter().fold(self.lease.renew_at(), Instant::min));
+    }
+
     fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
         // A client that hears no replies must not keep its session alive. A distant one has several under way.
         if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) && self.lease.may_overlap(rt.now()) {
-            self.lease.on_requested(rt.now());
+            let (sent, distance) = (rt.now(), self.link.distance());
+            let is_awaited = self.stream.writes_linger_until().or(self.flush_at).is_some_and(|at| at <= sent);
+            let is_routine =
+                progress == Progress::Done && self.is_near() && !is_awaited && self.lease.is_routine(sent);
+            self.lease.on_requested(sent, is_routine);
             self.link.on_renewal_sent();
-            self.send(rt, Request::Renew { sent: rt.now(), progress, distance: self.link.distance() });
+            self.probe_at = is_routine.then(|| sent + self.link.round_trip() + 2 * ROUTINE_WAIT);
+            self.send(
+                rt,
+                if is_routine {
+                    Request::RoutineRenew { sent }
+                } else {
+                    Request::Renew { sent, progress, distance }
+                },
+            );
         }
     }
 
@@ -355,9 +462,20 @@ impl Session {
         lease: Duration,
     ) {
         probe::witness(|| Witness::Joined { shard: self.shard, session: id });
+<<<<<<< main
         if self.id.replace(id).is_none() {
             self.stream.begin_after(saved);
         }
+||||||| base
+        self.id = Some(id);
+=======
+        if self.id.is_none() {
+            // The others would be welcomed into the same session, and say nothing of what it has seen by then.
+            self.link.detach();
+            self.stream.begin_after(saved);
+        }
+        (self.id, self.last_id) = (Some(id), Some(id));
+>>>>>>> shelf
         self.lease.on_welcome(sent, lease);
         self.link.attach(server, term, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));
@@ -403,7 +521,10 @@ impl Session {
     pub(super) fn on_renewed(&mut self, rt: &mut Runtime, sent: Instant, lease: Duration) {
         self.lease.on_renewed(sent, lease);
         let (was_late, was_near) = (self.link.is_late(), self.is_near());
-        self.link.on_round_trip(sent, rt.now());
+        // A routine one shows a longer round trip only by what the leader's wait can't explain.
+        let extra = rt.now().since(sent).saturating_sub(self.link.round_trip());
+        let waited = if self.lease.was_routine(sent) { extra.min(ROUTINE_WAIT) } else { Duration::ZERO };
+        self.link.on_round_trip(sent + waited, rt.now());
         if self.is_near() && !was_near {
             rt.waiters_mut().wake(Wait::Ready);
         }
@@ -461,11 +582,9 @@ impl Session {
         match self.link.state() {
             LinkState::Backoff { until } if until <= rt.now() => self.send_hello(rt, greeting),
             LinkState::Backoff { until } => rt.set_timer(until),
+            LinkState::Attached { .. } if self.lease.is_quiet() => {}
             LinkState::Attached { .. } => {
-                if self.lease.take_due_renewal(rt.now()) {
-                    self.send_renewal(rt, progress);
-                }
-                rt.set_timer(self.lease.renew_at());
+                self.renew_if_due(rt, progress);
                 if self.stream.is_at_dead_end() {
                     self.leave_with_lease(rt);
                 }

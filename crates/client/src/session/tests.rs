@@ -16,7 +16,15 @@ fn sent(rt: &mut Runtime) -> Vec<(u32, Request)> {
 }
 
 fn welcome_in(term: u64, sent: Instant, saved: Seq) -> Reply {
-    Reply::Welcome { sent, session: SessionId(1), saved, lease: LEASE, term, era: 0 }
+    Reply::Welcome {
+        sent,
+        session: SessionId(1),
+        saved,
+        lease: LEASE,
+        term,
+        era: 0,
+        era_began: Default::default(),
+    }
 }
 
 fn redirect(leader: Option<u32>, hello: Option<Instant>) -> Reply {
@@ -216,7 +224,7 @@ fn resume_in(era: u64, sessions: &mut Sessions, rt: &mut Runtime) {
     sessions.poll(rt, SHARD, Progress::Done);
     let [(server, Request::Hello { sent, .. })] = sent(rt)[..] else { panic!("no hello") };
     let (session, saved, lease) = (SessionId(1), Seq(0), LEASE);
-    let welcome = Reply::Welcome { sent, session, saved, lease, term: 2, era };
+    let welcome = Reply::Welcome { sent, session, saved, lease, term: 2, era, era_began: Default::default() };
     sessions.on_reply(rt, ServerId(server), SHARD, welcome);
 }
 
@@ -301,4 +309,17 @@ fn a_promise_that_the_shard_has_forgotten_is_a_loss_even_after_its_session() {
     assert_eq!(seen.prepared, Some((session, at)));
     let mut is_news = || sessions.on_reply(rt, ServerId(0), SHARD, Reply::GivenUp { session }).is_some();
     assert_eq!([is_news(), is_news()], [true, false]);
+}
+
+#[test]
+fn calls_fail_only_for_as_long_as_most_servers_refuse_this_builds_format() {
+    let (sessions, rt) = (&mut Sessions::new(&config()), &mut Runtime::default());
+    let refusal = Reply::Refused(Refusal::Version { theirs: 7, ours: 9 });
+    let fails = [(0, refusal.clone()), (0, refusal.clone()), (1, refusal), (0, Reply::Pong)].map(
+        |(server, reply)| {
+            sessions.on_reply(rt, ServerId(server), SHARD, reply);
+            sessions.ensure_attached(rt, SHARD) == Err(FsError::WrongVersion.into())
+        },
+    );
+    assert_eq!(fails, [false, false, true, false]);
 }

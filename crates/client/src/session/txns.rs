@@ -75,11 +75,7 @@ impl Sessions {
             }
         }
         self[coordinator].append(rt).push(Record::Commit { participants });
-        for &shard in shards {
-            let batch = self[shard].stream().open_seq();
-            self[shard].flush(rt);
-            self.hurry(rt, shard, batch);
-        }
+        shards.iter().for_each(|&shard| self[shard].flush(rt));
     }
 
     /// The `coordinator` has begun an era, so a history that is gone may have aborted what it has yet to commit.
@@ -127,14 +123,18 @@ impl Sessions {
     /// Blocks while any transaction may have been lost, or has been and is still in the cache.
     pub(crate) fn ensure_txns_stand(&self, now: Instant) -> OpResult<()> {
         for shard in self.shards().filter(|&shard| self.first_in_txn(shard).is_some()) {
-            let holds = self[shard].stream().holds();
-            if holds.has_aborted() {
+            if self[shard].stream().holds().has_aborted() {
                 return Err(Wait::Ready.into());
             }
-            let partners = holds.of_txns().map(|hold| hold.awaited.0);
-            partners.chain([shard]).try_for_each(|shard| self[shard].ensure_lease(now))?;
+            self.ensure_partners_stand(now, shard)?;
         }
         Ok(())
+    }
+
+    /// Blocks while a transaction of `shard` may have been lost without this client's knowing.
+    pub(crate) fn ensure_partners_stand(&self, now: Instant, shard: ShardId) -> OpResult<()> {
+        let partners = self[shard].stream().holds().of_txns().map(|hold| hold.awaited.0);
+        partners.chain([shard]).try_for_each(|shard| self[shard].ensure_lease(now))
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
+    Birth, Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
     Settings, Span, Xattrs, decode, encode_into,
 };
 
@@ -91,7 +91,7 @@ impl OpenBatch {
         self.wire_bytes
     }
 
-    pub(super) fn written_bytes(&self) -> usize {
+    pub(crate) fn written_bytes(&self) -> usize {
         self.written_bytes
     }
 
@@ -125,6 +125,8 @@ impl OpenBatch {
             Record::Part(Change::Relocate { entries, xattrs, .. }, _) => {
                 xattrs.bytes() + entries.iter().map(|(name, _)| name.len() + ENTRY_BYTES).sum::<usize>()
             }
+            Record::Stamp { inodes, .. } => inodes.len() * ENTRY_BYTES,
+            Record::Charge { charge, inodes } => (charge.tops().len() + inodes.len()) * ENTRY_BYTES,
             _ => 2 * (MAX_NAME_BYTES + 1),
         };
         self.wire_bytes += RECORD_BYTES + name_bytes;
@@ -181,7 +183,10 @@ impl OpenBatch {
     ) {
         match last_record.map(|slot| &mut self.records[slot.0 as usize]) {
             Some(Record::Create { settings: old_settings, edits: old_edits, .. }) => {
+                let birth = Birth::at(old_settings.atime);
                 (*old_settings, *old_edits) = (settings, edits);
+                self.records
+                    .extend((birth != Birth::at(settings.atime)).then_some(Record::Birth { ino, birth }));
             }
             _ => self.records.push(Record::Update { ino, settings, edits }),
         }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Chunk, Instant, PackId, Progress, Record, Request, Resident, Whereabouts, decode, encode, probe,
+    Chunk, Instant, PackId, Progress, Record, Request, Resident, ShardId, Whereabouts, decode, encode, probe,
 };
 
-use super::diversion::Diversion;
+use super::diversion::{Diversion, Diverted};
 use super::lodging::Lodging;
-use super::search::{Reach, Search, Step, chunks_of};
+use super::partitions::Partitions;
+use super::search::{Search, Step, chunks_of};
 use crate::api::{Event, HashJob, PackBytes};
 use crate::runtime::{Runtime, Wait};
 
@@ -46,7 +47,7 @@ enum Stage {
 /// Bytes that a batch is waiting for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Upload {
-    /// `None` during the search.
+    /// `None` during a search that has no advance under way.
     pub(crate) pack: Option<PackId>,
     pub(crate) bytes: u32,
     pub(crate) first_written_at: Instant,
@@ -58,7 +59,7 @@ pub(crate) struct Upload {
 
 impl Upload {
     pub(crate) fn progress(self, now: Instant) -> Progress {
-        Progress::Uploading { age: now.since(self.since), bytes: self.bytes }
+        Progress::Uploading { age: now.since(self.since) }
     }
 }
 
@@ -72,7 +73,7 @@ impl Delivery {
         records: &[Record],
         (min_shared_bytes, lodging): (usize, &mut Lodging),
     ) -> Delivery {
-        let (stage, bytes) = (Stage::Searching(Search::new(rt.now(), bytes.len())), Arc::new(bytes));
+        let (stage, bytes) = (Stage::Searching(Search::new(rt.now(), own, bytes.len())), Arc::new(bytes));
         let mut delivery = Delivery {
             own,
             bytes,
@@ -82,6 +83,7 @@ impl Delivery {
             sealed_at: rt.now(),
             diverted: None,
         };
+        rt.counters_mut().sealed_bytes += delivery.len() as u64;
         // Once prepared it can't change its form, and only its own pack could be put back in a new era.
         let may_share = !matches!(records.last(), Some(Record::Prepare { .. }));
         let chunks = if may_share { chunks_of(records) } else { Vec::new() };
@@ -97,7 +99,10 @@ impl Delivery {
 
     pub(super) fn upload(&self) -> Option<Upload> {
         let (pack, bytes, since) = match self.stage {
-            Stage::Searching(_) => (None, self.bytes.len(), self.sealed_at),
+            Stage::Searching(ref search) => match search.oldest_advance() {
+                Some(advance) => (Some(advance.pack), advance.bytes, advance.since),
+                None => (None, self.bytes.len(), self.sealed_at),
+            },
             Stage::Uploading { pack, len, since, .. } => (Some(pack), len, since),
             Stage::Durable => return None,
         };
@@ -121,38 +126,47 @@ impl Delivery {
         self.diverted.as_ref().map(|(_, records)| records)
     }
 
-    pub(super) fn into_diversion(self) -> Option<Diversion> {
-        self.diverted.map(|(diversion, _)| diversion)
+    pub(super) fn into_diversion(self) -> Option<Diverted> {
+        self.diverted.map(|(diversion, _)| (diversion, self.bytes))
+    }
+
+    pub(super) fn search(&self) -> Option<&Search> {
+        if let Stage::Searching(search) = &self.stage { Some(search) } else { None }
     }
 
     pub(super) fn search_mut(&mut self) -> Option<&mut Search> {
         if let Stage::Searching(search) = &mut self.stage { Some(search) } else { None }
     }
 
-    /// Does what is due in the search, and returns any request for the index. `records` are the batch's.
+    /// Does what is due in the search, and adds its `questions` for partitions of the index. Returns any offer. `records` are the batch's.
     pub(super) fn advance(
         &mut self,
         rt: &mut Runtime,
         records: &Bytes,
-        index: Reach,
+        (index, questions): (&mut Partitions, &mut Vec<(ShardId, Request)>),
         lodging: &mut Lodging,
     ) -> Option<Request> {
-        match self.search_mut()?.step(rt.now(), index) {
-            Step::Wait { until } => until.into_iter().for_each(|at| rt.set_timer(at)),
-            Step::Ask(hashes) => {
-                // That sets the timer for the answer.
-                self.advance(rt, records, index, lodging);
-                return Some(Request::Find { pack: self.own, hashes });
-            }
-            Step::Finish => {
-                rt.waiters_mut().wake(Wait::Ready);
-                if let Stage::Searching(search) = std::mem::replace(&mut self.stage, Stage::Durable) {
-                    let records = || decode(records).expect("this client encoded it");
-                    return self.dispatch(rt, records, search.chunks(), lodging);
+        loop {
+            match self.search_mut()?.step(rt.now(), index) {
+                Step::Wait { until } => {
+                    rt.set_timer(until?);
+                    return None;
                 }
+                Step::Ask(partition, hashes) => {
+                    questions.push((partition, Request::Find { pack: self.own, hashes }))
+                }
+                Step::Upload(pack, ranges) => {
+                    let parts = ranges.into_iter().flat_map(|range| self.bytes.slices(range)).collect();
+                    rt.emit(Event::Upload { pack, parts, was_stored: false });
+                }
+                Step::Finish => break,
             }
         }
-        None
+        rt.waiters_mut().wake(Wait::Ready);
+        let Stage::Searching(search) = std::mem::replace(&mut self.stage, Stage::Durable) else {
+            return None;
+        };
+        self.dispatch(rt, || decode(records).expect("this client encoded it"), search.chunks(), lodging)
     }
 
     /// Sets the bytes that are in none of the shared `chunks` on their way. Returns what to tell the index.
@@ -173,6 +187,8 @@ impl Delivery {
             self.upload_whole(rt, missing.collect());
             return None;
         }
+        let is_shared = |known| matches!(known, Whereabouts::Shared { pack, .. } if pack.is_shared());
+        let found: u32 = chunks.iter().filter(|it| is_shared(it.1)).map(|(chunk, _)| chunk.len).sum();
         if found > 0 {
             probe::reached("pointed into a shared pack");
         }
@@ -188,6 +204,7 @@ impl Delivery {
         self.stage = Stage::Durable;
         if place.is_some() {
             probe::reached("sent resident bytes");
+            rt.counters_mut().resident_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             records.insert(0, Record::Resident(Resident { pack, offset, bytes: parts.concat().into() }));
             if is_wanted && lodging.has_room_for_gift() {
                 let (gift, from_start) =
@@ -220,7 +237,7 @@ impl Delivery {
 
     /// Whether it rests on anything that is in the store, or may have been found there.
     pub(super) fn rests_on_store(&self) -> bool {
-        self.diverted.as_ref().is_none_or(|(diversion, _)| diversion.has_shared_bytes())
+        self.diverted.as_ref().is_none_or(|(diversion, _)| diversion.has_stored_bytes())
     }
 
     /// Trusts nothing that the store had, and needs no shared pack afterwards.
@@ -239,6 +256,10 @@ impl Delivery {
 
     /// Returns what to tell the index.
     pub(super) fn on_uploaded(&mut self, rt: &mut Runtime, uploaded: PackId) -> Option<Request> {
+        if let Some(search) = self.search_mut() {
+            rt.set_timer(rt.now());
+            return Some(Request::Offer { pack: uploaded, chunks: search.on_uploaded(uploaded)? });
+        }
         let Stage::Uploading { pack, chunks, is_stale, .. } = &mut self.stage else { return None };
         let chunks = (*pack == uploaded).then(|| std::mem::take(chunks))?;
         self.stored = Some(uploaded);

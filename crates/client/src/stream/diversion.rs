@@ -1,12 +1,18 @@
-//! Where a batch's bytes are instead of in its own pack: some in shared packs, and the rest in its remainder or a resident pack.
+//! Where a batch's bytes are instead of in its own pack: some in shared packs or its advances, and the rest in its remainder or a resident pack.
 //!
 //! Until the batch is saved, the shard may yet bounce it. So the cache goes on naming the batch's own pack, and is
 //! repointed only then.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use deputy_proto::{Chunk, Edit, Edits, Extent, Extents, Ino, PackId, Record, Whereabouts};
 use smallvec::SmallVec;
+
+use crate::api::{Event, PackBytes};
+
+/// With the bytes of the batch's own pack.
+pub(crate) type Diverted = (Diversion, Arc<PackBytes>);
 
 pub(crate) struct Diversion {
     own: PackId,
@@ -50,13 +56,24 @@ impl Diversion {
         }
     }
 
-    /// The parts of the batch's own pack that are in no shared pack.
+    /// The parts of the batch's own pack that are in no shared pack, and in no advance.
     pub(super) fn remainder(&self) -> impl Iterator<Item = Range<u32>> {
-        self.runs.iter().filter(|run| !run.pack.is_shared()).map(|run| run.offset as u32..run.end() as u32)
+        self.runs
+            .iter()
+            .filter(|run| !run.pack.is_shared() && !run.pack.is_advance())
+            .map(|run| run.offset as u32..run.end() as u32)
     }
 
-    pub(super) fn has_shared_bytes(&self) -> bool {
-        self.runs.iter().any(|run| run.pack.is_shared())
+    pub(super) fn has_stored_bytes(&self) -> bool {
+        self.runs.iter().any(|run| !run.pack.is_resident())
+    }
+
+    /// An [`Event::Keep`] for each part of the batch's `own` pack that is in a shared one.
+    pub(crate) fn shared_parts(&self, own: &PackBytes) -> impl Iterator<Item = Event> {
+        self.runs.iter().filter(|run| run.pack.is_shared()).map(|run| {
+            let parts = own.slices(run.offset as u32..run.end() as u32).collect();
+            Event::Keep { pack: run.pack, offset: run.pack_offset, parts }
+        })
     }
 
     pub(super) fn has_resident_bytes(&self) -> bool {

@@ -60,6 +60,10 @@ impl Handbacks {
         self.open_releases.add(ino, span);
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.sealed.is_empty()
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.open.len() >= MAX_RECORDS
     }

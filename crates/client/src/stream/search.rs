@@ -1,77 +1,99 @@
 //! Finding out which of a batch's chunks the cluster has already.
 //!
-//! The chunks are hashed, and the index is asked about them. It is asked again about those that somebody else is
-//! uploading. Every step has a time limit, and whatever has not been found by then is uploaded.
+//! The chunks are hashed, and each partition of the index is asked about its own. It is asked again about those that somebody
+//! else is uploading, for as long as it says so: a slow store makes a batch wait, and not upload. Chunks that the batch has
+//! claimed go to the store meanwhile, as an *advance*. So nobody waits for a batch that is waiting itself.
 //!
-//! The index reads what it finds before it answers. A large batch would wait for the store in any case, and is dear to store
-//! again. So it waits for a slow answer, and through a change of the index's leader, whom it asks again.
+//! The rest is uploaded after all if a partition stays silent, if a sync waits and the client can afford that, or if a
+//! reader has waited long enough. A small batch needs no store to be saved, so it waits little, and makes no advance.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use deputy_proto::probe;
 use deputy_proto::{
-    Chunk, ChunkHash, Edit, Instant, MAX_CHUNK_BYTES, MAX_CHUNKS, MAX_RESIDENT_BYTES, Record, Whereabouts,
+    Chunk, ChunkHash, Edit, Instant, MAX_CHUNK_BYTES, MAX_CHUNKS, MAX_RESIDENT_BYTES, PackId, Record,
+    ShardId, Whereabouts, probe,
 };
 
-/// How long the index has to answer.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for all questions of a large batch together. The index's server may be the only one that can't reach the store.
+use super::partitions::{ANSWER_TIMEOUT, Partitions};
+
+/// For how long a partition may be silent before a large batch does without it. Its server may be the only one that can't reach the store.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a batch waits for chunks that are coming, if nobody waits for the batch.
-const MAX_WAIT: Duration = Duration::from_secs(2);
-/// The pause before it asks about them again grows with the wait, between these.
+/// However long it has been silent, each question gets this share of that, in case it is back.
+const LAST_CHANCE: u32 = 40;
+/// How long a small batch waits for chunks that are coming.
+const MAX_SMALL_WAIT: Duration = Duration::from_secs(2);
+/// How long a reader is kept waiting if few bytes are missing, beyond the budget, and how long in any case.
+const BRIEF_READER_WAIT: Duration = Duration::from_millis(250);
+const MAX_READER_WAIT: Duration = Duration::from_secs(1);
+const FEW_BYTES: u32 = 256 << 10;
+/// A sync does not wait for so few, beyond the budget.
+const TRIFLING_BYTES: u32 = 32 << 10;
+/// The pause before it asks again grows with the wait, between these.
 const MIN_PAUSE: Duration = Duration::from_millis(20);
-const MAX_PAUSE: Duration = Duration::from_millis(200);
+const MAX_PAUSE: Duration = Duration::from_millis(400);
+/// While nobody waits for the batch, the pause is so many times the wait, up to about what it takes to upload and copy a chunk.
+/// A crowd's first answers are slow to come, so each of its batches asks about twice.
+const UNHURRIED_FACTOR: u32 = 8;
+const MAX_UNHURRIED_PAUSE: Duration = Duration::from_secs(1);
+/// So many lost questions are repeated at once, which is enough to find a leader. A small batch repeats no more.
+const PROMPT_REPEATS: u32 = 2;
+/// How long claimed chunks wait for other partitions' answers, to share an advance with theirs.
+const MAX_GATHERING: Duration = Duration::from_millis(500);
 /// A shorter chunk that begins at an odd place in its file is a log's record or a database's page, and won't be found.
 const MIN_UNALIGNED_BYTES: u32 = 64 << 10;
 
 pub(super) struct Search {
-    /// In the pack's order. Those that are `Coming` are the ones to ask about.
-    chunks: Vec<(Chunk, Whereabouts)>,
-    state: State,
-    is_large: bool,
-    asking_since: Option<Instant>,
+    own: PackId,
+    bytes: u32,
+    /// Of those, how many are known to be in shared packs.
+    found_bytes: u32,
     began: Instant,
-    /// Nothing is asked a second time after this.
-    patient_until: Instant,
-    /// The search ends then, whatever it is waiting for.
-    deadline: Option<Instant>,
+    is_hashed: bool,
+    /// In the pack's order. Those that are `Coming` are the ones to ask about. Those in an advance are `Shared` there.
+    chunks: Vec<(Chunk, Whereabouts)>,
+    /// One for each partition that has chunks that are `Coming`.
+    questions: Vec<Question>,
+    /// Since when it has had claimed chunks that are in no advance.
+    claimed_at: Option<Instant>,
+    /// Those that are not durable yet, oldest first.
+    advances: Vec<Advance>,
+    advances_made: u8,
+    is_hurried: bool,
+    reader_since: Option<Instant>,
+}
+
+/// Each time that it is asked it has only hashes of the last time, so any answer of its length is about these.
+struct Question {
+    partition: ShardId,
+    bytes: u32,
+    state: State,
+    /// When it was first asked since its last answer of use.
+    open_since: Option<Instant>,
+    repeats: u32,
+    was_answered: bool,
 }
 
 #[derive(Clone, Copy)]
 enum State {
-    Hashing,
-    Hashed,
-    /// One question is open. Each has only hashes of the last, so any answer of its length is about these.
-    Asked {
-        at: Instant,
-    },
-    Answered {
-        at: Instant,
-    },
-    /// The index could not say yet.
-    PutOff {
-        at: Instant,
-    },
+    Due { at: Instant },
+    Asked { at: Instant, epoch: u32 },
 }
 
-/// How the link to the index's leader is.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Reach {
-    Answering,
-    Overdue,
-    /// Another is being looked for. The last answer came then.
-    Seeking {
-        since: Instant,
-    },
-    Lost,
+pub(super) struct Advance {
+    pub(super) pack: PackId,
+    pub(super) bytes: u32,
+    pub(super) since: Instant,
 }
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
-    Wait { until: Option<Instant> },
-    Ask(Vec<ChunkHash>),
+    Wait {
+        until: Option<Instant>,
+    },
+    Ask(ShardId, Vec<ChunkHash>),
+    /// These parts of the batch's own pack, as an advance.
+    Upload(PackId, Vec<Range<u32>>),
     Finish,
 }
 
@@ -94,102 +116,230 @@ pub(super) fn chunks_of(records: &[Record]) -> Vec<Range<u32>> {
 }
 
 impl Search {
-    /// For a batch of so many `bytes`.
-    pub(super) fn new(now: Instant, bytes: u32) -> Search {
+    /// For a batch of so many `bytes`, whose own pack is `own`.
+    pub(super) fn new(now: Instant, own: PackId, bytes: u32) -> Search {
         Search {
-            chunks: Vec::new(),
-            state: State::Hashing,
-            is_large: bytes > MAX_RESIDENT_BYTES,
-            asking_since: None,
+            own,
+            bytes,
+            found_bytes: 0,
             began: now,
-            patient_until: now + MAX_WAIT,
-            deadline: None,
+            is_hashed: false,
+            chunks: Vec::new(),
+            questions: Vec::new(),
+            claimed_at: None,
+            advances: Vec::new(),
+            advances_made: 0,
+            is_hurried: false,
+            reader_since: None,
         }
     }
 
-    pub(super) fn on_hashed(&mut self, chunks: Vec<Chunk>) {
+    fn is_large(&self) -> bool {
+        self.bytes > MAX_RESIDENT_BYTES
+    }
+
+    pub(super) fn on_hashed(&mut self, chunks: Vec<Chunk>, index: &Partitions) {
+        let question = |partition| Question {
+            partition,
+            bytes: chunks.iter().map(|chunk| chunk.len).filter(|&len| index.of(len) == partition).sum(),
+            state: State::Due { at: self.began },
+            open_since: None,
+            repeats: 0,
+            was_answered: false,
+        };
+        self.questions = index.all().map(question).filter(|it| it.bytes > 0).collect();
         self.chunks = chunks.into_iter().map(|chunk| (chunk, Whereabouts::Coming)).collect();
-        self.state = State::Hashed;
+        self.is_hashed = true;
     }
 
-    pub(super) fn on_found(&mut self, now: Instant, answers: Vec<Whereabouts>) {
-        if matches!(self.state, State::Asked { .. }) && answers.len() == self.coming().count() {
-            if answers.contains(&Whereabouts::Unread) {
-                self.state = State::PutOff { at: now };
-                return;
+    /// Returns whether the batch has claimed any chunk.
+    pub(super) fn on_found(
+        &mut self,
+        now: Instant,
+        partition: ShardId,
+        answers: Vec<Whereabouts>,
+        index: &mut Partitions,
+    ) -> bool {
+        let asked = Vec::from_iter(coming(&mut self.chunks, partition, index));
+        let question = self.questions.iter_mut().find(|it| it.partition == partition);
+        let Some(question) = question.filter(|_| asked.len() == answers.len()) else { return false };
+        question.state = State::Due { at: now + (now.since(self.began) / 2).clamp(MIN_PAUSE, MAX_PAUSE) };
+        if answers.contains(&Whereabouts::Unread) {
+            question.repeats = PROMPT_REPEATS + 1;
+            return false;
+        }
+        let mut claimed = 0;
+        for ((chunk, known), answer) in
+            asked.into_iter().zip(answers).filter(|it| it.1 != Whereabouts::Coming)
+        {
+            *known = answer;
+            question.bytes -= chunk.len;
+            *if is_to_upload(answer) { &mut claimed } else { &mut self.found_bytes } += chunk.len;
+        }
+        if let (State::Due { at }, Some(since)) = (&mut question.state, question.open_since.take()) {
+            *at = match self.is_hurried {
+                // An answer that was slow to come has made up for the pause.
+                true => at.before(now.since(since)).max(now + MIN_PAUSE),
+                false => {
+                    now + (UNHURRIED_FACTOR * now.since(self.began)).clamp(MIN_PAUSE, MAX_UNHURRIED_PAUSE)
+                }
+            };
+        }
+        (question.repeats, question.was_answered) = (0, true);
+        self.questions.retain(|question| question.bytes > 0);
+        index.on_new_bytes(claimed);
+        self.claimed_at = self.claimed_at.or((claimed > 0).then_some(now));
+        claimed > 0
+    }
+
+    /// Somebody waits for the batch. If that is a reader, it has since `reader_since`. Returns whether that is news.
+    pub(super) fn hurry(&mut self, reader_since: Option<Instant>) -> bool {
+        let before = (self.is_hurried, self.reader_since);
+        for question in self.questions.iter_mut().filter(|it| !before.0 && it.open_since.is_none()) {
+            question.state = State::Due { at: self.began };
+        }
+        (self.is_hurried, self.reader_since) =
+            (true, self.reader_since.into_iter().chain(reader_since).min());
+        (self.is_hurried, self.reader_since) != before
+    }
+
+    /// Call it again after anything but `Wait` and `Finish`.
+    pub(super) fn step(&mut self, now: Instant, index: &mut Partitions) -> Step {
+        let gives_up_at = self.gives_up_at(now, index);
+        if gives_up_at.is_some_and(|at| at <= now) {
+            if self.reader_since.is_some() {
+                probe::reached("gave up a search for a recall");
             }
-            let asked = self.chunks.iter_mut().filter(|(_, known)| *known == Whereabouts::Coming);
-            asked.zip(answers).for_each(|((_, known), answer)| *known = answer);
-            self.state = State::Answered { at: now };
+            index.on_hasty_bytes(self.missing_bytes());
+            self.is_hashed = true;
+            (0..self.questions.len()).for_each(|_| self.abandon(0, index));
+        }
+        let mut until = gives_up_at.filter(|&at| now < at);
+        for at in 0..self.questions.len() {
+            match self.step_question(now, at, index) {
+                Step::Wait { until: due } => until = until.into_iter().chain(due).min(),
+                Step::Finish => {
+                    probe::reached("gave up on a silent index");
+                    self.abandon(at, index);
+                    return self.step(now, index);
+                }
+                ask => return ask,
+            }
+        }
+        let is_over = self.is_hashed && self.questions.is_empty();
+        if is_over && self.advances.is_empty() {
+            return Step::Finish;
+        }
+        match self.advances_at(now, is_over).filter(|_| !index.may_be_resident(self.bytes)) {
+            Some(at) if at <= now => self.make_advance(now),
+            at => Step::Wait { until: until.into_iter().chain(at).min() },
         }
     }
 
-    /// Somebody waits for the batch, which therefore waits for nobody's upload. It still hears the index, up to `deadline`.
-    /// Returns whether that changes anything.
-    pub(super) fn hurry(&mut self, now: Instant, deadline: Option<Instant>) -> bool {
-        let before = (self.patient_until, self.deadline);
-        self.patient_until = self.patient_until.min(now);
-        self.deadline = self.deadline.into_iter().chain(deadline).min();
-        (self.patient_until, self.deadline) != before
+    /// Those that have been found, or that others are uploading.
+    pub(super) fn spared_bytes(&self) -> usize {
+        let coming = self.questions.iter().filter(|it| it.was_answered).map(|it| it.bytes);
+        (self.found_bytes + coming.sum::<u32>()) as usize
     }
 
-    /// The index's leader is new, or its connection is, so a question that is open is lost. Returns whether a step is due.
-    pub(super) fn on_new_index(&mut self) -> bool {
-        if self.is_large && matches!(self.state, State::Asked { .. }) {
+    fn missing_bytes(&self) -> u32 {
+        if self.is_hashed { self.questions.iter().map(|question| question.bytes).sum() } else { self.bytes }
+    }
+
+    /// When it uploads whatever is still missing.
+    fn gives_up_at(&self, now: Instant, index: &Partitions) -> Option<Instant> {
+        let excess =
+            Some(self.missing_bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(index.budget_bytes());
+        let has_answers = self.is_hashed && self.questions.iter().all(|question| question.was_answered);
+        let is_pressed = self.is_hurried || index.may_be_resident(self.bytes) && self.claimed_at.is_some();
+        let for_reader = if excess <= FEW_BYTES { BRIEF_READER_WAIT } else { MAX_READER_WAIT };
+        let times = [
+            (has_answers && is_pressed && excess <= TRIFLING_BYTES).then_some(now),
+            (has_answers && !self.is_large()).then_some(self.began + MAX_SMALL_WAIT),
+            self.reader_since.map(|since| since + for_reader),
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    /// `Finish` if the partition is not worth waiting for.
+    fn step_question(&mut self, now: Instant, at: usize, index: &mut Partitions) -> Step {
+        let (is_large, question) = (self.is_large(), &mut self.questions[at]);
+        let partition = question.partition;
+        if matches!(question.state, State::Asked { epoch, .. } if epoch != index.epoch(partition)) {
             probe::reached("asked a new index again");
-            self.state = State::Hashed;
+            question.repeats += 1;
+            let pause = MIN_PAUSE * question.repeats.saturating_sub(PROMPT_REPEATS);
+            question.state = State::Due { at: now + pause.min(MAX_PAUSE) };
         }
-        self.is_large
-    }
-
-    pub(super) fn step(&mut self, now: Instant, index: Reach) -> Step {
-        if self.deadline.is_some_and(|deadline| deadline <= now) {
-            probe::reached("gave up a search for a recall");
+        let timeout = if is_large { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
+        let ends_at = question.open_since.map(|since| {
+            let silent_since = index.silent_since(partition).map_or(since, |it| it.min(since));
+            (silent_since + timeout).max(since + timeout / LAST_CHANCE)
+        });
+        if ends_at.is_some_and(|at| at <= now) || !is_large && question.repeats > PROMPT_REPEATS {
             return Step::Finish;
         }
-        let patient_until = match self.state {
-            State::Hashing => return Step::Wait { until: self.deadline },
-            _ if self.coming().next().is_none() => return Step::Finish,
-            State::Answered { .. } => self.patient_until,
-            _ if self.is_large => *self.asking_since.get_or_insert(now) + SLOW_ANSWER_TIMEOUT,
-            State::Asked { at } => at + ANSWER_TIMEOUT,
-            State::Hashed => now + ANSWER_TIMEOUT,
-            State::PutOff { .. } => return Step::Finish,
+        let due = match question.state {
+            State::Due { at } => at,
+            State::Asked { at, .. } => at + ANSWER_TIMEOUT,
         };
-        let (until, ask_at) = match (index, self.state) {
-            (Reach::Seeking { since }, _) if self.is_large => {
-                (patient_until.min(since + SLOW_ANSWER_TIMEOUT), None)
-            }
-            (Reach::Seeking { .. } | Reach::Lost, _) => return Step::Finish,
-            (Reach::Overdue, _) if !self.is_large => return Step::Finish,
-            (_, State::Hashing | State::Asked { .. }) => (patient_until, None),
-            (_, State::Hashed) => (patient_until, Some(now)),
-            (_, State::Answered { at } | State::PutOff { at }) => {
-                (patient_until, Some(at + (at.since(self.began) / 2).clamp(MIN_PAUSE, MAX_PAUSE)))
-            }
-        };
-        if until <= now {
-            if matches!(self.state, State::Asked { .. }) {
-                probe::reached("gave up on a silent index");
-            }
-            return Step::Finish;
+        if now < due {
+            return Step::Wait { until: ends_at.into_iter().chain([due]).min() };
         }
-        if ask_at.is_some_and(|at| at <= now) {
-            if matches!(self.state, State::Answered { .. }) {
-                probe::reached("waited for somebody else's upload");
-            }
-            return self.ask(now);
+        if question.was_answered {
+            probe::reached("waited for somebody else's upload");
         }
-        Step::Wait { until: [Some(until), ask_at, self.deadline].into_iter().flatten().min() }
+        index.on_asking(now, partition);
+        question.open_since.get_or_insert(now);
+        question.state = State::Asked { at: now, epoch: index.epoch(partition) };
+        Step::Ask(
+            partition,
+            coming(&mut self.chunks, partition, index).map(|(chunk, _)| chunk.hash).collect(),
+        )
     }
 
-    fn ask(&mut self, now: Instant) -> Step {
-        self.state = State::Asked { at: now };
-        Step::Ask(self.coming().collect())
+    fn abandon(&mut self, at: usize, index: &Partitions) {
+        let partition = self.questions.remove(at).partition;
+        coming(&mut self.chunks, partition, index).for_each(|(_, known)| *known = Whereabouts::Unknown);
     }
 
-    fn coming(&self) -> impl Iterator<Item = ChunkHash> {
-        self.chunks.iter().filter(|(_, known)| *known == Whereabouts::Coming).map(|(chunk, _)| chunk.hash)
+    /// When the chunks that are to be uploaded go ahead. If the search `is_over`, only earlier advances keep it from ending.
+    fn advances_at(&self, now: Instant, is_over: bool) -> Option<Instant> {
+        if self.advances_made == PackId::MAX_ADVANCES {
+            return None;
+        }
+        if is_over {
+            return self.chunks.iter().any(|&(_, known)| is_to_upload(known)).then_some(now);
+        }
+        let expects_more = self.questions.iter().any(|question| !question.was_answered);
+        self.claimed_at.map(|at| if expects_more { at + MAX_GATHERING } else { at })
+    }
+
+    fn make_advance(&mut self, now: Instant) -> Step {
+        probe::reached("uploaded an advance");
+        let (pack, mut ranges, mut bytes) = (self.own.advance(self.advances_made), Vec::new(), 0);
+        for (chunk, known) in self.chunks.iter_mut().filter(|it| is_to_upload(it.1)) {
+            *known = Whereabouts::Shared { pack, offset: bytes };
+            ranges.push(chunk.offset..chunk.offset + chunk.len);
+            bytes += chunk.len;
+        }
+        (self.claimed_at, self.advances_made) = (None, self.advances_made + 1);
+        self.advances.push(Advance { pack, bytes, since: now });
+        Step::Upload(pack, ranges)
+    }
+
+    pub(super) fn oldest_advance(&self) -> Option<&Advance> {
+        self.advances.first()
+    }
+
+    /// Returns the chunks to offer, if `uploaded` is an advance of this search.
+    pub(super) fn on_uploaded(&mut self, uploaded: PackId) -> Option<Vec<Chunk>> {
+        self.advances.remove(self.advances.iter().position(|advance| advance.pack == uploaded)?);
+        let within = |&(chunk, known): &(Chunk, Whereabouts)| match known {
+            Whereabouts::Shared { pack, offset } if pack == uploaded => Some(Chunk { offset, ..chunk }),
+            _ => None,
+        };
+        Some(self.chunks.iter().filter_map(within).collect())
     }
 
     /// Empty if it ended before they were hashed.
@@ -198,9 +348,23 @@ impl Search {
     }
 }
 
+fn is_to_upload(known: Whereabouts) -> bool {
+    matches!(known, Whereabouts::Unknown | Whereabouts::Wanted)
+}
+
+fn coming<'a>(
+    chunks: &'a mut [(Chunk, Whereabouts)],
+    partition: ShardId,
+    index: &Partitions,
+) -> impl Iterator<Item = &'a mut (Chunk, Whereabouts)> {
+    chunks
+        .iter_mut()
+        .filter(move |(chunk, known)| *known == Whereabouts::Coming && index.of(chunk.len) == partition)
+}
+
 #[cfg(test)]
 mod tests {
-    use deputy_proto::PackId;
+    use deputy_proto::{Seq, SessionId};
 
     use super::*;
     use crate::fixtures::*;
@@ -211,12 +375,36 @@ mod tests {
         ChunkHash([number; 32])
     }
 
-    /// It has asked about three chunks, at time zero.
-    fn asked() -> Search {
-        let mut search = Search::new(ms(0), 3);
-        search.on_hashed((0..3).map(|at| Chunk { hash: hash(at), offset: at.into(), len: 1 }).collect());
-        assert_eq!(search.step(ms(0), Reach::Answering), Step::Ask(vec![hash(0), hash(1), hash(2)]));
-        search
+    const OWN: PackId = PackId { shard: SHARD, session: SessionId(1), batch: Seq(1) };
+    const FIRST: ShardId = ShardId(0);
+
+    /// It has asked about three chunks of `len` bytes, at time zero.
+    fn asked(len: u32) -> (Search, Partitions) {
+        let mut index = Partitions::new(&crate::api::Config { shards: 1, ..config() });
+        let mut search = Search::new(ms(0), OWN, 3 * len);
+        search.on_hashed(
+            (0..3).map(|at| Chunk { hash: hash(at), offset: u32::from(at) * len, len }).collect(),
+            &index,
+        );
+        assert_eq!(search.step(ms(0), &mut index), Step::Ask(FIRST, vec![hash(0), hash(1), hash(2)]));
+        (search, index)
+    }
+
+    /// Says that all that it asks for is coming. Returns when it ends, unless that takes a minute.
+    fn keep_waiting(search: &mut Search, index: &mut Partitions) -> Option<Instant> {
+        let mut now = ms(1);
+        while now < ms(60_000) {
+            index.on_answer(FIRST, Default::default(), true);
+            match search.step(now, index) {
+                Step::Wait { until } => now = until.unwrap(),
+                Step::Ask(_, hashes) => {
+                    _ = search.on_found(now, FIRST, vec![Whereabouts::Coming; hashes.len()], index)
+                }
+                Step::Upload(..) => panic!("it has claimed nothing"),
+                Step::Finish => return Some(now),
+            }
+        }
+        None
     }
 
     fn wait(millis: u64) -> Step {
@@ -237,45 +425,67 @@ mod tests {
     }
 
     #[test]
-    fn it_asks_again_about_what_is_coming_and_not_for_ever() {
-        let mut search = asked();
-        let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
-        search.on_found(ms(1), vec![shared, Whereabouts::Coming, Whereabouts::Unknown]);
-        let mut now = ms(1);
-        loop {
-            match search.step(now, Reach::Answering) {
-                Step::Wait { until } => now = until.unwrap(),
-                Step::Ask(hashes) => {
-                    assert_eq!(hashes, [hash(1)]);
-                    search.on_found(now, vec![Whereabouts::Coming]);
-                }
-                Step::Finish => break,
-            }
+    fn a_small_batch_waits_two_seconds_for_what_is_coming_and_a_large_one_until_it_comes() {
+        for (len, end) in [(1, Some(ms(2000))), (MIB, None)] {
+            let (search, index) = &mut asked(len);
+            let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
+            search.on_found(ms(1), FIRST, vec![shared, Whereabouts::Coming, Whereabouts::Coming], index);
+            assert_eq!((keep_waiting(search, index), search.chunks()[0].1), (end, shared));
         }
-        assert_eq!((now, search.chunks()[0].1), (ms(2000), shared));
     }
 
     #[test]
-    fn a_sync_waits_for_the_index_and_for_nobody_elses_upload() {
-        let mut search = asked();
-        search.hurry(ms(0), None);
-        assert_eq!(search.step(ms(0), Reach::Answering), wait(1000));
-        search.on_found(ms(1), vec![Whereabouts::Coming; 3]);
-        assert_eq!(search.step(ms(1), Reach::Answering), Step::Finish);
+    fn a_batch_uploads_what_it_has_claimed_before_it_waits_and_ends_only_once_that_is_durable() {
+        let (search, index) = &mut asked(MIB);
+        search.on_found(
+            ms(1),
+            FIRST,
+            vec![Whereabouts::Unknown, Whereabouts::Coming, Whereabouts::Wanted],
+            index,
+        );
+        assert_eq!(search.step(ms(1), index), Step::Upload(OWN.advance(0), vec![0..MIB, 2 * MIB..3 * MIB]));
+        search.on_found(
+            ms(2),
+            FIRST,
+            vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }],
+            index,
+        );
+        assert_eq!(search.step(ms(2), index), Step::Wait { until: None });
+        let offered = search.on_uploaded(OWN.advance(0)).unwrap();
+        assert_eq!(offered[1], Chunk { hash: hash(2), offset: MIB, len: MIB });
+        assert_eq!(search.step(ms(3), index), Step::Finish);
+    }
+
+    #[test]
+    fn a_sync_waits_for_the_index_and_for_others_uploads_only_if_it_cannot_afford_its_own() {
+        for (len, new_bytes, end) in
+            [(1, 0, Some(ms(1))), (MIB, 47 * MIB, None), (MIB, 48 * MIB, Some(ms(1)))]
+        {
+            let (search, index) = &mut asked(len);
+            index.on_new_bytes(new_bytes);
+            search.hurry(None);
+            assert_eq!(search.step(ms(0), index), wait(1000));
+            search.on_found(ms(1), FIRST, vec![Whereabouts::Coming; 3], index);
+            assert_eq!(keep_waiting(search, index), end);
+            assert_eq!(index.budget_bytes() == 0, end.is_some());
+        }
+    }
+
+    #[test]
+    fn a_reader_ends_any_wait_within_a_second() {
+        let (search, index) = &mut asked(MIB);
+        search.hurry(Some(ms(0)));
+        search.on_found(ms(1), FIRST, vec![Whereabouts::Coming; 3], index);
+        assert_eq!(keep_waiting(search, index), Some(ms(1000)));
     }
 
     #[test]
     fn a_silent_index_is_given_up_and_sooner_for_a_recall() {
-        assert_eq!(
-            [999, 1000].map(|now| asked().step(ms(now), Reach::Answering)),
-            [wait(1000), Step::Finish]
-        );
-        for mut search in [asked(), Search::new(ms(0), 3)] {
-            search.hurry(ms(0), Some(ms(250)));
-            assert_eq!(
-                [249, 250].map(|now| search.step(ms(now), Reach::Answering)),
-                [wait(250), Step::Finish]
-            );
+        let (search, index) = &mut asked(1);
+        assert_eq!([999, 1000].map(|now| search.step(ms(now), index)), [wait(1000), Step::Finish]);
+        for mut search in [asked(1).0, Search::new(ms(0), OWN, 3)] {
+            search.hurry(Some(ms(0)));
+            assert_eq!([249, 250].map(|now| search.step(ms(now), index)), [wait(250), Step::Finish]);
         }
     }
 }

@@ -6,6 +6,10 @@ fn pack(batch: Seq) -> PackId {
     PackId { shard: SHARD, session: deputy_proto::SessionId(1), batch }
 }
 
+fn index() -> Partitions {
+    Partitions::new(&Config { shards: 1, ..config() })
+}
+
 fn seal_one(stream: &mut Stream, contents: &'static [u8]) {
     stream.push(update(FILE));
     stream.note_work(1, true);
@@ -98,10 +102,15 @@ fn a_batch_that_bounces_is_uploaded_and_no_release_overtakes_it() {
     stream.open_batch().pack_mut().append("data".into());
     stream.seal(rt, pack(Seq(1)));
     let Some(Event::Hash(job)) = rt.poll_event() else { panic!() };
-    stream.on_hashed(Seq(1), job.run().chunks);
-    assert_eq!(stream.advance_searches(rt, Reach::Answering).len(), 1);
-    stream.on_found(ms(0), Seq(1), vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }]);
-    stream.advance_searches(rt, Reach::Answering);
+    stream.on_hashed(Seq(1), job.run().chunks, &index());
+    assert_eq!(stream.advance_searches(rt, &mut index()).0.len(), 1);
+    stream.on_found(
+        ms(0),
+        (Seq(1), ShardId(0)),
+        vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }],
+        &mut index(),
+    );
+    stream.advance_searches(rt, &mut index());
     assert_eq!((outgoing(rt), send(stream), stream.dirty_bytes()), (vec![], vec!["batch 1".into()], 4));
 
     assert!(!stream.is_ready(Seq(1)));
@@ -142,10 +151,10 @@ fn with_found_bytes() -> (Stream, Runtime) {
     stream.seal(&mut rt, pack(Seq(1)));
     let chunk = |offset, len| Chunk { hash: deputy_proto::ChunkHash([offset as u8; 32]), offset, len };
     while rt.poll_event().is_some() {}
-    stream.on_hashed(Seq(1), vec![chunk(0, 4), chunk(4, 2)]);
-    stream.advance_searches(&mut rt, Reach::Answering);
+    stream.on_hashed(Seq(1), vec![chunk(0, 4), chunk(4, 2)], &index());
+    stream.advance_searches(&mut rt, &mut index());
     let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
-    stream.on_found(ms(0), Seq(1), vec![shared, Whereabouts::Unknown]);
+    stream.on_found(ms(0), (Seq(1), ShardId(0)), vec![shared, Whereabouts::Unknown], &mut index());
     (stream, rt)
 }
 
@@ -154,7 +163,7 @@ fn with_found_bytes() -> (Stream, Runtime) {
 fn in_a_new_era(steps: usize) -> (Vec<String>, bool) {
     let (stream, rt) = &mut with_found_bytes();
     if steps > 0 {
-        stream.advance_searches(rt, Reach::Answering);
+        stream.advance_searches(rt, &mut index());
         assert_eq!(outgoing(rt), ["upload 2"]);
     }
     if steps > 1 {
@@ -163,7 +172,7 @@ fn in_a_new_era(steps: usize) -> (Vec<String>, bool) {
     }
     stream.on_new_era(rt);
     stream.rewind();
-    stream.advance_searches(rt, Reach::Answering);
+    stream.advance_searches(rt, &mut index());
     let uploads = outgoing(rt);
     assert!(send(stream).is_empty());
     for pack in [pack(Seq(1)).remainder(), pack(Seq(1))] {

@@ -18,6 +18,7 @@ impl Writeback<'_> {
             Closed::Shared { new_pin: None } => {}
             Closed::Shared { new_pin: Some(mode) } => self.update_pin(ino, Record::Pin { ino, mode }),
             Closed::Last { was_pinned } => {
+                self.count_closed(ino);
                 if was_pinned {
                     self.update_pin(ino, Record::Unpin { ino });
                 }

@@ -8,19 +8,22 @@ mod files;
 mod grants;
 mod locks;
 mod order;
+mod quotas;
 pub(crate) mod record;
 mod release;
+mod riders;
 mod sizes;
 mod txn;
+mod volumes;
 
-use deputy_proto::{Ino, Seq, ShardId};
+use deputy_proto::{Ino, MAX_CHUNK_BYTES, Seq, ShardId};
 
 use crate::api::FsError;
 use crate::cache::Cache;
 use crate::handles::Handles;
 use crate::runtime::{OpResult, Runtime, Wait};
 use crate::session::Sessions;
-use crate::stream::{Diversion, Stream, Window};
+use crate::stream::{Diverted, Stream, Window};
 
 /// It has no state of its own, and borrows these parts for the length of one input.
 pub(crate) struct Writeback<'a> {
@@ -60,7 +63,14 @@ impl Writeback<'_> {
     }
 
     fn write_out_all(&mut self, shard: ShardId) {
-        for ino in self.append(shard).open_batch().take_modified() {
+        let mut modified = self.append(shard).open_batch().take_modified();
+        // Each partition of the index then copies one stretch of the pack. A small one is read whole in any case.
+        if self.append(shard).open_batch().written_bytes() > MAX_CHUNK_BYTES as usize {
+            let first_chunk =
+                |ino| self.cache.get(ino).map_or(0, |node| node.attr().size.min(MAX_CHUNK_BYTES.into()));
+            modified.sort_by_cached_key(|&ino| self.sessions.partition_of(first_chunk(ino) as u32));
+        }
+        for ino in modified {
             self.write_out(ino);
         }
     }
@@ -74,8 +84,9 @@ impl Writeback<'_> {
     }
 
     /// Makes all extents that this client has of a file agree with the shard's, once diverted batches are saved.
-    pub(crate) fn repoint(&mut self, diversions: Vec<Diversion>) {
-        for diversion in diversions {
+    pub(crate) fn repoint(&mut self, diversions: Vec<Diverted>) {
+        for (diversion, bytes) in diversions {
+            diversion.shared_parts(&bytes).for_each(|keep| self.rt.emit(keep));
             for (ino, range) in diversion.written() {
                 let cached = self.cache.get_mut(*ino).and_then(|node| node.extents_mut());
                 for extents in cached.into_iter().chain(self.handles.released_extents_mut(*ino)) {

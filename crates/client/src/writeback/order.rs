@@ -27,9 +27,11 @@ impl Writeback<'_> {
     #[inline]
     pub(crate) fn before_change(&self, change: &Change) -> Vec<(ShardId, Seq)> {
         match change {
-            Change::Link { place, .. } | Change::Unlink { place, .. } => self.before_entry_in(place.dir),
-            Change::Rename { target, .. } if target.kind == Kind::Dir => self.unsaved_work(),
-            Change::Rename { from, to, .. } => {
+            Change::Link { place, .. } | Change::FirstLink { place, .. } | Change::Unlink { place, .. } => {
+                self.before_entry_in(place.dir)
+            }
+            _ if change.named().any(|(_, target)| target.kind == Kind::Dir) => self.unsaved_work(),
+            Change::Rename { from, to, .. } | Change::Exchange { sides: [(from, _), (to, _)], .. } => {
                 let mut earlier = self.before_entry_in(from.dir);
                 earlier.extend(self.before_entry_in(to.dir));
                 earlier

@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Change, Edits, Ino, Kind, MAX_CHUNK_BYTES, Place, Record, Settings, ShardId, Target, Timestamp, Xattrs,
+    Amount, Change, Edits, Ino, Kind, MAX_CHUNK_BYTES, Place, Record, Settings, ShardId, Target, Timestamp,
+    Xattrs,
 };
 
 use super::Writeback;
@@ -39,6 +40,9 @@ impl Writeback<'_> {
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
         self.cache.insert_new(self.rt.now(), target, &settings, &link, place.dir, (shard, seq, slot));
+        if kind == Kind::Dir {
+            self.rt.ticks().note_first(target.ino, seq);
+        }
         self.cache.insert_entry(self.rt, place, target, time, seq);
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
@@ -66,9 +70,7 @@ impl Writeback<'_> {
 
     /// The part of applying a rename that concerns no one shard.
     pub(super) fn note_moved(&mut self, change: &Change) {
-        if let Change::Rename { to, target, .. } = change {
-            self.cache.note_place(to, *target);
-        }
+        change.named().for_each(|(to, target)| self.cache.note_place(to, target));
     }
 
     /// Writes `data`, whose end must be a valid size. If the open batch is ripe, it ends where a chunk does, and so
@@ -128,7 +130,8 @@ impl Writeback<'_> {
         edit: impl FnOnce(&mut Node, Timestamp),
     ) {
         let node = self.cache.node_mut(ino);
-        edit(node, self.rt.wall_time());
+        let counted = node.is_charged().then(|| Amount::of(node.attr()));
+        edit(node, self.rt.file_time());
         let shard = node.home();
         let stream = self.sessions[shard].append(self.rt);
         for range in written {
@@ -138,6 +141,7 @@ impl Writeback<'_> {
         if let Some(within) = node.within().filter(|_| node.is_remote()) {
             self.sessions.note_remote_change(self.rt, shard, within);
         }
+        counted.into_iter().for_each(|before| self.recount(ino, before));
         self.rt.waiters_mut().wake_inode(ino);
         self.note_work(call, shard, None, false);
         self.flush_if_full(shard);

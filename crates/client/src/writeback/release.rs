@@ -120,8 +120,9 @@ impl Writeback<'_> {
 impl Writeback<'_> {
     /// Call after removing a name of `ino`.
     pub(crate) fn on_unlinked(&mut self, ino: Ino) {
-        if self.cache.get(ino).is_none_or(|node| node.attr().nlink > 0) {
-            return;
+        let Some(node) = self.cache.get(ino).filter(|node| node.attr().nlink == 0) else { return };
+        if node.is_charged() {
+            self.recount(ino, deputy_proto::Amount::taken_by(node.attr()));
         }
         if self.cache.has_kernel() || self.handles.is_open(ino) {
             self.cache.add_orphan(ino);

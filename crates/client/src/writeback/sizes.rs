@@ -14,7 +14,7 @@ impl Writeback<'_> {
             // What has crossed a release may lack this client's own changes.
             (None, Some(saved)) if !self.stream(ino.origin()).is_releasing(ino, &Span::Whole) => {
                 let (acl, version) = (saved.xattrs.acl_digest(), self.cache.next_version());
-                Some(Stat { ino, attr: saved.attr, holes: saved.holes, acl, version })
+                Some(Stat { ino, attr: saved.attr, holes: saved.holes, birth: saved.birth, acl, version })
             }
             (None, _) => None,
         };

@@ -6,7 +6,7 @@
 
 use deputy_namespace::portion;
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{Change, Ino, Name, Portion, Record, ShardId};
+use deputy_proto::{Birth, Change, Ino, Name, Portion, Record, ShardId};
 
 use super::Writeback;
 use crate::api::CallId;
@@ -44,7 +44,7 @@ impl Writeback<'_> {
             self.append(shard).push(Record::Part(change.clone(), portion));
         }
         self.note_moved(&change);
-        if let Some((_, target)) = change.named() {
+        for (_, target) in change.named() {
             self.cache.node_mut(target.ino).mark_remote();
         }
         self.note_work(call, shards[0], None, true);
@@ -52,7 +52,7 @@ impl Writeback<'_> {
         shards[1..].iter().for_each(|&shard| self.append(shard).note_work(work_count, false));
     }
 
-    /// Moves a directory in a transaction of its own. It and all that it names must be held for writing.
+    /// Moves a directory in a transaction of its own. It must be held for writing, and so must all that it names but what is marked as remote.
     /// Neither shard may be in another.
     pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId) {
         probe::reached("relocated a directory");
@@ -74,9 +74,9 @@ impl Writeback<'_> {
         let seq = self.append(origin).push(Record::Part(change.clone(), Portion::ALL));
         for ino in change.left_behind().filter(|_| !probe::planted(Bug::ForgetFilesLeftBehind)) {
             probe::reached("left an inode behind a relocated directory");
-            let node = self.cache.node_mut(ino);
+            let Some(node) = self.cache.get_mut(ino) else { continue };
             node.mark_remote();
-            if node.home() == origin {
+            if node.home() == origin && node.holds(deputy_proto::Mode::Write) {
                 // Whoever gets it next must hear that it is remote.
                 node.note_dependent(seq);
             }
@@ -84,6 +84,12 @@ impl Writeback<'_> {
         self.append(origin).note_departure(dir);
         let seq = self.append(home).push(Record::Part(change, Portion::ALL));
         self.cache.relocate(dir, home, seq);
+        let birth = self.cache[dir].birth();
+        if birth != Birth::at(self.cache[dir].attr().atime) {
+            self.append(home).push(Record::Birth { ino: dir, birth });
+        }
+        self.cache[dir].volume().into_iter().for_each(|volume| self.stamp(vec![dir], volume));
+        self.count_relocated(dir);
         self.cache.note_home(self.rt, dir, home);
         // The directory leaves before it arrives, so it is never on two shards.
         self.seal_txn(origin, Some(origin));

@@ -89,13 +89,13 @@ impl Observer {
         let cpu = now.cpu_seconds().into_iter().filter_map(cores).collect();
 
         let (mut clients, mut directories) =
-            (BTreeMap::<&str, f64>::new(), BTreeMap::<(ShardId, Ino), f64>::new());
+            (BTreeMap::<(&str, &str), f64>::new(), BTreeMap::<(ShardId, Ino), f64>::new());
         let mut recalled = Vec::new();
         for (&shard, sessions) in &now.sessions {
             let Some(earlier) = before.sessions.get(&shard) else { continue };
             for (id, session) in sessions {
                 let changes = rate(session.changes, earlier.get(id).map_or(0, |earlier| earlier.changes));
-                *clients.entry(&session.label).or_default() += changes;
+                *clients.entry((&session.label, &session.certificate)).or_default() += changes;
                 *directories.entry((shard, session.last_dir)).or_default() += changes;
                 recalled.extend(
                     session.recalled_for.map(|wait| (format!("{shard}:{id} {}", session.label), wait)),
@@ -110,7 +110,11 @@ impl Observer {
             let path = now.health.available.then(|| self.admin.path_of(shard, dir).ok()).flatten();
             path.unwrap_or_else(|| format!("inode {dir}"))
         };
-        let (clients, directories) = (busiest(clients, str::to_owned), busiest(directories, path));
+        let name = |(label, certificate): (&str, &str)| match label == certificate {
+            true => label.to_owned(),
+            false => format!("{label} ({certificate})"),
+        };
+        let (clients, directories) = (busiest(clients, name), busiest(directories, path));
         Activity { health: now.health.clone(), shards, cpu, clients, directories, recalled }
     }
 }

@@ -84,6 +84,8 @@ impl<'a> Launcher<'a> {
                     fs::create_dir_all(&path).with_context(|| path.display().to_string())?;
                 }
                 command.arg("mount").arg(path).args(self.mounts.sync.then_some("--sync"));
+                // The store is on the same disk as a cache would be.
+                command.env("DEPUTY_CACHE_SIZE", "0");
                 command.args(["--label", &node.to_string()]);
                 command.args(["--metrics", &self.mounts.metrics[k as usize].to_string()]);
                 command.arg("--credentials").arg(mounts::credentials(self.cluster, k));

@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use deputy_cluster::Cluster;
 use deputy_local::{Layout, Node, reserve_ports};
-use deputy_net::Role;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +40,8 @@ impl Mounts {
         }
         self.metrics.extend(reserve_ports(layout.root(), new.len())?);
         for k in new {
-            crate::issue::issue(cluster, Role::Client, &credentials(cluster, k))?;
+            let name = Node::Mount(k).to_string().parse().expect("a node has a name like a host's");
+            crate::issue::issue(cluster, &name, &credentials(cluster, k))?;
         }
         self.save(layout)
     }

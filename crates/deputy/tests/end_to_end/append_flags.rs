@@ -75,7 +75,7 @@ fn a_write_that_waives_o_append_goes_where_it_says() {
 }
 
 /// Defines ways to write whose flags are no arguments of a system call. Each returns the length, or the name of the error.
-const WRITERS: &str = "
+pub(crate) const WRITERS: &str = "
 import ctypes as c, errno, mmap, os, struct, sys
 io_setup, io_submit, io_getevents, ring_setup, ring_enter = map(int, sys.argv[3:])
 def call(*words):
@@ -90,10 +90,10 @@ def unannounced():
     fcntl.fcntl(file, fcntl.F_SETFL, 0)
     return file
 def outcome(result): return errno.errorcode[-result] if result < 0 else result
-def by_submit(file, text, offset, flags, reads=False, mixed=False):
+def by_submit(file, text, offset, flags, reads=False, mixed=False, longer=0):
     context, data, events = c.c_long(), c.create_string_buffer(text), c.create_string_buffer(64)
     def block(number, file, flags, writes):
-        fields = number, 0, flags, writes, 0, file, c.addressof(data), len(text), offset
+        fields = number, 0, flags, writes, 0, file, c.addressof(data), len(text) + longer * (1 - number), offset
         return c.create_string_buffer(struct.pack('QIIHhIQQQ16x', *fields))
     blocks = block(0, os.open('/dev/null', os.O_RDWR), flags & os.RWF_APPEND ^ os.RWF_APPEND, mixed), block(1, file, flags, 1 - reads)
     call(io_setup, 2, context)
@@ -120,6 +120,12 @@ fn can_waive() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     release.split(|it: char| !it.is_ascii_digit()).take(2).map(|it| it.parse::<u32>().unwrap()).ge([6, 9])
 }
+/// The arguments from the third on.
+pub(crate) fn calls_of_writers() -> [String; 5] {
+    use libc::{SYS_io_getevents, SYS_io_setup, SYS_io_submit, SYS_io_uring_enter, SYS_io_uring_setup};
+    [SYS_io_setup, SYS_io_submit, SYS_io_getevents, SYS_io_uring_setup, SYS_io_uring_enter]
+        .map(|it| it.to_string())
+}
 
 const WAIVE_O_APPEND: &str = "print(write(os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND), b'1', 0, 0x20))";
 
@@ -132,9 +138,6 @@ fn with_hidden_flags(script: &str) -> Vec<String> {
 /// Runs `script` with each way as `write`. It has the log open as `here` and as `there`. Returns what it printed, and then the log.
 fn with_each(ways: impl IntoIterator<Item = &'static str>, script: &str) -> Vec<String> {
     let (_cluster, logs) = shared_log();
-    let calls = [libc::SYS_io_setup, libc::SYS_io_submit, libc::SYS_io_getevents];
-    let calls =
-        calls.iter().chain(&[libc::SYS_io_uring_setup, libc::SYS_io_uring_enter]).map(|it| it.to_string());
     let mut outputs = Vec::new();
     for way in ways {
         for access in ["O_WRONLY", "O_RDWR"] {
@@ -145,7 +148,7 @@ fn with_each(ways: impl IntoIterator<Item = &'static str>, script: &str) -> Vec<
                 format!("here, there = os.open(sys.argv[1], os.{access}), os.open(sys.argv[2], os.O_WRONLY)");
             let program = format!("{WRITERS}write = {way}\n{opening}\n{script}");
             let printed =
-                succeed(Command::new("python3").args(["-c", &program]).args(&paths).args(calls.clone()));
+                succeed(Command::new("python3").args(["-c", &program]).args(&paths).args(calls_of_writers()));
             outputs.push(printed.replace('\n', " ") + &fs::read_to_string(&paths[1]).unwrap());
         }
     }
@@ -350,7 +353,7 @@ fn a_hidden_write_that_waives_o_append_goes_where_it_says_while_another_mount_ap
 
 /// It begins at the size that the kernel has, so an append would make the same request.
 #[test]
-#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
+#[should_panic(expected = "limit: an asynchronous write can't waive O_APPEND")]
 fn an_asynchronous_write_that_waives_o_append_at_an_appenders_old_end_goes_where_it_says() {
     let script = "
 os.close(here)
@@ -359,7 +362,7 @@ os.pwrite(there, b'B;', 2)
 print(write(here, b'1', 2, 0x20))";
     let outputs = with_hidden_flags(script);
     let is_unheeded = outputs == ["1 0;B;1"] || !can_waive() && outputs == ["ENOTSUP 0;B;"];
-    assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
+    assert!(!is_unheeded, "limit: an asynchronous write can't waive O_APPEND");
     assert_eq!(outputs, ["1 0;1;"]);
 }
 

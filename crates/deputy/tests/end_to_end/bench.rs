@@ -74,6 +74,16 @@ fn the_farm_counts_bytes_written_uploaded_and_stored() {
 }
 
 #[test]
+fn the_farm_reports_what_separate_workers_would_fetch_and_removes_its_disk_cache() {
+    let (cluster, temp) = (TestCluster::up("--mounts 0"), tempfile::tempdir().unwrap());
+    let mut farm = cluster.command("bench farm --sessions 1 --seconds 2 --files 50 --rate 1000 --json");
+    let report = faultless(&succeed(farm.env("TMPDIR", temp.path())));
+    let bytes = |key: &str| report[key].as_u64().unwrap();
+    assert_eq!(bytes("separate_workers_would_fetch_bytes"), bytes("fetched_bytes"));
+    assert_eq!(temp.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn a_worker_that_has_lost_work_accepts_that_and_goes_on() {
     let cluster = TestCluster::up_uploading_all("--shards 1 --mounts 0");
     // It is still unpacking when the store goes. Later in a job it might wait for a read, with nothing to lose.
@@ -176,4 +186,14 @@ fn a_backlog_is_held_however_small_the_windows_are() {
     cluster.revive();
     assert_eq!(bench(&cluster, "replay --sessions 400 --pending 1000")["pending_ops"], 400 * 1000);
     assert_eq!(bench(&cluster, "recall --rounds 1")["rounds"], 1);
+}
+
+/// The farm's inspectors are handed the number of the jobs' directory before they have greeted any shard.
+#[test]
+fn a_client_whose_first_call_is_about_an_added_shard_gets_its_answer() {
+    let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 0");
+    succeed(&mut cluster.command("add-shards 7"));
+    for _ in 0..2 {
+        bench(&cluster, "farm --sessions 4 --seconds 1 --files 50");
+    }
 }

@@ -402,8 +402,11 @@ fn a_slow_stat_of_a_directory_does_not_hide_another_threads_change() {
         }
     };
     under_load(4, step, || {
+        let local = File::create(cluster.scratch().join("clock")).unwrap();
         for number in 0..3000 {
-            let began = SystemTime::now();
+            // The kernel's clock for files, which before Linux 6.13 goes by ticks.
+            local.set_len(0).unwrap();
+            let began = local.metadata().unwrap().modified().unwrap();
             File::create(path.join(number.to_string())).unwrap();
             *changed_after.lock().unwrap() = began;
             thread::sleep(Duration::from_millis(1));

@@ -102,6 +102,8 @@ impl TestCluster {
     pub(crate) fn command(&self, words: &str) -> Command {
         let mut command = Command::new(DEPUTY);
         command.args(words.split_whitespace()).arg("--cluster").arg(self.layout.cluster_file());
+        // It would hide what the store lacks.
+        command.env("DEPUTY_CACHE_SIZE", "0");
         command
     }
 
@@ -141,15 +143,19 @@ impl TestCluster {
 
     /// The page that Prometheus would get from `node`.
     pub(crate) fn metrics(&self, node: Node) -> String {
-        let address = match node {
+        let address = self.metrics_address(node);
+        succeed(Command::new("curl").args(["-fsS", "--noproxy", "*", &format!("http://{address}/metrics")]))
+    }
+
+    pub(crate) fn metrics_address(&self, node: Node) -> String {
+        match node {
             Node::Server(k) => self.description().servers[k as usize].metrics.as_ref().unwrap().to_string(),
             Node::Mount(k) => {
                 let mounts: toml::Table =
                     fs::read_to_string(self.layout.mounts_file()).unwrap().parse().unwrap();
                 mounts["metrics"][k as usize].as_str().unwrap().to_owned()
             }
-        };
-        succeed(Command::new("curl").args(["-fsS", "--noproxy", "*", &format!("http://{address}/metrics")]))
+        }
     }
 
     /// The sum of the series called `name` on that page.
@@ -173,12 +179,32 @@ impl TestCluster {
     }
 
     pub(crate) fn pause(&self, nodes: &[Node]) {
+<<<<<<< main
         let pid = |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it lives");
         stop(&Vec::from_iter(nodes.iter().map(pid)));
     }
 
     pub(crate) fn pause_every_thread(&self, node: Node) {
         self.pause(&[node]);
+||||||| base
+        self.signal(nodes, Signal::STOP, Condition::Paused);
+    }
+
+    /// The others may run on for a moment after the first has stopped. One that waits for the mount itself never stops.
+    pub(crate) fn pause_every_thread(&self, node: Node) {
+        self.pause(&[node]);
+        let daemon = self.layout.process(node).pid().unwrap().unwrap();
+        eventually("none of its threads runs", || {
+            let mut threads = fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
+            threads.all(|it| {
+                fs::read_to_string(it.path().join("status")).is_ok_and(|it| !it.contains("State:\tR"))
+            })
+        });
+=======
+        let pid =
+            |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it is dead");
+        stop(&Vec::from_iter(nodes.iter().map(pid)));
+>>>>>>> shelf
     }
 
     pub(crate) fn resume(&self, nodes: &[Node]) {

@@ -123,7 +123,7 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     fs::write(cluster.scratch().join("caller.c"), CALLER).unwrap();
     bash(&cluster.scratch(), "cc -o caller caller.c");
     let script = r#"
-        "$0" run inner -- sh -c 'sync -f .; echo $PPID >$SCRATCH/supervisor; exec sleep 1000' &
+        cd ..; "$0" run inner -- sh -c 'sync -f .; echo $PPID >$SCRATCH/supervisor; exec sleep 1000' &
         until [[ -s $SCRATCH/supervisor ]]; do sleep 0.05; done
         inner=$(cat $SCRATCH/supervisor); kill -STOP $inner
         while grep -hs ^State /proc/$inner/task/*/status | grep -v stopped >/dev/null; do sleep 0.01; done
@@ -139,7 +139,7 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     without_store(&cluster, || {
         job.go_on();
         job.line();
-        evict_job(&cluster, &cluster.mount(0).join("job/inner"));
+        evict_job(&cluster, &cluster.mount(0).join("inner"));
         job.go_on();
         assert_eq!(job.line(), "-5 -5 -5");
     });

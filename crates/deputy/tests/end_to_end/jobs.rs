@@ -12,8 +12,16 @@ use deputy_local::{Condition, Node};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
+<<<<<<< main
 use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
+||||||| base
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, succeed};
+use crate::loss::{cluster_with, lose, without_store};
+=======
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, stop, succeed};
+use crate::loss::{cluster_with, lose, without_store};
+>>>>>>> shelf
 use crate::syncfs::{await_child, is_running};
 
 const LOST: Option<i32> = Some(125);
@@ -23,7 +31,7 @@ pub(crate) fn job_arguments<'a>(command: &'a mut Command, dir: &Path, script: &s
     command.arg("run").arg(dir).args(["--", "bash", "-euo", "pipefail", "-c", script, DEPUTY])
 }
 
-fn job(dir: &Path, script: &str) -> Command {
+pub(crate) fn job(dir: &Path, script: &str) -> Command {
     let mut command = Command::new(DEPUTY);
     job_arguments(&mut command, dir, script);
     command
@@ -115,7 +123,7 @@ fn a_job_starts_in_its_new_directory_on_a_mount_of_its_own_and_says_nothing() {
     assert_eq!(output.stdout, format!("{0}\n{0}\n", dir.display()).as_bytes());
     assert_eq!(fs::read_to_string(cluster.mount(1).join("jobs/42/out")).unwrap(), "input\n");
     assert_eq!(dir.metadata().unwrap().dev(), machine);
-    succeed(&mut job(&dir, "rm -r $PWD"));
+    fs::remove_dir_all(&dir).unwrap();
     assert!(list(&cluster.mount(1).join("jobs")).is_empty());
 }
 
@@ -194,7 +202,8 @@ fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
     other.go_on();
     assert_eq!(other.end().0, Some(0));
     succeed(&mut loss(&cluster.mount(0)));
-    succeed(&mut job(&dir, "[[ ! -e part ]]; touch again"));
+    // Its name needs no store, and is saved if the shell is slow to write.
+    succeed(&mut job(&dir, "[[ ! -s part ]]; touch again"));
 }
 
 #[test]
@@ -860,14 +869,46 @@ fn work_on_another_mount_is_saved_for_a_job_that_has_another_run_directory() {
 }
 
 #[test]
+fn a_job_reads_the_machines_other_deputy_mounts_and_cannot_write_there() {
+    let script = r#""$0" run mnt0/job -- sh -c "cat $PWD/mnt1/f; touch $PWD/mnt1/new 2>&1 | grep -o Read-only"; touch mnt1/new"#;
+    assert_eq!(on_another_machine(&cluster_with("echo 1 >f"), script), "1\nRead-only\n");
+}
+
+#[test]
+fn work_on_a_deputy_mount_that_appears_during_a_job_counts_as_the_jobs() {
+    let script = r#"
+        mkdir shared; mount -t tmpfs --make-shared none shared; mkdir shared/late; touch late.log
+        coproc job { "$0" run mnt0/job -- bash -ec "echo; read; echo data >$PWD/shared/late/out; echo; read" 2>/dev/null; }
+        supervisor=$job_PID; read -u ${job[0]}
+        "$0" mount shared/late --cluster cluster.toml 2>late.log & daemon=$!
+        until grep -q 'mounted path' late.log; do kill -0 $daemon; sleep 0.05; done
+        echo >&${job[1]}; read -u ${job[0]}
+        kill -9 $daemon; wait $daemon || :
+        echo >&${job[1]}; wait $supervisor || echo $?"#;
+    assert_eq!(on_another_machine(&cluster_with("true"), script), "125\n");
+}
+
+#[test]
 fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
     let cluster = cluster_with("mkdir outer");
     let script = r#"
+<<<<<<< main
         "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
         "$0" run inner -- sh -c '
             for child in $(cat /proc/$PPID/task/$PPID/children); do grep -qzx job-mount /proc/$child/cmdline && kill -9 $child; done
             sleep 1000' || echo $?
         cp inner/out out"#;
+||||||| base
+        "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
+        "$0" run inner -- sh -c 'kill -9 $(pgrep -P $PPID -f "job-moun[t] "); sleep 1000' || echo $?
+        cp inner/out out"#;
+=======
+        "$0" run ../inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
+        "$0" run ../inner -- sh -c '
+            for child in $(cat /proc/$PPID/task/$PPID/children); do grep -qzx job-mount /proc/$child/cmdline && kill -9 $child; done
+            sleep 1000' || echo $?
+        cp ../inner/out out"#;
+>>>>>>> shelf
     assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("outer/out")).unwrap(), "1\n");
 }
@@ -963,7 +1004,7 @@ fn the_machines_mounts_propagate_in_and_a_job_outlasts_the_mount_that_it_was_sta
         }
         start
         coproc job { "$0" run farm/job -- bash -ec "
-            mount -t tmpfs none $PWD/own; touch $PWD/own/hidden; own=\$(stat -c %d .)
+            mount -t tmpfs none $PWD/own; touch $PWD/own/hidden; own=\$(stat -c %d ..)
             echo; while read name; do [[ \$(stat -c %d $PWD/farm) == \$own ]]; cp $PWD/late/f $PWD/farm/job/\$name; echo; done"; }
         supervisor=$job_PID
         step() { echo $1 >&${job[1]}; read -u ${job[0]}; }

@@ -199,13 +199,22 @@ fn is_at(open: &File, path: &Path) -> bool {
 
 /// Renames a directory between two paths, beside threads that ask for both.
 fn rename_beside_lookups(up: fn(&str) -> TestCluster, options: &str, paths: [&str; 2]) {
+    rename_beside_lookups_by(|look| look(), up, options, paths);
+}
+
+fn rename_beside_lookups_by(
+    looker: fn(&(dyn Fn() + Sync)),
+    up: fn(&str) -> TestCluster,
+    options: &str,
+    paths: [&str; 2],
+) {
     let cluster = up(&format!("--mounts 1 {NO_TIMEOUTS} {options}"));
     bash(&cluster.mount(0), "mkdir p q");
     let (top, full) = (File::open(cluster.mount(0)).unwrap(), paths.map(|path| cluster.mount(0).join(path)));
     let mut below = Cover::new(full[0].join("out"), "size=4k");
     fs::write(full[0].join("out/inside"), "").unwrap();
     let dir = File::open(&full[0]).unwrap();
-    let look = |thread: usize| _ = rustix::fs::statat(&top, paths[thread % 2], AtFlags::empty());
+    let look = |thread: usize| looker(&|| _ = rustix::fs::statat(&top, paths[thread % 2], AtFlags::empty()));
     for round in 0..30 {
         let [old, new] = [round, round + 1].map(|it| &full[it % 2]);
         under_load(4, look, || {
@@ -237,6 +246,17 @@ fn a_rename_beside_lookups_unmounts_nothing_between_a_short_name_and_a_long_one(
 #[test]
 fn a_rename_between_directories_that_waits_to_be_saved_unmounts_nothing() {
     rename_beside_lookups(TestCluster::up, "--sync", ["p/new", "q/old"]);
+}
+
+/// They ask for the parent's ACL between its attributes and the name.
+#[test]
+fn a_rename_beside_lookups_by_users_who_do_not_own_the_parent_unmounts_nothing() {
+    rename_beside_lookups_by(
+        |look| as_user(|| (0..20).for_each(|_| look())),
+        open_cluster,
+        "",
+        ["new", "longer"],
+    );
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! `deputy up` and `deputy down`, as scripts use them.
 
-use std::fs;
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, thread};
 
 use deputy_local::{Condition, Node, Signal, mountpoint};
 
@@ -277,4 +279,36 @@ fn without_a_loop_device_a_mount_either_hears_of_syncfs_or_says_that_it_runs_syn
         printed.contains("so it runs synchronously"),
         cluster.log(Node::Mount(0)).contains("synchronous=true")
     );
+}
+
+#[test]
+fn updatedb_is_told_once_to_skip_the_type_that_a_mount_has() {
+    let cluster = TestCluster::up("--mounts 1 --servers 1");
+    let spare = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/spare-updatedb");
+    let script = format!(
+        r#"'{spare}' settings; echo 'PRUNEFS="nfs"' >settings; '{spare}' settings; '{spare}' settings
+        . ./settings; printf '%s\n' $PRUNEFS | grep -cxF -e nfs -e "$(findmnt -no FSTYPE mnt0)""#
+    );
+    assert_eq!(bash(cluster.layout.root(), &script), "2\n");
+}
+
+/// A mount exits right afterwards, and `down` goes by what it has recorded of its last loss.
+#[test]
+fn a_client_has_shut_down_only_when_its_last_notice_is_handled() {
+    let cluster = TestCluster::up("--no-start");
+    let description = cluster.description();
+    let credentials = deputy_net::Credentials::load(&description.client_credentials()).unwrap();
+    let addresses = description.servers.iter().map(|it| (it.id, it.address.to_string()));
+    let dialer = deputy_net::Dialer::new(&credentials, addresses.collect(), Duration::ZERO).unwrap();
+    let packs = deputy_packs::Packs::new(deputy_packs::Store::open(&description).unwrap(), 0);
+    let config = deputy_client::Config::new(1, Vec::from_iter(description.server_ids()), "leaver".into());
+    let (sender, handled) = mpsc::channel();
+    let slowly = move |_| {
+        thread::sleep(Duration::from_millis(200));
+        let _ = sender.send(());
+    };
+    let driver = deputy_driver::Driver::start(config, dialer, packs, slowly, drop).unwrap();
+    driver.inherit_loss();
+    assert!(driver.shut_down(Duration::from_secs(600)));
+    assert!(handled.try_recv().is_ok());
 }

@@ -261,7 +261,7 @@ fn stores_that_are_refused_after_an_eviction_are_a_loss() {
 
 /// The script that the operator's guide gives for `--on-loss`.
 fn recipe() -> String {
-    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let guide = include_str!("../../../../docs/RECOVERY.md");
     let lines = guide.lines().skip_while(|line| *line != "    #!/bin/sh");
     lines.map_while(|line| Some(format!("{}\n", line.strip_prefix("    ")?))).collect()
 }
@@ -307,7 +307,7 @@ fn the_recipe_for_on_loss_kills_a_job_that_sleeps_through_the_loss_and_then_acce
         let path = std::env::var("PATH").unwrap();
         command.env("PATH", format!("{}:{path}", Path::new(DEPUTY).parent().unwrap().display()));
         cluster.start(node, command);
-        eventually("it is mounted", || cluster.log(node).contains("mounted"));
+        eventually("it is mounted", || cluster.log(node).contains("mounted path="));
     };
     crash(&jobs.0);
 

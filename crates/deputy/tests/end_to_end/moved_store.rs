@@ -22,7 +22,7 @@ fn with_another_disk() -> (TestCluster, Cover) {
 #[test]
 fn the_guides_way_to_move_the_store_loses_nothing() {
     let (cluster, _disk) = with_another_disk();
-    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let guide = include_str!("../../../../docs/STORE.md");
     let steps = guide.lines().skip_while(|line| !line.starts_with("    mv -T /old/store"));
     let steps = Vec::from_iter(steps.take_while(|line| !line.is_empty())).join("\n");
     let root = cluster.layout.root();

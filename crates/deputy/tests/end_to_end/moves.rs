@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -16,7 +17,7 @@ use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::coherence::assert_no_eviction;
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, under_load};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed, under_load};
 use crate::kernel::{errno, is_waiting};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -274,10 +275,8 @@ fn with_the_victim_exchanged(call: impl FnOnce(&Path) -> io::Result<()> + Send) 
 
 #[test]
 fn a_directory_that_is_moved_away_just_as_it_is_removed_stays_usable() {
-    assert_eq!(
-        errno(with_the_victim_exchanged(|dir| fs::remove_dir(dir.join("victim")))),
-        Some(Errno::NOENT)
-    );
+    let left = |dir: &Path| assert_eq!(list(dir), ["moved", "source"]);
+    with_the_victim_exchanged(|dir| fs::remove_dir(dir.join("victim")).map(|()| left(dir))).unwrap();
 }
 
 #[test]
@@ -476,7 +475,6 @@ fn a_program_inside_a_directory_that_its_mount_renames_into_a_former_child_sees_
 }
 
 #[test]
-#[should_panic(expected = "known issue: detached")]
 fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothing() {
     let cluster = TestCluster::up("--mounts 2");
     let mut below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
@@ -484,7 +482,135 @@ fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothin
     let inside = move_out(&cluster);
     fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
     below.0 = through(&inside).join("a/out");
-    assert_eq!(list(&below.0), ["kept"], "known issue: detached");
+    assert_eq!(list(&below.0), ["kept"]);
+}
+
+#[test]
+fn a_hidden_rename_into_a_former_descendant_that_is_now_far_away_unmounts_nothing() {
+    let cluster = TestCluster::up_with_hidden_calls("--mounts 2");
+    let here = cluster.mount(0);
+    let mut below = Cover::new(here.join("a/out"), "size=4k");
+    bash(&here, "touch a/out/kept; mkdir -p a/b/c/d");
+    let inside = File::open(here.join("a/b/c/d")).unwrap();
+    bash(&cluster.mount(1), "mkdir -p x/y; mv a/b/c x/y/z");
+    fs::rename(here.join("a"), through(&inside).join("../a")).unwrap();
+    below.0 = here.join("x/y/z/a/out");
+    assert_eq!(list(&below.0), ["kept"]);
+}
+
+#[test]
+fn a_rename_into_a_former_child_that_another_mount_has_removed_unmounts_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    let inside = move_out(&cluster);
+    fs::remove_dir(cluster.mount(1).join("b")).unwrap();
+    assert_eq!(errno(fs::rename(cluster.mount(0).join("a"), through(&inside).join("a"))), Some(Errno::STALE));
+    assert_eq!(list(&below.0), ["kept"]);
+}
+
+/// As `move_out`, but the kernel can't be led after it: a call that makes a name is given a new node.
+fn leave_behind(cluster: &TestCluster) -> File {
+    let inside = move_out(cluster);
+    assert_eq!(errno(fs::create_dir(cluster.mount(0).join("b"))), Some(Errno::EXIST));
+    inside
+}
+
+#[test]
+fn a_rename_into_a_former_child_that_the_kernel_has_left_behind_is_refused_only_while_it_would_unmount() {
+    let cluster = TestCluster::up("--mounts 2");
+    let here = cluster.mount(0);
+    let below = Cover::new(here.join("a/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    let inside = leave_behind(&cluster);
+    assert_eq!(errno(fs::rename(here.join("a"), through(&inside).join("a"))), Some(Errno::STALE));
+    assert_eq!(list(&below.0), ["kept"]);
+    drop(below);
+    fs::rename(here.join("a"), through(&inside).join("a")).unwrap();
+    assert_eq!(list(&cluster.mount(1).join("b")), ["a"]);
+}
+
+#[test]
+fn a_rename_from_a_former_child_onto_its_full_parent_unmounts_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    let inside = leave_behind(&cluster);
+    bash(&cluster.mount(1), "mkdir b/new");
+    let outcome = fs::rename(through(&inside).join("new"), cluster.mount(0).join("a"));
+    assert_eq!((errno(outcome), list(&below.0)), (Some(Errno::NOTEMPTY), vec!["kept".to_owned()]));
+}
+
+#[test]
+fn a_hidden_rename_into_a_removed_former_child_unmounts_nothing_in_another_namespace() {
+    let cluster = TestCluster::up_with_hidden_calls("--mounts 2");
+    let script = r#"mkdir -p mnt0/a/{b,out}; unshare --mount bash -ec '
+        mount -t tmpfs none mnt0/a/out; touch mnt0/a/out/kept; exec 3<mnt0/a/b; rmdir mnt1/a/b
+        mv -T mnt0/a /proc/self/fd/3/a 2>/dev/null || ls mnt0/a/out'"#;
+    assert_eq!(bash(cluster.layout.root(), script).trim(), "kept");
+}
+
+#[test]
+fn a_rename_into_a_removed_former_child_unmounts_nothing_that_no_process_shows() {
+    const RENAME: &str = "
+import ctypes, errno, os, threading
+libc, here = ctypes.CDLL(None), os.getcwd()
+def run(script): assert os.system(script) == 0
+def namespace(): return os.open('/proc/thread-self/ns/mnt', 0)
+def enter(it): assert libc.setns(it, 0) == 0; os.close(it); os.chdir(here)
+def unshare(): assert libc.unshare(0x20000) == 0; run('mount --make-rprivate /')
+def cover(top): unshare(); run(f'mount -t tmpfs none mnt0/{top}/out; touch mnt0/{top}/out/kept')
+def rename(top):
+    inside = os.open(f'mnt0/{top}/b', 0); os.rmdir(f'mnt1/{top}/b')
+    try: os.rename(f'mnt0/{top}', 'a', dst_dir_fd=inside)
+    except OSError as error: print(errno.errorcode[error.errno], end=' ')
+def by_descriptor(top):
+    home = namespace(); cover(top); away = namespace(); enter(home); rename(top); enter(away)
+def by_bind_mount(top):
+    home = namespace(); cover(top); away = namespace(); enter(home); run('touch bound')
+    assert libc.mount(b'/proc/self/fd/%d' % away, b'bound', None, 0x1000, None) == 0
+    os.close(away); rename(top); enter(os.open('bound', 0))
+def by_thread(top):
+    turn, found = threading.Barrier(2), []
+    def stay(): cover(top); turn.wait(); turn.wait(); found.append(namespace())
+    thread = threading.Thread(target=stay); thread.start()
+    turn.wait(); rename(top); turn.wait(); thread.join(); enter(found[0])
+# Only a namespace with a higher id can be bound, and each processor has its own run of those.
+os.sched_setaffinity(0, [libc.sched_getcpu()]); unshare()
+for keep in by_descriptor, by_bind_mount, by_thread:
+    top = keep.__name__; run(f'mkdir -p mnt0/{top}/b mnt0/{top}/out')
+    keep(top); print(*os.listdir(f'mnt0/{top}/out'))";
+    let cluster = TestCluster::up("--mounts 2");
+    let seen = succeed(Command::new("python3").args(["-c", RENAME]).current_dir(cluster.layout.root()));
+    assert_eq!(seen, "ESTALE kept\n".repeat(3));
+}
+
+/// Mount 0 has `a/d` open. Mount 1 moves that away and makes another in its place.
+fn displace(cluster: &TestCluster) -> File {
+    fs::create_dir_all(cluster.mount(0).join("a/d")).unwrap();
+    let displaced = File::open(cluster.mount(0).join("a/d")).unwrap();
+    bash(&cluster.mount(1), "mv a/d moved; mkdir a/d");
+    displaced
+}
+
+#[test]
+fn a_rename_into_a_former_child_works_after_its_old_name_has_been_moved_out() {
+    let cluster = TestCluster::up("--mounts 2");
+    let (here, displaced) = (cluster.mount(0), displace(&cluster));
+    fs::rename(here.join("a/d"), here.join("e")).unwrap();
+    fs::rename(here.join("a"), through(&displaced).join("a")).unwrap();
+    assert_eq!([0, 1].map(|k| list(&cluster.mount(k).join("moved"))), [["a"]; 2]);
+}
+
+#[test]
+fn a_rename_of_a_directory_that_has_displaced_an_open_one_unmounts_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let (here, _displaced) = (cluster.mount(0), displace(&cluster));
+    let mut below = Cover::new(here.join("a/d/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    fs::rename(here.join("a/d"), here.join("e")).unwrap();
+    below.0 = here.join("e/out");
+    assert_eq!(list(&below.0), ["kept"]);
 }
 
 #[test]

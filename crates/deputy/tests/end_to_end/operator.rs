@@ -1,4 +1,4 @@
-//! The operator's commands, as docs/OPERATIONS.md gives them.
+//! The operator's commands, as docs/OPERATIONS.md and docs/RECOVERY.md give them.
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;

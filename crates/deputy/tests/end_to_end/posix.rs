@@ -27,11 +27,24 @@ pub(crate) fn open_cluster(options: &str) -> TestCluster {
 }
 
 fn pjdfstest(options: &str) {
+    run_pjdfstest(options, |_| Command::new("pjdfstest"));
+}
+
+#[test]
+fn pjdfstest_in_a_claimed_tree() {
+    run_pjdfstest("--shards 4", |dir| {
+        let mut job = Command::new(crate::harness::DEPUTY);
+        job.arg("run").arg(dir).args(["--", "pjdfstest"]);
+        job
+    });
+}
+
+fn run_pjdfstest(options: &str, command: impl FnOnce(&std::path::Path) -> Command) {
     let cluster = open_cluster(options);
     let (config, dir) = (cluster.scratch().join("pjdfstest.toml"), cluster.mount(0).join("suite"));
     fs::write(&config, PJDFSTEST).unwrap();
     fs::create_dir(&dir).unwrap();
-    let mut suite = Command::new("pjdfstest");
+    let mut suite = command(&dir);
     let report = succeed(suite.arg("-c").arg(config).arg("-p").arg(dir).arg("-s").arg(cluster.scratch()));
     let summary = report.lines().last().unwrap();
     assert!(summary.contains(" 0 failed") && !summary.contains(" 0 passed"), "{report}");
@@ -83,12 +96,9 @@ fn what_is_unsupported_is_refused_and_the_rest_works() {
     fs::write(&b, "b").unwrap();
     let rename = |from, to, flags| renameat_with(CWD, from, CWD, to, flags);
     assert_eq!(rename(&a, &b, RenameFlags::NOREPLACE), Err(Errno::EXIST));
-    assert_eq!(rename(&a, &b, RenameFlags::EXCHANGE), Err(Errno::INVAL));
     assert_eq!(rename(&a, &b, RenameFlags::WHITEOUT), Err(Errno::INVAL));
     assert_eq!(rename(&a, &c, RenameFlags::NOREPLACE), Ok(()));
     assert_eq!(setxattr(&c, "user.x", b"1", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
-    let nameless = open(cluster.mount(0), OFlags::TMPFILE | OFlags::RDWR, Mode::RWXU);
-    assert_eq!(nameless.err(), Some(Errno::OPNOTSUPP));
 
     let file = File::options().write(true).open(&c).unwrap();
     fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 1, 2).unwrap();

@@ -12,7 +12,9 @@ use deputy_local::Node::{Mount, Server};
 use deputy_packs::Store;
 use deputy_proto::ServerId;
 
-use crate::harness::{Cover, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs};
+use crate::harness::{
+    Cover, DEPUTY, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,
+};
 use crate::shards::{directories_on_two_shards, inode};
 use crate::tree::Tree;
 
@@ -273,8 +275,7 @@ fn assert_mounts_report_the_loss(cluster: &TestCluster, old_numbers: &str) {
 fn disks_that_are_all_restored_wait_for_an_override_and_then_the_mounts_report_their_loss() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let (root, numbers) = (cluster.layout.root(), save_after_a_backup(&cluster));
-    // The mounts' leases keep the log growing.
-    await_marks(&cluster, 0, || ());
+    await_marks(&cluster, 0, || drop(bash(root, "touch mnt0/a/saved; sync -f mnt0")));
     cluster.kill(&cluster.servers());
     bash(root, "rm -r server-?; mv backup/server-? .");
     let complaint = fail(&mut cluster.up_command());
@@ -353,6 +354,49 @@ fn assert_two_starts_issue_different_numbers(cluster: &TestCluster) {
         number
     });
     assert_ne!(numbers[0], numbers[1]);
+}
+
+/// Runs, and has a backup of its servers and store from before this start.
+fn cluster_with_a_whole_backup() -> TestCluster {
+    let cluster = TestCluster::up("--mounts 2 --servers 1 --shards 1");
+    succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+    bash(cluster.layout.root(), "mkdir backup; cp -a server-0 store backup");
+    cluster.revive();
+    cluster
+}
+
+fn restore_servers_and_store(cluster: &TestCluster) {
+    cluster.kill(&cluster.servers());
+    bash(cluster.layout.root(), r#"mv server-0 store "$(mktemp -d -p .)"; cp -a backup/* ."#);
+    cluster.revive();
+}
+
+/// Or a late upload of the first history would pass for the second's pack.
+#[test]
+fn no_pack_gets_a_name_again_after_servers_and_store_are_restored_together() {
+    let cluster = cluster_with_a_whole_backup();
+    let names = [(); 2].map(|()| {
+        let save = "head -c 300000 /dev/urandom >mnt0/file; sync -f mnt0";
+        bash(cluster.layout.root(), save);
+        succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+        let names = bash(cluster.layout.root(), "ls store/*/0 | grep -Eo '^[1-9][0-9]*-[0-9]+' | uniq");
+        restore_servers_and_store(&cluster);
+        names
+    });
+    assert!(names.iter().all(|it| !it.is_empty()));
+    assert!(names[0].lines().all(|name| names[1].lines().all(|it| it != name)), "{names:?}");
+}
+
+#[test]
+fn a_mount_whose_session_id_another_has_got_after_a_restore_goes_on() {
+    let cluster = cluster_with_a_whole_backup();
+    bash(&cluster.mount(0), "mkdir lost; sync -f .");
+    cluster.pause(&[Mount(0)]);
+    restore_servers_and_store(&cluster);
+    bash(&cluster.mount(1), "mkdir new; sync -f .");
+    cluster.resume(&[Mount(0)]);
+    eventually("it shows the new history", || cluster.mount(0).join("new").exists());
+    assert_eq!(list(&cluster.mount(0)), ["new"]);
 }
 
 #[test]
@@ -494,4 +538,29 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     bash(&cluster.mount(0), &format!("ls -lR {kept}; rm -r {kept}; sync -f ."));
     assert!(!list(&cluster.mount(1)).contains(&kept));
     succeed(&mut cluster.command("fsck"));
+}
+
+/// `inner` is moved out of `outer`, and that into it. They are on different shards, and one of those forgets both moves.
+#[test]
+fn an_override_that_gives_up_half_of_two_moves_leaves_no_cycle_of_parents() {
+    let cluster = TestCluster::up("--servers 2 --replicas 1 --shards 2 --mounts 2");
+    let (mount, mut dirs) = (cluster.mount(1), directories_on_two_shards(&cluster));
+    dirs.iter().for_each(|dir| drop(bash(&mount, &format!("touch {dir}/early"))));
+    dirs.sort_by_key(|dir| deputy_proto::Ino(inode(&mount.join(dir).join("early"))).origin());
+    let [outer, inner] = dirs;
+    bash(&mount, &format!("mkdir {inner}/twice; mv {inner} {outer}; sync -f . ../mnt0"));
+    let server = cluster.status()["shards"][1]["leader"].as_u64().unwrap() as u32;
+    let put_back = copy_disk(&cluster, server);
+    bash(&mount, &format!("mv {outer}/{inner} inner; mv inner/twice .; mv {outer} inner; sync -f ."));
+    await_marks(&cluster, server, || drop(bash(&mount, "touch inner/early; sync -f .")));
+    cluster.kill(&[Server(server), Mount(0), Mount(1)]);
+    put_back(&cluster.layout.disk(server));
+    fail(&mut cluster.up_command());
+    let said = succeed(&mut cluster.command("override --accept-data-loss"));
+    cluster.revive();
+
+    bash(&mount, "mkdir new; mv new inner; mv inner renamed; sync -f .");
+    assert_eq!(list(&cluster.mount(0).join("renamed")), ["early", "new", "twice"]);
+    assert!(!list(&cluster.mount(0)).contains(&"twice".into()));
+    assert!(said.contains("Repaired: /inner") && said.contains(": /twice"), "{said}");
 }

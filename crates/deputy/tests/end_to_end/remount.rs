@@ -26,7 +26,7 @@ fn crash_with_unsaved_work(cluster: &TestCluster, mount: &Path) {
 
 fn start(cluster: &TestCluster, command: Command) {
     cluster.start(MOUNT, command);
-    eventually("it is mounted", || cluster.log(MOUNT).contains("mounted"));
+    eventually("it is mounted", || cluster.log(MOUNT).contains("mounted path="));
 }
 
 fn mount_by_hand(cluster: &TestCluster, path: &Path) {
@@ -253,7 +253,7 @@ fn a_mount_that_is_still_saving_after_a_lazy_umount_leaves_a_loss() {
         let (mut command, successor) = (cluster.command("mount"), Node::Mount(2));
         command.arg(&mount);
         cluster.start(successor, command);
-        eventually("it is mounted", || cluster.log(successor).contains("mounted"));
+        eventually("it is mounted", || cluster.log(successor).contains("mounted path="));
         assert_lost(syncfs(&mount));
         cluster.kill(&[MOUNT]);
     });

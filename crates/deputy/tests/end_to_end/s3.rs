@@ -19,10 +19,26 @@ use crate::jobs::{Job, job_arguments};
 use crate::syncfs::is_running;
 use crate::tree::Tree;
 
+<<<<<<< main
 fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
+||||||| base
+#[test]
+fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
+    let mut garage = Garage::of_nodes(3, 3);
+=======
+pub(crate) fn up_on(garage: &Garage, options: &str) -> TestCluster {
+>>>>>>> shelf
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
+<<<<<<< main
     up.args(options.split(' ')).args(["--small-write-bytes", "0"]);
+||||||| base
+    up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);
+    up.args(["--small-write-bytes", "0"]);
+=======
+    up.args(options.split(' '));
+    up.args(["--small-write-bytes", "0"]);
+>>>>>>> shelf
     up.args([
         "--store",
         &format!("s3://{BUCKET}"),
@@ -32,6 +48,7 @@ fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
         &garage.endpoint(),
     ]);
     succeed(up.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]));
+<<<<<<< main
     cluster
 }
 
@@ -123,6 +140,16 @@ fn up_waits_for_a_service_that_takes_long_to_answer() {
 fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
     let mut garage = Garage::of_nodes(3, 3);
     let cluster = cluster_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
+||||||| base
+=======
+    cluster
+}
+
+#[test]
+fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
+    let mut garage = Garage::of_nodes(3, 3);
+    let cluster = up_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
+>>>>>>> shelf
     let tree = Tree::new("tree", 2000);
     tree.unpack_in(&cluster.mount(0));
     syncfs(&cluster.mount(0)).unwrap();
@@ -146,6 +173,7 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     assert_eq!(fs::read_to_string(cluster.mount(1).join("late")).unwrap(), "late");
     assert!(!cluster.layout.root().join("store").exists());
     succeed(&mut cluster.command("fsck"));
+<<<<<<< main
 }
 
 #[test]
@@ -288,4 +316,34 @@ fn a_server_that_has_met_another_bucket_warns_a_client_ahead_of_its_first_reply(
     cluster.start(Node::Server(0), crate::backups::server(&cluster, 0, "gated.toml", "server-"));
     eventually("it serves", || cluster.status()["shards"][0]["leader"] == 0);
     assert!(is_warned());
+||||||| base
+=======
+}
+
+/// A later sync would confirm it, and it would be gone once the real bucket was back.
+#[test]
+fn a_write_that_no_sync_awaits_is_not_saved_in_a_bucket_that_has_just_lost_its_marker() {
+    let garage = Garage::start();
+    let cluster = up_on(&garage, "--mounts 2");
+    let marker = format!("{}/deputy-store", cluster.description().id);
+    garage.excuse(&marker);
+    let request = |method: &str| {
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-fsS", "--noproxy", "*", "-d", "", "-X", method]);
+        curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "content-type: text/plain"]);
+        curl.args(["--aws-sigv4", &format!("aws:amz:{REGION}:s3")]);
+        curl.args(["--user", &format!("{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}")]);
+        succeed(curl.arg(format!("{}/{BUCKET}/{marker}", garage.endpoint())));
+    };
+    std::fs::write(cluster.mount(0).join("before"), "bytes").unwrap();
+    syncfs(&cluster.mount(0)).unwrap();
+    request("DELETE");
+    std::fs::write(cluster.mount(0).join("after"), "other bytes").unwrap();
+    let path = cluster.mount(1).join("after");
+    let reader = std::thread::spawn(|| std::fs::read_to_string(path).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let was_saved = reader.is_finished();
+    request("PUT");
+    assert_eq!((was_saved, reader.join().unwrap()), (false, "other bytes".into()));
+>>>>>>> shelf
 }

@@ -33,7 +33,7 @@ fn a_live_mount_is_not_covered_even_while_it_is_paused() {
     let link = cluster.scratch().join("link");
     symlink(cluster.mount(0), &link).unwrap();
     assert_eq!(mount_as(&cluster, &[1], &link), []);
-    cluster.pause_every_thread(Node::Mount(0));
+    cluster.pause(&[Node::Mount(0)]);
     assert_eq!(mount_as(&cluster, &[2], &cluster.mount(0)), []);
     cluster.resume(&[Node::Mount(0)]);
     bash(&cluster.mount(0), "echo saved >file; sync -f .");

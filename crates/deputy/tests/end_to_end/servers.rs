@@ -60,6 +60,7 @@ fn flood(cluster: &Cluster, server: ServerId, megabytes: usize) -> Result<(), Li
     let request = Request::Hello {
         sent: Instant(0),
         resume: None,
+        opening: None,
         label: "flood".into(),
         seen: Default::default(),
         in_touch_for: Default::default(),

@@ -172,6 +172,20 @@ fn a_damaged_shared_pack_is_mended_by_the_next_job_once_fsck_has_met_it() {
 }
 
 #[test]
+fn no_job_rests_on_shared_packs_that_the_store_has_lost_or_replaced() {
+    let cluster = TestCluster::up("--shards 3 --mounts 3");
+    make_known(&cluster);
+    for (number, path) in objects(&cluster).into_keys().filter(|it| is_shared(it)).enumerate() {
+        match number % 2 {
+            0 => fs::remove_file(path).unwrap(),
+            _ => fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap(),
+        }
+    }
+    job(&cluster, 0, "third", UNTAR);
+    bash(&cluster.scratch(), &format!("diff -r src {}/third", cluster.mount(2).display()));
+}
+
+#[test]
 fn fsck_names_the_files_of_a_shared_pack_that_is_lost() {
     let cluster = TestCluster::up("--shards 2 --mounts 2");
     make_known(&cluster);

@@ -4,15 +4,16 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use deputy_local::Node;
 use rustix::fs::statvfs;
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{Cover, TestCluster, bash, eventually, fail, list, succeed, syncfs};
+use crate::harness::{Cover, DEPUTY, TestCluster, bash, eventually, fail, list, succeed, syncfs};
 use crate::loss::assert_stores_are_lost;
 use crate::open_files::{Mapping, open_both_ways};
 use crate::tree::{Tree, contents};
@@ -131,6 +132,27 @@ fn a_server_with_little_memory_does_without_huge_pages() {
 }
 
 #[test]
+fn a_server_is_not_full_of_small_files_until_they_take_half_of_its_memory() {
+    const LIMIT: u64 = 512 << 20;
+    let cluster = TestCluster::up("--servers 1 --replicas 1 --mounts 0 --shards 4 --no-start");
+    cluster
+        .set_environment_of_servers(&format!("DEPUTY_TEST_SMALL_MEMORY=true\nDEPUTY_MEMORY_BYTES={LIMIT}\n"));
+    cluster.revive();
+    let mut job = cluster
+        .command("bench farm --empty --sessions 8 --files 2000000 --seconds 300 --scratch-percent 0 --keep");
+    let mut job = job.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let trees_when_full = || {
+        let log = cluster.log(Node::Server(0));
+        log.split_once("this server is full")?.1.split_once("tree_bytes: ")?.1.split(',').next()?.parse().ok()
+    };
+    while trees_when_full().is_none() && job.try_wait().unwrap().is_none() {
+        thread::sleep(std::time::Duration::from_millis(100));
+    }
+    job.kill().and_then(|()| job.wait()).unwrap();
+    assert!(trees_when_full() >= Some(LIMIT / 2), "{:?}", trees_when_full());
+}
+
+#[test]
 fn a_server_refuses_a_memory_limit_under_one_gibibyte() {
     let cluster = TestCluster::up("--mounts 0 --shards 1");
     let mut server = cluster.command("server");
@@ -197,8 +219,11 @@ fn used_bytes(disk: &Path) -> u64 {
     (space.f_blocks - space.f_bfree) * space.f_frsize
 }
 
+/// So little that a server must count its disk as full, whatever it holds.
+const SCANT_BYTES: u64 = 56 << 20;
+
 /// The checkpoint is large, and the logs were sized for the disk as it was at the start. Neither may outlast the files.
-fn remove_files_from_a_disk_that_stays_full_but_for(free_bytes: u64) {
+fn remove_files_from_a_disk_that_stays_full_but_for(mut free_bytes: u64) {
     let (cluster, disk) = with_a_disk_of("16g", "--mounts 2 --shards 8 --no-start");
     let (mount, data) = (cluster.mount(0), cluster.layout.disk(SMALL));
     // Idle shards' entries lie in the oldest of the log's files.
@@ -211,8 +236,18 @@ fn remove_files_from_a_disk_that_stays_full_but_for(free_bytes: u64) {
     eventually("there is a large checkpoint", || checkpoint_bytes() > 100e6);
 
     // To the server, a disk that shrinks is one that something else fills.
-    let size = used_bytes(&data) + free_bytes;
-    succeed(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&data));
+    // With the logs that it can do without, that much may still be room enough. Then less is left.
+    let (mut size, mut next) = (0, Instant::now());
+    eventually("the disk is full", || {
+        if Instant::now() >= next {
+            size = used_bytes(&data) + free_bytes;
+            succeed(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&data));
+            eprintln!("{free_bytes} of {size} bytes are free");
+            (free_bytes, next) =
+                (SCANT_BYTES.max(free_bytes / 3 * 2), Instant::now() + Duration::from_secs(10));
+        }
+        is_full(&mount)
+    });
     await_refusal(&mount);
 
     bash(&mount, "rm -r d; sync -f .");
@@ -229,5 +264,22 @@ fn a_disk_that_stays_nearly_full_has_room_again_once_the_files_are_removed() {
 
 #[test]
 fn a_disk_that_is_too_full_for_a_large_checkpoint_has_room_again_once_the_files_are_removed() {
-    remove_files_from_a_disk_that_stays_full_but_for(56 << 20);
+    remove_files_from_a_disk_that_stays_full_but_for(SCANT_BYTES);
+}
+
+#[test]
+fn status_names_the_largest_trees_of_quotas_and_jobs_once_the_cluster_is_nearly_full() {
+    let (cluster, small) = with_a_small_disk();
+    let (root, deputy) = (cluster.mount(0), format!("'{DEPUTY}'"));
+    bash(&root, &format!("{deputy} run job -- touch a b c; mkdir team; {deputy} quota team --files none"));
+    bash(&root, "touch team/{1..9}; sync -f .");
+    assert_eq!(cluster.status()["largest_trees"], serde_json::json!([]));
+
+    let filler = cluster.layout.disk(SMALL).join("filler");
+    assert_no_space(io::copy(&mut io::repeat(1), &mut File::create(filler).unwrap()));
+    let expected = serde_json::json!([{"path": "/team", "files": 9}, {"path": "/job", "files": 3}]);
+    eventually("status names the trees", || cluster.status()["largest_trees"] == expected);
+    await_refusal(&root.join("team"));
+    bash(&root, &format!("{deputy} quota team --files 1000000 --bytes 1T"));
+    drop(small);
 }

@@ -240,9 +240,8 @@ assert os.pread(file, 3, 0) == mmap.mmap(file, 3, access=mmap.ACCESS_COPY)[:] ==
 try: print(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 3, access=mmap.ACCESS_READ)[:].decode())
 except OSError as error: print(errno.errorcode[error.errno])";
 
-#[test]
-fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
-    let cluster = TestCluster::up("--shards 1");
+/// Returns what the Python `program` prints.
+fn on_a_mount_without_syncfs(cluster: &TestCluster, program: &str) -> String {
     let script = r#"
         mount --bind /dev/null /dev/loop-control
         mkdir strict && touch strict.log
@@ -255,11 +254,43 @@ fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
         sync strict; kill $!
         wait $! || { cat strict.log; false; }"#;
     let mut unshare = Command::new("unshare");
-    unshare.args(["--mount", "bash", "-ec", script, DEPUTY, MAPPER]);
-    let printed = succeed(unshare.current_dir(cluster.layout.root()));
+    unshare.args(["--mount", "bash", "-ec", script, DEPUTY, program]);
+    succeed(unshare.current_dir(cluster.layout.root()))
+}
+
+#[test]
+fn a_mount_that_syncfs_does_not_reach_refuses_stores_through_mappings() {
+    let cluster = TestCluster::up("--shards 1");
+    let printed = on_a_mount_without_syncfs(&cluster, MAPPER);
     let log = fs::read_to_string(cluster.layout.root().join("strict.log")).unwrap();
     let is_silent = log.contains("syncfs does not reach this mount");
     let for_writing = if is_silent { "ENODEV" } else { "mapped" };
     let for_reading = if has_shared_mappings() { "old" } else { "ENODEV" };
     assert_eq!(printed, format!("{for_writing}\n{for_reading}\n"));
+}
+
+/// Such a mount reads through the page cache. The file never has a zero.
+#[test]
+fn a_read_beside_a_truncation_gives_no_zeros_on_a_mount_that_syncfs_does_not_reach() {
+    const PROGRAM: &str = "
+import os, random, sys, time
+file, end = os.open('strict/f', os.O_WRONLY | os.O_CREAT), time.time() + 6
+for _ in range(3):
+    if os.fork() == 0:
+        reader, reads, wrong, failed = os.open('strict/f', os.O_RDONLY), 0, 0, 0
+        while time.time() < end:
+            reads += 1
+            try: wrong += 0 in os.pread(reader, 1 << 20, 0)
+            except OSError: failed += 1
+        os.write(1, f'{reads} reads, {wrong} with zeros, {failed} failed; '.encode())
+        os._exit(0)
+while time.time() < end:
+    os.pwrite(file, b'x' * 100000, 0)
+    time.sleep(random.random() / 1000)
+    os.ftruncate(file, random.randrange(100000))
+for _ in range(3): os.wait()";
+    let cluster = TestCluster::up("--shards 1");
+    let printed = on_a_mount_without_syncfs(&cluster, PROGRAM);
+    println!("{printed}");
+    assert_eq!(printed.matches(" 0 with zeros").count(), 3);
 }

@@ -1,11 +1,12 @@
 //! The times that `tar` and `make` compare.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, memfd_create, symlinkat};
 
 use crate::harness::{TestCluster, bash};
 
@@ -73,4 +74,31 @@ fn a_file_in_memory_is_no_older_than_one_that_has_just_been_closed_on_a_mount() 
         let later = File::from(memfd_create("later", MemfdFlags::CLOEXEC).unwrap());
         assert!(mtime(&path) <= later.metadata().unwrap().modified().unwrap(), "round {round}");
     }
+}
+
+#[test]
+fn a_directory_and_an_open_file_are_in_order_with_local_files_on_both_sides() {
+    let cluster = TestCluster::up("--mounts 1");
+    let dir = cluster.mount(0);
+    let local = || File::from(memfd_create("local", MemfdFlags::CLOEXEC).unwrap());
+    let time_of = |file: &File| file.metadata().unwrap().modified().unwrap();
+    for round in 0..200 {
+        let before = local();
+        let mut file = File::create_new(dir.join(round.to_string())).unwrap();
+        file.write_all(b"contents").unwrap();
+        let around = time_of(&before)..=time_of(&local());
+        let times = [mtime(&dir), time_of(&file)];
+        assert!(times.iter().all(|time| around.contains(time)), "round {round}: {times:?}, {around:?}");
+    }
+}
+
+#[test]
+fn a_directory_shows_a_new_mtime_after_each_change_however_soon_that_comes() {
+    let cluster = TestCluster::up("--mounts 1");
+    let dir = File::open(cluster.mount(0)).unwrap();
+    let times = Vec::from_iter((0..300).map(|round| {
+        symlinkat("target", &dir, round.to_string()).unwrap();
+        dir.metadata().unwrap().modified().unwrap()
+    }));
+    assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
 }

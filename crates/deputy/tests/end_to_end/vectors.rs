@@ -97,8 +97,7 @@ fn a_hidden_append_of_one_piece_is_never_refused_or_cut_short() {
 /// The second part's bytes are not to be had until a third mount goes on. Returns the count, and what follows the first part.
 fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize, Vec<u8>) {
     let up = if is_hidden { TestCluster::up_with_hidden_calls } else { TestCluster::up };
-    // A thread that waits for a page may be filing a reply, so its mount can be overdue with the rival's size.
-    let cluster = up("--mounts 3 --shards 1");
+    let cluster = up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
     let mapping =
@@ -114,7 +113,9 @@ fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize
         eventually("the first part is written", || rival.metadata().unwrap().len() == 256);
         thread::sleep(Duration::from_millis(500));
         meanwhile(&log);
-        (&rival).write_all(b"B;").unwrap();
+        // A thread that waits for a page may be filing a reply, so this returns only after the append has gone on.
+        scope.spawn(|| (&rival).write_all(b"B;").unwrap());
+        eventually("the rival's append is made", || rival.metadata().unwrap().len() == 258);
         cluster.resume(&[Node::Mount(2)]);
         append.join().unwrap()
     });

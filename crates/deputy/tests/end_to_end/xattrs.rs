@@ -31,7 +31,7 @@ fn mount_with(cluster: &TestCluster, options: &str) {
     let mut command = cluster.command(&format!("mount {options}"));
     command.arg(cluster.mount(2));
     cluster.start(Node::Mount(2), command);
-    eventually("it is mounted", || cluster.log(Node::Mount(2)).contains("mounted"));
+    eventually("it is mounted", || cluster.log(Node::Mount(2)).contains("mounted path="));
 }
 
 fn get(path: &Path, name: &str) -> Result<Vec<u8>, Errno> {

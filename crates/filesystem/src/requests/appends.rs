@@ -5,10 +5,12 @@
 use std::ops::Range;
 
 use deputy_client::{Position, Stat, op};
-use deputy_kernel_cache::{Hold, KernelCache};
+use deputy_kernel_cache::{Hold, KernelCache, Tid};
+use deputy_proto::MAX_CHUNK_BYTES;
 
 use super::files::{ANYWHERE, WriteRequest};
-use super::vectors::refuse_later_part;
+use super::mapped::ANYWHERE;
+use super::vectors::{MAX_WHOLE_APPEND, refuse_later_part};
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, NOT_AT_END, Result};
 use crate::host::{AppendFlag, Host, Job};
@@ -27,7 +29,8 @@ impl<H: Host> Filesystem<H> {
         let origin = origin.dropping_privileges(write.drops_privileges);
         let put = |position| self.call(origin, op::Write { handle, position, data: data.clone() });
         let mut appends = flags.has(libc::O_APPEND);
-        match put(Position::IfEnd { offset, is_whole: appends }).await {
+        let is_whole = appends || self.may_append_across_chunks(origin.request.thread, write).await;
+        match put(Position::IfEnd { offset, is_whole }).await {
             Err(NOT_AT_END) => {
                 let flag = self.append_flag(origin, write).await;
                 appends = flag == AppendFlag::Set || appends && flag != AppendFlag::Waived;
@@ -45,6 +48,14 @@ impl<H: Host> Filesystem<H> {
             outcome => outcome?,
         }
         Ok(appends)
+    }
+
+    /// The client core may end a batch within a write, where a chunk ends. Only there is it worth reading the call's own flags.
+    pub(super) async fn may_append_across_chunks(&self, thread: Tid, write: &WriteRequest) -> bool {
+        let len = write.data.len() as u64;
+        len <= MAX_WHOLE_APPEND
+            && (write.offset + 1).next_multiple_of(MAX_CHUNK_BYTES.into()) < write.offset + len
+            && matches!(Box::pin(self.host.append_flag(thread)).await, AppendFlag::Set | AppendFlag::Hidden)
     }
 
     async fn append_flag(&self, origin: Origin, write: &WriteRequest) -> AppendFlag {

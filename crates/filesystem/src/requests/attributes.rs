@@ -2,7 +2,7 @@
 
 use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::{NodeId, Reply};
-use deputy_proto::Space;
+use deputy_proto::{Account, Amount, Kind, Quota, Space};
 
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
@@ -34,10 +34,28 @@ pub struct StatFs {
 
 impl StatFs {
     pub const BLOCK_BYTES: u32 = 4096;
+
+    /// Shows the limit on files that leaves least room, if there is any, and likewise that on bytes.
+    fn within(self, accounts: &[Account]) -> StatFs {
+        let tightest = |pick: fn(Quota, Amount) -> (Option<u64>, i128)| {
+            let each = accounts.iter().map(|it| pick(it.quota.unwrap_or_default(), it.used));
+            let left = |limit: u64, used: i128| (i128::from(limit) - used).clamp(0, limit.into()) as u64;
+            each.filter_map(|(limit, used)| Some((left(limit?, used), limit?))).min()
+        };
+        let (mut shown, block) = (self, u64::from(StatFs::BLOCK_BYTES));
+        if let Some((left, limit)) = tightest(|quota, used| (quota.files, used.files)) {
+            (shown.inodes, shown.free_inodes) = (limit, left);
+        }
+        if let Some((left, limit)) = tightest(|quota, used| (quota.bytes, used.bytes)) {
+            shown.blocks = limit.div_ceil(block);
+            shown.free_blocks = shown.blocks - (limit - left).div_ceil(block);
+        }
+        if self.free_inodes == 0 { StatFs { free_blocks: 0, free_inodes: 0, ..shown } } else { shown }
+    }
 }
 
 pub(super) fn attr_reply(stat: &Stat) -> AttrReply {
-    AttrReply { ino: stat.ino, attr: stat.attr, holes: stat.holes }
+    AttrReply { ino: stat.ino, attr: stat.attr, holes: stat.holes, birth: stat.birth, is_lasting: false }
 }
 
 impl<H: Host> Filesystem<H> {
@@ -48,6 +66,11 @@ impl<H: Host> Filesystem<H> {
         node: NodeId,
         handle: Option<Handle>,
     ) -> Result<Cacheable<AttrReply>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_getattr(origin, self.ino(node), handle))
+                .await
+                .map(Cacheable::untracked);
+        }
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, false)).await;
         }
@@ -59,7 +82,12 @@ impl<H: Host> Filesystem<H> {
             }
             (stat, _) => stat?,
         };
-        if self.learn_times(origin, node, &stat).await? || self.look_ahead(origin, node, &stat).await? {
+        let has_looked = stat.attr.kind == Kind::Dir
+            && self.undo_false_cycles(origin, node).await? | self.follow_claim(origin, node).await?;
+        if self.learn_times(origin, node, &stat).await?
+            || self.look_ahead(origin, node, &stat).await?
+            || has_looked
+        {
             origin.request.began = self.host.now();
             stat = Box::pin(self.stat(origin, node)).await?;
         }
@@ -95,6 +123,12 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
+        if let Some(size) = request.set.size {
+            self.overwrite_kept(self.ino(request.node), size..u64::MAX).await;
+        }
+        if self.is_claimed() {
+            return Box::pin(self.claimed_setattr(origin, request)).await.map(Cacheable::untracked);
+        }
         let SetAttrRequest { node, handle, set, drops_privileges } = request;
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, true)).await;
@@ -133,8 +167,11 @@ impl<H: Host> Filesystem<H> {
             }
             stat?
         };
+        if let Some(size) = set.size {
+            Box::pin(self.drop_before_cut(ino, size)).await;
+        }
         Box::pin(self.let_readers_pass(ino)).await;
-        let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat.attr.size))).await;
+        let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat))).await;
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
             cache.setattr(node, &stat);
@@ -156,12 +193,13 @@ impl<H: Host> Filesystem<H> {
             && !self.host.is_truncating(origin.request.thread).await
     }
 
-    pub async fn statfs(&self, origin: Origin) -> Result<StatFs> {
+    pub async fn statfs(&self, origin: Origin, node: NodeId) -> Result<StatFs> {
+        let accounts = self.call(origin, op::QuotasOver { ino: self.ino(node) }).await?;
         let Space { used, room_bytes } = self.call(origin, op::StatFs {}).await?;
         let free_inodes = room_bytes.div_ceil(TREE_BYTES_PER_FILE).min(MAX_FREE_INODES);
         let free_blocks = free_inodes * BLOCKS_PER_FREE_INODE;
         let used_blocks = used.bytes.saturating_add(used.tree_bytes).div_ceil(StatFs::BLOCK_BYTES.into());
         let (blocks, inodes) = (used_blocks + free_blocks, used.inodes.saturating_add(free_inodes));
-        Ok(StatFs { blocks, free_blocks, inodes, free_inodes })
+        Ok(StatFs { blocks, free_blocks, inodes, free_inodes }.within(&accounts))
     }
 }

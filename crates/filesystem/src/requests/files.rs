@@ -10,7 +10,7 @@ use deputy_client::{Created, Handle, Opened, Piece, Sought, Stat, op};
 use deputy_kernel_cache::{Access, Dentry, EntryFor, NodeId, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
-use super::mapped::hull;
+use super::mapped::{ANYWHERE, hull};
 use super::names::entry_reply;
 use super::pieces::total_length;
 use super::vectors::Part;
@@ -41,7 +41,7 @@ impl Opening {
         Access { reads: self.can_read(), writes: self.0 & libc::O_ACCMODE != libc::O_RDONLY }
     }
 
-    fn mode(self, allows_stores: bool) -> OpenMode {
+    pub(super) fn mode(self, allows_stores: bool) -> OpenMode {
         match self.0 & libc::O_ACCMODE {
             libc::O_RDONLY if self.has(FOR_EXEC) => OpenMode::EXECUTE,
             libc::O_RDONLY => OpenMode::MAP_READ,
@@ -73,6 +73,9 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn open(&self, origin: Origin, ino: Ino, opening: Opening) -> Result<Cacheable<OpenReply>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_open(origin, ino, opening)).await.map(Cacheable::untracked);
+        }
         let origin = self.for_opening(origin, opening);
         let mode = opening.mode(self.host.allows_stores());
         let opened = self.call(origin, op::Open { ino, mode }).await?;
@@ -101,6 +104,11 @@ impl<H: Host> Filesystem<H> {
         perm: u16,
         opening: Opening,
     ) -> Result<Cacheable<(OpenReply, EntryReply)>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_create(origin, dentry, perm, opening))
+                .await
+                .map(Cacheable::untracked);
+        }
         let origin = self.for_opening(origin, opening);
         let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
         let call = op::Create {
@@ -140,16 +148,32 @@ impl<H: Host> Filesystem<H> {
         if opening.has(libc::O_DSYNC) {
             self.syncing.lock().insert(handle);
         }
-        OpenReply { handle, is_direct: !is_cached, keeps_pages: cache.open(stat, opening.access()) }
+        OpenReply {
+            handle,
+            skips_flush: false,
+            is_direct: !is_cached,
+            keeps_pages: cache.open(stat, opening.access()),
+        }
     }
 
     /// The last descriptor of an open file has been closed.
-    pub async fn release(&self, ino: Ino, handle: Handle, opening: Opening) {
+    pub async fn release(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) {
+        if opening.mode(true).reserves() {
+            self.release_storer(origin, ino, handle).await;
+        }
+        if self.is_claimed() {
+            return self.claimed_release(ino, handle, opening);
+        }
         self.note_flock(handle, None);
         self.with(|cache| cache.close(ino, opening.access())).await;
         self.cached_reads.released(ino, handle);
+<<<<<<< main
         self.storers.released(ino, handle);
         self.openers.released(ino, handle);
+||||||| base
+        self.storers.released(ino, handle);
+=======
+>>>>>>> shelf
         self.syncing.lock().remove(&handle);
         self.sizes.released(ino, handle);
         self.vectors.tails.released(ino, handle);
@@ -160,6 +184,10 @@ impl<H: Host> Filesystem<H> {
 
     /// One that bypasses the page cache.
     pub async fn read(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
+        self.save_late_reads(origin, ino, call.offset..call.offset.saturating_add(call.len.into())).await?;
+        if self.is_claimed() {
+            return Box::pin(self.call(origin, call)).await;
+        }
         let offset = call.offset;
         self.save_landed_in(origin, ino, offset..offset.saturating_add(call.len.into())).await?;
         let handle = self.reader_for(origin, ino, call.handle, offset).await?;
@@ -181,13 +209,21 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
-    /// Of all the data, or none.
-    pub async fn write(&self, origin: Origin, mut request: WriteRequest) -> Cacheable<Result<()>> {
+    /// Returns how many bytes it has written. Only a quota in a claimed tree can make that a part of them.
+    pub async fn write(&self, origin: Origin, mut request: WriteRequest) -> Cacheable<Result<usize>> {
         let WriteRequest { ino, handle, offset, flags, .. } = request;
         let (thread, sent) = (origin.request.thread, request.data.len());
+        if !request.is_mapped_page {
+            self.overwrite_kept(ino, offset..offset + sent as u64).await;
+        }
+        if self.is_claimed() {
+            return Cacheable::untracked(Box::pin(self.claimed_write(origin, request)).await);
+        }
         if request.is_mapped_page {
             return Cacheable {
-                reply: Box::pin(self.write_back(origin, ino, handle, offset, request.data)).await,
+                reply: Box::pin(self.write_back(origin, ino, handle, offset, request.data))
+                    .await
+                    .and(Ok(sent)),
                 receipt: Receipt::default(),
             };
         }
@@ -220,7 +256,7 @@ impl<H: Host> Filesystem<H> {
             outcome = self.call(origin, op::Fsync { handle }).await.and(outcome);
         }
         let outcome = outcome.map(|appends| Write { offset, len: sent as u64, appends });
-        let reply = self.end_write(origin, ino, outcome, bypassed).await;
+        let reply = self.end_write(origin, ino, outcome, bypassed).await.map(|it| it.and(Ok(sent)));
         self.answer_tail(origin, ino, outcome.is_ok());
         if outcome.is_ok() {
             return reply;
@@ -239,7 +275,12 @@ impl<H: Host> Filesystem<H> {
         bypassed: Range<u64>,
     ) -> Cacheable<Result<()>> {
         self.changed(origin, ino);
+<<<<<<< main
         let may_be_elsewhere = bypassed == ANYWHERE;
+||||||| base
+=======
+        let has_moved = bypassed == ANYWHERE;
+>>>>>>> shelf
         self.drop_bypassed(ino, bypassed).await;
         let write = match outcome {
             Ok(write) => write,
@@ -248,16 +289,29 @@ impl<H: Host> Filesystem<H> {
                 return Cacheable { reply: Err(errno), receipt: Receipt::default() };
             }
         };
+<<<<<<< main
         let is_settled = self.settle_append(origin, ino, write, may_be_elsewhere).await;
         let overshoots = is_settled
             && self.inspect_cache(|it| it.has_read_pages(ino) && it.size(ino) < write.offset + write.len);
         if overshoots {
             Box::pin(self.drop_short_pages(ino)).await;
         }
+||||||| base
+=======
+        if !write.appends {
+            self.await_announced_sizes(origin, ino).await;
+        }
+>>>>>>> shelf
+<<<<<<< main
         let reply = match is_settled {
-            true => self.reply(origin, |cache| cache.settled_append(ino, write)).await,
-            false => self.reply(origin, |cache| cache.written(ino, write)).await,
-        };
+||||||| base
+        let reply = match self.settle_append(origin, ino, write).await {
+=======
+        let reply = match self.settle_append(origin, ino, write, has_moved).await {
+>>>>>>> shelf
+        true => self.reply(origin, |cache| cache.settled_append(ino, write)).await,
+        false => self.reply(origin, |cache| cache.written(ino, write)).await,
+    };
         if overshoots {
             Box::pin(self.let_readers_pass(ino)).await;
         }
@@ -267,7 +321,8 @@ impl<H: Host> Filesystem<H> {
 
     /// Any hole may be reported as data, and so it is if there is a doubt.
     pub async fn seek(&self, origin: Origin, ino: Ino, call: op::Seek) -> Result<u64> {
-        let found = if self.with(|cache| cache.may_hide_data(ino)).await {
+        let found = if self.may_have_claimed_stores(ino) || self.with(|cache| cache.may_hide_data(ino)).await
+        {
             let size = self.call(origin, op::GetAttr { ino }).await?.attr.size;
             (call.offset < size).then_some(if call.sought == Sought::Data { call.offset } else { size })
         } else {
@@ -277,9 +332,13 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Cacheable<Result<()>> {
+        let zeroed = call.offset..call.offset.saturating_add(if call.how.zero { call.len } else { 0 });
+        self.overwrite_kept(ino, zeroed.clone()).await;
+        if self.is_claimed() {
+            return Cacheable::untracked(Box::pin(self.call(self.as_unflagged_write(origin), call)).await);
+        }
         let _unstable = self.sizes.unstable(origin, ino);
         let (offset, len) = if call.how.extend { (call.offset, call.len) } else { (0, 0) };
-        let zeroed = call.offset..call.offset.saturating_add(if call.how.zero { call.len } else { 0 });
         let _ = self.follow_write_backs(origin).await;
         self.outdate_reads(origin, ino, zeroed.clone()).await;
         let bypassed = hull(zeroed, self.await_cuts(origin, ino, offset.saturating_add(len)).await);
@@ -295,7 +354,12 @@ impl<H: Host> Filesystem<H> {
 
     /// Of a file or a directory. `fdatasync` saves the name and the attributes too.
     pub async fn fsync(&self, origin: Origin, node: NodeId, handle: Handle) -> Result<()> {
+<<<<<<< main
         self.save_landed(origin, self.ino(node)).await?;
+||||||| base
+=======
+        self.save_late_reads(origin, self.ino(node), ANYWHERE).await?;
+>>>>>>> shelf
         self.call(origin, op::Fsync { handle }).await?;
         self.report_lost_read(self.ino(node))?;
         // Another mount may have changed it since this one last looked. Whatever has been seen is saved.
@@ -306,7 +370,12 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn syncfs(&self, origin: Origin) -> Result<()> {
+<<<<<<< main
         self.save_all_landed(origin).await?;
+||||||| base
+=======
+        self.save_all_late_reads(origin).await?;
+>>>>>>> shelf
         self.call(origin, op::SyncAll {}).await
     }
 }

@@ -11,7 +11,9 @@ use crate::reply::{Cacheable, Receipt};
 impl<H: Host> Filesystem<H> {
     /// The kernel has taken a reply.
     pub async fn sent(&self, Receipt(sending): Receipt) {
-        self.with(|cache| cache.sent(sending)).await;
+        if sending.has_effects() {
+            self.with(|cache| cache.sent(sending)).await;
+        }
     }
 
     pub async fn run(&self, job: Job) {
@@ -22,7 +24,13 @@ impl<H: Host> Filesystem<H> {
             Job::Purge(purge) => self.purge(purge).await,
             Job::Resize(resize) => self.resize(*resize).await,
             Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,
+<<<<<<< main
             Job::Witness(node, locker) => _ = self.host.pass_lock_in_turn(node, locker).await,
+||||||| base
+=======
+            Job::EndUnlink(ino) => self.end_unlink(ino).await,
+            Job::EndAppend(ino) => self.end_append(ino).await,
+>>>>>>> shelf
             Job::WatchRecipients => self.watch_recipients().await,
         }
     }

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use deputy_client::{Handle, Stat, op};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Entries, Ino, Kind, Name, Target};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{Filesystem, Origin};
+use crate::busy_mutex::BusyMutex;
 use crate::errno::{Errno, Result};
 use crate::host::Host;
 
@@ -21,7 +21,7 @@ const DOTS: u64 = 2;
 const MAX_BYTES_OF_USER: usize = 1 << 30;
 
 #[derive(Default)]
-pub(super) struct Listings(Mutex<Open>);
+pub(super) struct Listings(BusyMutex<Open>);
 
 #[derive(Default)]
 struct Open {
@@ -174,6 +174,9 @@ impl<H: Host> Filesystem<H> {
         offset: u64,
         add: impl FnMut(DirEntry<'_>) -> bool,
     ) -> Result<()> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_readdir(origin, self.ino(dir), offset, add)).await;
+        }
         if let Some((_, listing)) = self.listings.0.lock().by_handle.get_mut(&handle).filter(|_| offset > 0) {
             listing.fill(offset, add);
             return Ok(());

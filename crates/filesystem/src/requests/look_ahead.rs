@@ -30,7 +30,7 @@ pub(super) struct LookedAhead(Mutex<VecDeque<(Dentry, Instant)>>);
 impl<H: Host> Filesystem<H> {
     /// For a getattr of `node` that has found `stat`. Returns whether it has looked anything up, which may have taken long.
     pub(super) async fn look_ahead(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
-        if !stat.may_be_changing() {
+        if !stat.may_be_changing() || !self.streaks.needs_look_ahead(origin.request, node) {
             return Ok(false);
         }
         let paths = Box::pin(self.host.paths_to_change(origin.request.thread)).await;

@@ -2,11 +2,16 @@
 
 mod appends;
 mod attributes;
+mod bulk;
 mod cached_reads;
+mod claimed;
 mod copies;
+mod cycles;
+mod exchanges;
 mod fifos;
 mod files;
 mod hold;
+mod kept_pages;
 mod kernel_cache;
 mod last_creates;
 mod late_reads;
@@ -19,11 +24,13 @@ mod names;
 mod openers;
 mod pieces;
 mod purge;
+mod raises;
 mod read_buffers;
 mod recipients;
 mod revalidations;
 mod second_passes;
 mod sizes;
+mod streaks;
 mod vectors;
 mod write_backs;
 mod xattrs;
@@ -43,22 +50,28 @@ use futures_util::future::{Either, select};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::attributes::{SetAttrRequest, StatFs};
+pub use self::bulk::{Bulk, Commander, Item, Member, MemberKind, NamedAccount};
 use self::cached_reads::CachedReads;
 pub use self::cached_reads::Unsent;
+use self::claimed::Claimed;
 use self::fifos::Fifos;
 pub use self::files::{Opening, WriteRequest};
 use self::hold::Holds;
 use self::last_creates::LastCreates;
 use self::libraries::LateLibraries;
+use self::kept_pages::KeptPages;
+pub use self::kept_pages::by_page;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
 use self::locks::Sharers;
 pub use self::locks::{LAST_BYTE, LockRequest};
 use self::look_ahead::LookedAhead;
 use self::openers::Openers;
+use self::raises::Raises;
 use self::read_buffers::Storers;
 use self::second_passes::SecondPasses;
 use self::sizes::Sizes;
+use self::streaks::Streaks;
 use self::vectors::Vectors;
 use self::write_backs::WriteBacks;
 use crate::busy_mutex::BusyMutex;
@@ -78,9 +91,12 @@ pub struct Filesystem<H> {
     cache: BusyMutex<KernelCache>,
     /// Each has a thread waiting in the kernel, which bounds their number.
     calls: BusyMutex<FxHashMap<CallId, Pending>>,
+    /// How many calls the bulk commands have made.
+    bulk_calls: AtomicU64,
     is_leaving: AtomicBool,
     has_refused_unseen: AtomicBool,
     has_given_up_a_read: AtomicBool,
+    claimed: Claimed,
     fifos: Fifos,
     holds: Holds,
     last_creates: LastCreates,
@@ -91,20 +107,33 @@ pub struct Filesystem<H> {
     second_passes: SecondPasses,
     sharers: Sharers,
     sizes: Sizes,
+    streaks: Streaks,
     vectors: Vectors,
     write_backs: WriteBacks,
     cached_reads: CachedReads,
+<<<<<<< main
     /// Counts the reads for pages that have met the end of their files.
     short_fills: AtomicU64,
+||||||| base
+=======
+    raises: Raises,
+>>>>>>> shelf
     storers: Storers,
+<<<<<<< main
     held_pages: BusyMutex<HeldPages>,
     /// The files to which reads that have landed are being written.
     saving_reads: BusyMutex<FxHashSet<Ino>>,
+||||||| base
+=======
+    kept_pages: KeptPages,
+>>>>>>> shelf
     /// The descriptors that are open with `O_SYNC` or `O_DSYNC`.
     syncing: BusyMutex<FxHashSet<Handle>>,
     /// The files that the daemon is copying to. None of their pages is filled meanwhile.
     copy_targets: BusyMutex<FxHashSet<Ino>>,
     purges: BusyMutex<Purges>,
+    /// How many programs and libraries have just begun one.
+    doubted_libraries: AtomicU64,
     /// By file, since all open files may be purged at once.
     purge_waiters: BusyMutex<FxHashMap<Ino, Arc<Holds>>>,
     /// The targets of the copies whose sources are being brought up to date.
@@ -130,6 +159,8 @@ pub struct Origin {
     has_taken_effect: bool,
     /// The client core is not to check what the caller may do.
     is_exempt: bool,
+    /// The caller is still following a path, whatever the mount asks on the side.
+    is_walking: bool,
 }
 
 impl Origin {
@@ -180,9 +211,11 @@ impl<H: Host> Filesystem<H> {
             host,
             cache,
             calls,
+            bulk_calls: AtomicU64::new(0),
             is_leaving,
             has_refused_unseen,
             has_given_up_a_read: AtomicBool::new(false),
+            claimed: Claimed::default(),
             fifos: Fifos::default(),
             holds,
             last_creates: LastCreates::default(),
@@ -193,16 +226,20 @@ impl<H: Host> Filesystem<H> {
             second_passes: SecondPasses::default(),
             sharers,
             sizes: Sizes::default(),
+            streaks: Streaks::default(),
             vectors: Vectors::default(),
             write_backs: WriteBacks::default(),
             cached_reads,
             short_fills: AtomicU64::default(),
+            raises: Raises::default(),
             storers: Storers::default(),
             held_pages: BusyMutex::default(),
             saving_reads: BusyMutex::default(),
+            kept_pages: KeptPages::default(),
             syncing,
             copy_targets,
             purges,
+            doubted_libraries: AtomicU64::new(0),
             purge_waiters,
             copies,
         }
@@ -210,6 +247,11 @@ impl<H: Host> Filesystem<H> {
 
     pub fn host(&self) -> &H {
         &self.host
+    }
+
+    /// Whether programs reach only a tree that the client core has claimed.
+    pub fn is_claimed(&self) -> bool {
+        self.host.is_claimed()
     }
 
     /// For its counters.
@@ -220,7 +262,9 @@ impl<H: Host> Filesystem<H> {
     /// A request has been read. `id` is the kernel's number for it.
     pub fn origin(&self, id: CallId, [uid, gid]: [u32; 2], thread: Tid) -> Origin {
         let request = Request { thread, began: self.host.now() };
-        let (umask, reads, watches, drops_privileges, node, has_taken_effect, is_exempt) = Default::default();
+        let (umask, reads, watches, drops_privileges, node, has_taken_effect) = Default::default();
+        // Nothing that the kernel has gone by can have changed behind its back.
+        let is_exempt = self.is_claimed();
         Origin {
             id,
             uid,
@@ -234,6 +278,7 @@ impl<H: Host> Filesystem<H> {
             node,
             has_taken_effect,
             is_exempt,
+            is_walking: false,
         }
     }
 
@@ -248,7 +293,7 @@ impl<H: Host> Filesystem<H> {
         let may_be_dying = !request.thread.is_visible()
             && !has_taken_effect
             && self.host.now().since(request.began) >= PATIENCE_OF_UNSEEN;
-        if is_dying && self.host.now().since(request.began) > PATIENCE_OF_DYING {
+        if is_dying && !self.is_claimed() && self.host.now().since(request.began) > PATIENCE_OF_DYING {
             // The change may yet be made without the kernel's knowing.
             self.host.abandon(id);
         } else if is_dying || may_be_dying || ends_at_any_signal {
@@ -268,14 +313,18 @@ impl<H: Host> Filesystem<H> {
         let (Origin { id, request, node, .. }, call) = (origin, operation.into());
         let (is_lock, is_flush) =
             (matches!(call, Call::Lock { .. } | Call::Unlock { .. }), matches!(call, Call::Flush { .. }));
-        let (kind, is_setattr) =
-            (CallKind::of(&call), matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. }));
+        let (kind, is_setattr) = (
+            if origin.is_walking { CallKind::PathWalk } else { CallKind::of(&call) },
+            matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. }),
+        );
         if kind == CallKind::Change {
             self.follow_write_backs(origin).await?;
         }
         self.admit(origin, &call)?;
+        let may_lock_pages = matches!(call, Call::Read { .. } | Call::Write { .. } | Call::GetAttr { .. });
         let unreserved = self.second_passes.follow(request.began, request.thread, &call);
         let creating = if let Call::Create { place, .. } = &call { Some(place.clone()) } else { None };
+        let makes_name = matches!(call, Call::Create { .. } | Call::Make { .. });
         let mut answer = pin!(self.call_core(origin, call));
         let outcome = match answer.as_mut().now_or_never() {
             Some(outcome) => outcome,
@@ -284,6 +333,7 @@ impl<H: Host> Filesystem<H> {
                 if is_flush && self.host.is_exiting(request.thread) {
                     self.host.interrupt(id);
                 }
+                node.into_iter().for_each(|dir| self.streaks.waits(request.thread, dir));
                 answer.await
             }
         };
@@ -293,7 +343,13 @@ impl<H: Host> Filesystem<H> {
             self.last_creates.add(self.host.now(), created.found.stat.ino);
         }
         self.calls.lock().remove(&id);
+        if !may_lock_pages && self.doubted_libraries.load(Ordering::SeqCst) > 0 {
+            Box::pin(self.await_libraries()).await;
+        }
         let error = outcome.as_ref().err().copied();
+        if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
+            self.streaks.made_name(request, dir);
+        }
         if let Some(place) = unreserved {
             Box::pin(self.end_second_pass(origin, place)).await;
         }
@@ -388,6 +444,7 @@ fn only_finishes(call: &Call) -> bool {
     matches!(
         call,
         Call::Write { position: Position::Mapped(_), .. }
+            | Call::LoseStores { .. }
             | Call::Flush { .. }
             | Call::Unlock { .. }
             | Call::Fsync { .. }

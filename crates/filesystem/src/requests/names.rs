@@ -2,15 +2,18 @@
 
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
-use deputy_kernel_cache::{Dentry, EntryFor, NodeId, Reply};
+use deputy_kernel_cache::{Dentry, EntryFor, NodeId, Reply, Source};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
 
 use super::attributes::attr_reply;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result, errno};
-use crate::host::Host;
+use crate::host::{Host, Mounted};
 use crate::reply::{Cacheable, EntryReply, LookupReply};
+
+/// Another mount would have to move a file there and back during each.
+const MAX_LOOKS_AT_A_PAIR: usize = 64;
 
 pub(super) fn entry_reply(
     cache: &mut Reply<'_>,
@@ -26,6 +29,12 @@ pub(super) fn entry_reply(
 
 impl<H: Host> Filesystem<H> {
     pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_lookup(origin, dentry)).await.map(Cacheable::untracked);
+        }
+        if self.cache.lock().refuses_target(origin.request, &dentry) {
+            return Err(Errno::STALE);
+        }
         let read = origin.request.began;
         loop {
             let result = self.look_up(origin, &dentry).await;
@@ -43,9 +52,7 @@ impl<H: Host> Filesystem<H> {
             }
             let result = result?;
             let result = match result {
-                LookupResult::Found(found) if self.must_hide(origin, &dentry, &found.stat).await? => {
-                    LookupResult::Absent
-                }
+                LookupResult::Found(found) => self.as_target(origin, &dentry, found).await?,
                 result => result,
             };
             if let LookupResult::Found(found) = &result
@@ -61,6 +68,8 @@ impl<H: Host> Filesystem<H> {
             let is_moved = |found: &Found| {
                 found.stat.attr.kind == Kind::Dir
                     && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
+                    // A second node would not have the claim below it.
+                    && !self.is_above_claim(found.stat.ino)
             };
             let must_not_move = matches!(&result, LookupResult::Found(found) if is_moved(found))
                 && !self.host.has_pass_to_spare(origin.request.thread).await;
@@ -93,7 +102,13 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// What has a name that the kernel remembers. Its directory may have been removed, and then gives `ENOENT` until it is freed.
-    async fn now_at(&self, origin: Origin, dentry: &Dentry) -> Result<Option<Stat>> {
+    async fn now_at(
+        &self,
+        origin: Origin,
+        mut source: Source,
+        dentry: &Dentry,
+        mut target: Found,
+    ) -> Result<Option<Stat>> {
         match Box::pin(self.call(origin, op::Lookup { place: self.place(dentry) })).await {
             Ok(LookupResult::Found(found)) => Ok(Some(found.stat)),
             Ok(LookupResult::Absent) | Err(Errno::NOENT | Errno::STALE) => Ok(None),
@@ -101,6 +116,17 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
+    /// What to show of `target`, which may have the kernel decide a rename wrongly: see `pairs.rs` in `deputy_kernel_cache`.
+    async fn as_target(&self, origin: Origin, dentry: &Dentry, target: Found) -> Result<LookupResult> {
+        let source =
+            self.inspect_cache(|cache| cache.source_to_check(origin.request.thread, dentry, &target.stat));
+        match source.filter(|_| Defence::HideTargets.is_on()) {
+            Some(source) => Box::pin(self.check_target(origin, source, dentry, target)).await,
+            None => Ok(LookupResult::Found(target)),
+        }
+    }
+
+<<<<<<< main
     /// Keeps the kernel from refusing a rename for a cycle that another mount has undone: see `cycles.rs` in `deputy_kernel_cache`.
     async fn break_false_cycles(&self, origin: Origin, dentry: &Dentry, dir: Ino) -> Result<()> {
         let origin = Origin { is_exempt: true, ..origin };
@@ -110,14 +136,58 @@ impl<H: Host> Filesystem<H> {
                     self.with(|cache| cache.break_cycle(&cycle)).await;
                     break;
                 }
+||||||| base
+    /// Keeps the kernel from refusing a rename for a cycle that another mount has undone: see `cycles.rs` in `deputy_kernel_cache`.
+    async fn break_false_cycles(&self, origin: Origin, dentry: &Dentry) -> Result<()> {
+        let origin = Origin { is_exempt: true, ..origin };
+        for cycle in self.inspect_cache(|cache| cache.cycles(origin.request.thread, dentry)) {
+            for (step, ino) in &cycle.steps {
+                match Box::pin(self.call(origin, op::Lookup { place: self.place(step) })).await {
+                    Ok(LookupResult::Found(found)) if found.stat.ino == *ino => continue,
+                    Ok(_) | Err(Errno::STALE) => self.with(|cache| cache.break_cycle(&cycle)).await,
+                    Err(errno) => return Err(errno),
+                }
+                break;
+=======
+    async fn check_target(
+        &self,
+        origin: Origin,
+        mut source: Source,
+        dentry: &Dentry,
+        mut target: Found,
+    ) -> Result<LookupResult> {
+        let look_up =
+            async |dentry: Dentry| match self.call(origin, op::Lookup { place: self.place(&dentry) }).await {
+                Err(Errno::STALE) => Ok(LookupResult::Absent),
+                outcome => outcome,
+            };
+        for _ in 0..MAX_LOOKS_AT_A_PAIR {
+            let LookupResult::Found(again) = look_up(source.dentry.clone()).await? else {
+                return Ok(LookupResult::Absent);
+            };
+            if source.stood_beside(&target.stat, &again.stat) {
+                return Ok(LookupResult::Found(target));
+>>>>>>> shelf
             }
+            let is_sure = match self.host.is_exchanging(origin.request.thread).await {
+                Some(false) => return Ok(LookupResult::Absent),
+                is_exchanging => is_exchanging.is_some(),
+            };
+            if let Some(stat) = self.stand_in(origin, (&source, dentry), [target.stat, again.stat], is_sure) {
+                return Ok(LookupResult::Found(Found { stat }));
+            }
+            source.stat.attr.ctime = again.stat.attr.ctime;
+            let LookupResult::Found(next) = look_up(dentry.clone()).await? else {
+                return Ok(LookupResult::Absent);
+            };
+            target = next;
         }
-        Ok(())
+        Err(Errno::STALE)
     }
 
     /// A removed directory has no names. `ESTALE` would say so too, but use up the second pass that a rename may need for a decoy.
     async fn look_up(&self, origin: Origin, dentry: &Dentry) -> Result<LookupResult> {
-        match self.call(origin.about(dentry.parent), op::Lookup { place: self.place(dentry) }).await {
+        match self.look_up_toward_claim(origin.about(dentry.parent), dentry).await {
             Err(Errno::STALE)
                 if self.host.is_making_name(origin.request.thread)
                     && Box::pin(self.is_removed(origin, self.ino(dentry.parent))).await? =>
@@ -142,6 +212,9 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn forget(&self, node: NodeId, lookups: u64) {
+        if self.is_claimed() {
+            return self.claimed_forget(self.ino(node), lookups);
+        }
         // Under the lock, so that no reply can give the kernel the inode again in between.
         self.with(|cache| cache.forget(node, lookups).into_iter().for_each(|ino| self.let_go(ino))).await;
     }
@@ -158,6 +231,9 @@ impl<H: Host> Filesystem<H> {
         perm: u16,
         inode: NewInode,
     ) -> Result<Cacheable<EntryReply>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_make(origin, dentry, perm, inode)).await.map(Cacheable::untracked);
+        }
         let call = op::Make { place: self.place(&dentry), perm, inode };
         let found = self.call(origin.about(dentry.parent), call).await?;
         let say = |cache: &mut Reply<'_>| entry_reply(cache, EntryFor::Change, &dentry, found.stat);
@@ -165,6 +241,9 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_link(origin, ino, dentry)).await.map(Cacheable::untracked);
+        }
         let found =
             self.call(origin.about(dentry.parent), op::Link { ino, place: self.place(&dentry) }).await?;
         Box::pin(self.let_readers_pass(ino)).await;
@@ -173,6 +252,9 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_unlink(origin, dentry)).await.map(Cacheable::untracked);
+        }
         let in_mind = self.inspect_cache(|cache| cache.file_in_mind(origin.request.thread, &dentry));
         self.cache.lock().begin_removal();
         let outcome = self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await;
@@ -192,14 +274,22 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn rmdir(&self, origin: Origin, dentry: Dentry) -> Result<()> {
-        let rmdir = self.with(|cache| cache.begin_rmdir(origin.request, &dentry)).await;
+        if self.is_claimed() {
+            return Box::pin(self.claimed_rmdir(origin, dentry)).await;
+        }
+        let outcome = self.try_rmdir(origin, &dentry).await;
+        if outcome == Err(Errno::STALE) && self.host.mounted_at(dentry.name.clone()).await == Mounted::Nowhere
+        {
+            self.cache.lock().want_decoy(origin.request, &dentry);
+        }
+        outcome
+    }
+
+    async fn try_rmdir(&self, origin: Origin, dentry: &Dentry) -> Result<()> {
+        let rmdir = self.with(|cache| cache.begin_rmdir(origin.request, dentry)).await;
         let rmdir = rmdir.map_err(|error| errno(error, false))?;
-        let call = |victim| op::Rmdir { place: self.place(&dentry), victim };
-        let unnamed = match self.call_sparing(origin.about(dentry.parent), rmdir.victim, call).await {
-            // The name was free for a moment, when its directory was moved away.
-            Err(Errno::STALE) if rmdir.victim.is_some() => return Err(Errno::NOENT),
-            outcome => outcome?,
-        };
+        let call = |victim| op::Rmdir { place: self.place(dentry), victim };
+        let unnamed = self.call_sparing(origin.about(dentry.parent), rmdir.victim, call).await?;
         self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir, unnamed.ino)).await;
         Ok(())
     }
@@ -212,6 +302,9 @@ impl<H: Host> Filesystem<H> {
         to: Dentry,
         replace: bool,
     ) -> Result<Cacheable<()>> {
+        if self.is_claimed() {
+            return Box::pin(self.claimed_rename(origin, from, to, replace)).await.map(Cacheable::untracked);
+        }
         let (old, new, origin) = (self.place(&from), self.place(&to), origin.about(from.parent));
         let in_mind = self.inspect_cache(|cache| cache.file_in_mind(origin.request.thread, &to));
         let rename = self.with(|cache| cache.begin_rename(origin.request, origin.id, from, to)).await;
@@ -227,10 +320,22 @@ impl<H: Host> Filesystem<H> {
         };
         self.cache.lock().begin_removal();
         let outcome = self.call_sparing(origin, rename.victim, call).await;
+<<<<<<< main
         if let Ok(Unnamed { ino, .. }) = outcome
-            && self.host.drops_names_at_once()
-        {
+            && self.host.drops_names_at_once() {
+||||||| base
+        if outcome.is_ok() && self.host.drops_names_at_once() {
+=======
+        if let Ok(unnamed) = outcome
+            && self.host.drops_names_at_once() {
+>>>>>>> shelf
+<<<<<<< main
             Box::pin(self.clear_the_way(&rename, ino)).await;
+||||||| base
+            Box::pin(self.clear_the_way(&rename)).await;
+=======
+            Box::pin(self.clear_the_way(&rename, unnamed.ino)).await;
+>>>>>>> shelf
         }
         if let Ok(Unnamed { replaced: Some(ino), has_links_left: true, .. }) = outcome {
             Box::pin(self.recount(origin, ino)).await;

@@ -138,6 +138,12 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
+    /// The same, for those too that have come since its request.
+    pub(super) async fn follow_write_backs_under_way(&self, origin: Origin) -> Result<()> {
+        let Some(last) = self.write_backs.under_way.lock().last().copied() else { return Ok(()) };
+        self.follow_write_backs(Origin { id: CallId(last.0 + 1), ..origin }).await
+    }
+
     async fn await_write_backs(&self, origin: Origin, last: CallId) -> Result<()> {
         loop {
             let progress = self.write_backs.waiters.next_progress();

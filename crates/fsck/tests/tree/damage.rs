@@ -4,7 +4,7 @@ use bytes::Bytes;
 use deputy_fsck::Violation::*;
 use deputy_fsck::{Entry, Violation, check};
 use deputy_namespace::{Access, Inode};
-use deputy_proto::{Attr, Edit, Ino, Kind, PackId, Seq, SessionId, ShardId, Target};
+use deputy_proto::{Amount, Attr, Edit, Ino, Kind, PackId, Quota, Seq, SessionId, ShardId, Target, Xattrs};
 use deputy_shard::Snapshot;
 
 use crate::farm::{Farm, SETTINGS, TIME, place};
@@ -191,4 +191,22 @@ fn extents_past_the_end_or_in_a_pack_that_is_yet_to_come() {
     assert!(
         matches!(vandal.check()[..], [BadExtent { ino: a, .. }, BadExtent { ino: b, .. }] if (a, b) == expected)
     );
+}
+
+#[test]
+fn files_that_escape_a_quota_on_any_shard_are_found_and_so_is_a_wrong_account() {
+    let (Farm { b, a_file, b_file, .. }, mut vandal) = Vandal::new();
+    vandal.0[1].namespace_mut().put_xattrs(b.ino, Xattrs::default().with_quota(Some(Quota::default())));
+    let charge = vandal.0[1].namespace().charge_below(b.ino);
+    for (shard, file) in [(1, b_file), (0, a_file)] {
+        let found = vandal.check();
+        assert!(
+            matches!(&found[..], [Mischarged { top, entry }] if (*top, entry.ino) == (b.ino, file.ino)),
+            "{found:?}"
+        );
+        vandal.0[shard].namespace_mut().charge(&[file.ino], &charge).unwrap();
+    }
+    vandal.edit(b_file.ino, |inode| inode.attr.size = 11);
+    let [counted, found] = [10, 11].map(|bytes| Amount { files: 1, bytes });
+    assert!(vandal.check().contains(&Miscounted { top: b.ino, shard: ShardId(1), counted, found }));
 }

@@ -1,7 +1,8 @@
 //! The mount's end of the control socket. Anybody may connect, so no command waits for another.
 
 use std::fs::{self, Permissions};
-use std::io::{Read, Write};
+use std::io::{IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
@@ -15,19 +16,22 @@ use deputy_cluster::ClusterId;
 use deputy_driver::Driver;
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Uid, geteuid};
 use serde_json::{Value, to_value};
 use tracing::{debug, warn};
 
+use super::bulk::daemon::Site;
 use super::{Request, SOCKETS, socket_of};
 use crate::kernel::DeviceNumber;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
 use crate::options::Options;
+use crate::shell::Mount;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);
-const MAX_REQUEST_BYTES: usize = 256;
+const MAX_REQUEST_BYTES: usize = 2048;
 /// How long a command has to send its request, and to take the reply.
 const TURN: Duration = Duration::from_secs(2);
 /// The connections that one user may have at a time, and all together. Root's and the owner's are not counted.
@@ -45,6 +49,7 @@ pub(crate) struct Profile {
 struct Responder {
     /// Locked for a call, since all have one number.
     driver: Mutex<Driver>,
+    site: Site,
     ledger: &'static Ledger,
     profile: Profile,
     /// Whose the counted connections are.
@@ -54,14 +59,15 @@ struct Responder {
 /// The socket is left behind at the end, since another mount may have the device's number by then.
 pub(crate) fn serve(
     device: DeviceNumber,
-    driver: Driver,
+    mount: &'static Mount,
     ledger: &'static Ledger,
     profile: Profile,
 ) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let responder =
-        Arc::new(Responder { driver: Mutex::new(driver), ledger, profile, guests: Mutex::default() });
+    let (driver, site) =
+        (Mutex::new(mount.host().driver.clone()), Site { mount, device, cluster: profile.cluster });
+    let responder = Arc::new(Responder { driver, site, ledger, profile, guests: Mutex::default() });
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {
             match listener.accept() {
@@ -114,13 +120,25 @@ impl Responder {
         stream.set_write_timeout(Some(TURN))?;
         // A request is sent in one piece.
         let mut request = [0; MAX_REQUEST_BYTES];
-        let len = stream.read(&mut request)?;
-        let reply = self.answer(&request[..len], is_owner);
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
+        let len =
+            recvmsg(stream, &mut [IoSliceMut::new(&mut request)], &mut rights, RecvFlags::CMSG_CLOEXEC)?
+                .bytes;
+        let reply = match (serde_json::from_slice(&request[..len]), rights.drain().next()) {
+            (Ok(Request::Bulk(order)), Some(RecvAncillaryMessage::ScmRights(descriptors))) => {
+                return self.site.obey(order, descriptors.collect(), stream);
+            }
+            (request, _) => request
+                .context("the mount does not know this request")
+                .and_then(|it| self.answer(it, is_owner)),
+        };
         Ok(stream.write_all(&serde_json::to_vec(&reply.map_err(|error| format!("{error:#}")))?)?)
     }
 
-    fn answer(&self, request: &[u8], is_owner: bool) -> Result<Value> {
-        match serde_json::from_slice(request).context("the mount does not know this request")? {
+    fn answer(&self, request: Request, is_owner: bool) -> Result<Value> {
+        match request {
+            Request::Bulk(_) => bail!("it has come without a directory"),
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
             Request::IsForJob => Ok(self.profile.is_for_job.into()),

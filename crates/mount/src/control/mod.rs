@@ -1,8 +1,9 @@
 //! How commands reach a running mount: one JSON request and one reply, on a Unix socket named for its device.
 //!
 //! An ioctl would need a descriptor, and the kernel opens none before it has fresh attributes, which wait for
-//! the servers. This works while they are down.
+//! the servers. This works while they are down. Only the commands in [`bulk`] go on talking.
 
+pub(crate) mod bulk;
 mod listener;
 pub mod loss;
 
@@ -29,20 +30,30 @@ pub(crate) enum Request {
     /// Answered with a [`LossReport`](crate::loss::report::LossReport).
     ShowLoss,
     /// `seen` is a report's `latest`.
-    AcceptLoss { seen: u64 },
+    AcceptLoss {
+        seen: u64,
+    },
     /// Answered with the cluster, directory and options that it was started with.
     ShowTerms,
     /// Answered with the cluster's id and its [`Options`](crate::options::Options).
     ShowOptions,
     /// Answered with whether it is a job's own.
     IsForJob,
+    Bulk(bulk::Order),
 }
 
 /// Asks the mount that `path` is on.
 pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result<T> {
-    let device = DeviceNumber::at(path).with_context(|| path.display().to_string())?;
-    let socket = socket_of(device);
-    let mut stream = match UnixStream::connect(&socket) {
+    exchange(connect(path)?, request)
+}
+
+fn ask_device<T: DeserializeOwned>(device: DeviceNumber, request: &Request) -> Result<T> {
+    exchange(UnixStream::connect(socket_of(device))?, request)
+}
+
+fn connect(path: &Path) -> Result<UnixStream> {
+    let socket = socket_of(DeviceNumber::at(path).with_context(|| path.display().to_string())?);
+    match UnixStream::connect(&socket) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused) => {
             bail!(
                 "{} is not on a running Deputy mount: nothing listens at {}",
@@ -50,8 +61,11 @@ pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result
                 socket.display()
             )
         }
-        stream => stream.with_context(|| socket.display().to_string())?,
-    };
+        stream => stream.with_context(|| socket.display().to_string()),
+    }
+}
+
+fn exchange<T: DeserializeOwned>(mut stream: UnixStream, request: &Request) -> Result<T> {
     stream.set_read_timeout(Some(PATIENCE))?;
     stream.write_all(&serde_json::to_vec(request)?)?;
     let mut reply = Vec::new();

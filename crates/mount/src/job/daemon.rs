@@ -3,26 +3,42 @@
 //! No mount follows it in its place, so it keeps no record of its losses, and none can be accepted.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+<<<<<<< main
 use std::process::ExitCode;
 use std::sync::mpsc;
+||||||| base
+use std::sync::mpsc;
+=======
+use std::sync::mpsc::{self, Receiver, Sender};
+>>>>>>> shelf
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use deputy_client::Hindrance;
 use deputy_cluster::ClusterId;
+use deputy_proto::{Expiry, Ino, Name, Place};
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing::warn;
+use tracing::{error, warn};
 
+<<<<<<< main
 use super::link::{self, News, Order};
 use super::receipt::Receipt;
+||||||| base
+use super::link::{self, News, Order};
+=======
+use super::claim::Claimant;
+use super::link::{self, Keep, News, Order};
+>>>>>>> shelf
 use super::{graft, processes};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
+use crate::limits::LimitArgs;
 use crate::options::Options;
 use crate::service::{Service, Setting, default_label};
 use crate::view::View;
@@ -30,6 +46,10 @@ use crate::view::View;
 /// A process that takes longer to die is waiting for the mount to leave.
 const TIME_TO_DIE: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// How soon a job that changes nothing hears that its claim has been ended.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a job whose claim has been ended may take to close its files.
+const TIME_TO_YIELD: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,10 +57,16 @@ pub struct Args {
     existing: PathBuf,
     /// The job's directory
     dir: PathBuf,
+    #[command(flatten)]
+    limits: LimitArgs,
 }
 
 enum Event {
-    Grafted(Result<()>),
+    Grafted(Result<DeviceNumber>),
+    Claimed(u64, Option<Keep>, Result<Option<Hindrance>>),
+    Checked {
+        has_ended: bool,
+    },
     Loss,
     /// `None` if the supervisor has died.
     Order(Option<Order>),
@@ -62,6 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
 
     let (sender, events) = mpsc::channel();
+<<<<<<< main
     let [on_loss, on_end, on_order] = [(); 3].map(|()| sender.clone());
     let setting = Setting {
         view: View::new(&home.mountpoint, Some(&home.root))?,
@@ -70,7 +97,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
         is_secluded: true,
         is_for_job: true,
         on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
+||||||| base
+    let [on_loss, on_end, on_order] = [(); 3].map(|()| sender.clone());
+    let setting = Setting {
+        view: View::new(&home.mountpoint, Some(&home.root))?,
+        label: default_label(&args.dir),
+        restrictions: Restrictions::default(),
+        is_secluded: true,
+        can_accept_losses: false,
+        on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
+=======
+    let label = default_label(&args.dir);
+    let start = |is_claimed| {
+        let (on_loss, on_end) = (sender.clone(), sender.clone());
+        let setting = Setting {
+            view: View::new(&home.mountpoint, Some(&home.root))?,
+            label: label.clone(),
+            restrictions: Restrictions::default(),
+            is_secluded: true,
+            is_claimed,
+            can_accept_losses: false,
+            on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
+        };
+        Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))
+>>>>>>> shelf
     };
+<<<<<<< main
     let service = Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))?;
     service.caveat.iter().for_each(|caveat| warn!("{caveat}"));
     let (mut orders, root) = (link::receive(&link)?, service.connection.root().try_clone_to_owned()?);
@@ -79,7 +131,29 @@ pub fn run(args: Args) -> Result<ExitCode> {
         .spawn(move || on_order.send(Event::Order(orders.next())).ok())?;
     let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd(), is_nested))).ok();
     thread::Builder::new().name("graft".into()).spawn(graft)?;
+||||||| base
+    let service = Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))?;
+    service.caveat.iter().for_each(|caveat| warn!("{caveat}"));
+    let (mut orders, root) = (link::receive(&link)?, service.connection.root().try_clone_to_owned()?);
+    thread::Builder::new()
+        .name("orders".into())
+        .spawn(move || on_order.send(Event::Order(orders.next())).ok())?;
+    let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd()))).ok();
+    thread::Builder::new().name("graft".into()).spawn(graft)?;
+=======
+    let shared = start(false)?;
+    shared.caveat.iter().for_each(|caveat| warn!("{caveat}"));
+    let (orders, on_order) = (link::receive(&link)?, sender.clone());
+    let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
+    thread::Builder::new().name("orders".into()).spawn(pass_on)?;
+    let machines = home.clone();
+    put_in_place(&shared, &sender, move |root| graft::replace(&machines, root))?;
+    let claimed = start(true)?;
+    shared.mount.host().sibling.get_or_init(|| claimed.mount);
+    claimed.mount.host().sibling.get_or_init(|| shared.mount);
+>>>>>>> shelf
 
+<<<<<<< main
     let served = loop {
         match events.recv()? {
             Event::Grafted(Ok(())) => link::send(&link, &News::Ready(service.connection.device())),
@@ -98,6 +172,134 @@ pub fn run(args: Args) -> Result<ExitCode> {
         receipt.sign();
     }
     served.map(|()| if saved.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+||||||| base
+    let served = loop {
+        match events.recv()? {
+            Event::Grafted(Ok(())) => link::send(&link, &News::Ready(service.connection.device())),
+            Event::Grafted(Err(error)) => break Err(error),
+            Event::Loss => link::send(&link, &News::Loss),
+            Event::Order(Some(Order::Leave)) => break Ok(()),
+            Event::Order(None) => {
+                break kill_job(service.connection.device()).context("cannot find the job's processes");
+            }
+            Event::Disconnected => break Err(anyhow!("the kernel has ended the job's mount")),
+        }
+    };
+    // The supervisor has had its verdict, or will give none but failure.
+    let _ = service.departure.leave();
+    served
+=======
+    let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
+    let daemon = Daemon { shared, claimed, path, limits: args.limits, link, sender };
+    let served = daemon.serve(&events);
+    daemon.claimant().give_up();
+    // The supervisor has had its verdict, or will give none but failure.
+    thread::scope(|scope| {
+        for departure in [daemon.shared.departure, daemon.claimed.departure] {
+            scope.spawn(|| departure.leave());
+        }
+    });
+    served
+}
+
+/// `graft` waits for the servers, so it gets a thread.
+fn put_in_place(
+    service: &Service,
+    events: &Sender<Event>,
+    graft: impl FnOnce(BorrowedFd<'_>) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let (root, device, events) =
+        (service.connection.root().try_clone_to_owned()?, service.connection.device(), events.clone());
+    let graft = move || events.send(Event::Grafted(graft(root.as_fd()).map(|()| device))).ok();
+    Ok(thread::Builder::new().name("graft".into()).spawn(graft).map(drop)?)
+}
+
+/// To each of its two connections the other is another mount.
+struct Daemon {
+    shared: Service,
+    claimed: Service,
+    /// The job's directory, from the root of the file system.
+    path: PathBuf,
+    limits: LimitArgs,
+    link: UnixStream,
+    sender: Sender<Event>,
+}
+
+impl Daemon {
+    fn claimant(&self) -> Claimant<'_> {
+        Claimant(&self.claimed.mount.host().driver)
+    }
+
+    fn expiry(&self, Keep { time, parent }: Keep) -> Option<Expiry> {
+        let place = Place { dir: Ino(parent), name: Name::new(self.path.file_name()?.as_encoded_bytes())? };
+        Some(Expiry { place, keep: time, due: None, clock: [0; 8], has_struck: false })
+    }
+
+    fn serve(&self, events: &Receiver<Event>) -> Result<()> {
+        let (shared, mut patience) = (self.shared.connection.device(), Duration::MAX);
+        let (mut has_forced, mut first_refusal) = (false, None);
+        loop {
+            let sender = self.sender.clone();
+            let Ok(event) = events.recv_timeout(patience) else {
+                self.claimant().check(move |has_ended| _ = sender.send(Event::Checked { has_ended }));
+                patience = Duration::MAX;
+                continue;
+            };
+            match event {
+                Event::Grafted(device) => {
+                    let device = device?;
+                    link::send(&self.link, &News::Ready(device));
+                    patience = if device == shared { patience } else { CHECK_INTERVAL };
+                }
+                Event::Order(Some(Order::Claim { dir, force: true, keep })) => {
+                    has_forced = true;
+                    let next = move |outcome| match outcome {
+                        Ok(()) => Event::Order(Some(Order::Claim { dir, force: false, keep })),
+                        Err(error) => Event::Claimed(dir, keep, Err(error)),
+                    };
+                    self.claimant().force(Ino(dir), move |outcome| _ = sender.send(next(outcome)));
+                }
+                Event::Order(Some(Order::Claim { dir, force: false, keep })) => {
+                    self.claimant().claim(
+                        Ino(dir),
+                        &self.claimed.label,
+                        keep.and_then(|keep| self.expiry(keep)),
+                        self.limits.get(),
+                        move |it| _ = sender.send(Event::Claimed(dir, keep, it)),
+                    );
+                }
+                Event::Claimed(dir, keep, Ok(Some(Hindrance::Writer(_))))
+                    if has_forced
+                        && first_refusal.get_or_insert_with(Instant::now).elapsed() < TIME_TO_YIELD =>
+                {
+                    thread::sleep(CHECK_INTERVAL / 2);
+                    _ = sender.send(Event::Order(Some(Order::Claim { dir, force: false, keep })));
+                }
+                Event::Claimed(_, _, Ok(Some(hindrance))) => bail!(hindrance),
+                Event::Claimed(dir, _, outcome) => {
+                    let path = outcome.map(|_| self.path.clone())?;
+                    self.shared.mount.cover(Ino(dir));
+                    put_in_place(&self.claimed, &sender, move |root| graft::cover(shared, root, &path, dir))?;
+                }
+                Event::Checked { has_ended: false } => patience = CHECK_INTERVAL,
+                Event::Checked { has_ended: true } => {
+                    error!("the job's claim on its directory has been ended by force");
+                    link::send(&self.link, &News::Loss);
+                }
+                Event::Loss => link::send(&self.link, &News::Loss),
+                Event::Order(Some(Order::Leave)) => return Ok(()),
+                Event::Order(None) => {
+                    let devices = [shared, self.claimed.connection.device()];
+                    return devices
+                        .into_iter()
+                        .try_for_each(kill_job)
+                        .context("cannot find the job's processes");
+                }
+                Event::Disconnected => bail!("the kernel has ended the job's mount"),
+            }
+        }
+    }
+>>>>>>> shelf
 }
 
 fn kill_job(device: DeviceNumber) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Puts a job's mount in the place of the machine's, in the job's mount namespace.
 //!
 //! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
+//! Its other Deputy mounts become read-only, since nothing that is written there would be saved with the job's work.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -28,8 +29,8 @@ struct Graft<'a> {
 pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) -> Result<()> {
     let table = MountTable::own()?;
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
-    let is_visible = |mount: &&MountEntry| table.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id);
     let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
+<<<<<<< main
     // Other trees of mounts are copied whole, since a path through a FUSE mount fails if that is dead, or a user's.
     let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable);
     let split = BTreeSet::from_iter(special.flat_map(|it| table.lineage(it)).map(|it| it.id));
@@ -41,6 +42,26 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
     affected.sort_by_key(|mount| &mount.mountpoint);
     let open = |mount| Some(open_top(mount).transpose()?.map(|top| (mount, top)));
     let affected = affected.into_iter().filter_map(open).collect::<Result<Vec<_>>>()?;
+||||||| base
+    let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
+    affected.sort_by_key(|mount| &mount.mountpoint);
+    // The machine may have unmounted some since the table was read.
+    let open_top = |mount: &'_ MountEntry| {
+        let top = find(CWD, &mount.mountpoint).ok()?;
+        Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
+    };
+    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
+=======
+    let mut affected = Vec::from_iter(table.visible().filter(is_affected));
+    affected.sort_by_key(|mount| &mount.mountpoint);
+    for other in table.visible().filter(|it| it.is_deputy && !is_replaced(it)) {
+        let Some(top) = open_top(other) else { continue };
+        mount_remount(path_of(top.as_fd()), MountFlags::BIND | MountFlags::RDONLY | other.flags, "")
+            .or_else(|errno| open_top(other).map_or(Ok(()), |_| Err(errno)))
+            .with_context(|| format!("cannot make {} read-only", other.mountpoint.display()))?;
+    }
+    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
+>>>>>>> shelf
 
     // Before Linux 6.15 only a mount that is attached can be cloned.
     attach(root, &home.mountpoint)?;
@@ -83,16 +104,59 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
     grafts.iter().try_for_each(Graft::attach)
 }
 
+/// Mounts the claimed directory wherever the job's mount, which has `device`, shows it or a part of it. `root` is the connection that
+/// serves it, not yet attached, in which it has the path `claimed` and the number `ino`. Waits for the servers.
+pub(super) fn cover(device: DeviceNumber, root: BorrowedFd<'_>, claimed: &Path, ino: u64) -> Result<()> {
+    let table = MountTable::own()?;
+    let (mut places, mut below) = (Vec::new(), Vec::new());
+    for mount in table.visible().filter(|it| it.device == device) {
+        let (place, shown) = match claimed.strip_prefix(&mount.root) {
+            Ok(rest) => (mount.mountpoint.components().chain(rest.components()).collect(), claimed),
+            Err(_) if mount.root.starts_with(claimed) => (mount.mountpoint.clone(), &*mount.root),
+            Err(_) => continue,
+        };
+        places.extend(table.walk(&place).filter(|it| it.id == mount.id).map(|it| (place, shown, it.flags)));
+    }
+    for mount in table.visible() {
+        let above = || places.iter().map(|(place, ..)| place).filter(|it| mount.mountpoint.starts_with(it));
+        if above().max().is_some_and(|nearest| *nearest != mount.mountpoint)
+            && let Some(top) = open_top(mount)
+        {
+            below.push((&mount.mountpoint, clone(top.as_fd())?, None));
+        }
+    }
+
+    // Before Linux 6.15 only a mount that is attached can be cloned.
+    let moved = "the directory has been moved meanwhile";
+    let (scaffold, ..) = places.iter().find(|(_, shown, _)| *shown == claimed).context(moved)?;
+    attach(root, scaffold)?;
+    let source = |path: &Path| find(root, &Path::new(".").join(path.strip_prefix("/").unwrap_or(path)));
+    ensure!(inode(source(claimed).context(moved)?.as_fd())? == ino, moved);
+    let mut layers = below;
+    for (place, shown, flags) in &places {
+        layers.push((place, clone(source(shown)?.as_fd())?, Some(*flags | MountFlags::NOATIME)));
+    }
+    unmount(scaffold, UnmountFlags::DETACH)?;
+    layers.sort_by_key(|&(place, ..)| place);
+    layers.iter().try_for_each(|(place, layer, flags)| attach_with(layer.as_fd(), place, *flags))
+}
+
+/// `None` if the machine has unmounted it since the table was read.
+pub(super) fn open_top(mount: &MountEntry) -> Option<OwnedFd> {
+    let top = find(CWD, &mount.mountpoint).ok()?;
+    Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
+}
+
 impl Graft<'_> {
     fn attach(&self) -> Result<()> {
-        let path = &self.old.mountpoint;
-        for layer in &self.layers {
-            attach(layer.as_fd(), path)?;
-            let top = path_of(layer.as_fd());
-            self.flags.map(|flags| mount_remount(top, MountFlags::BIND | flags, "")).transpose()?;
-        }
-        Ok(())
+        self.layers.iter().try_for_each(|layer| attach_with(layer.as_fd(), &self.old.mountpoint, self.flags))
     }
+}
+
+fn attach_with(layer: BorrowedFd<'_>, path: &Path, flags: Option<MountFlags>) -> Result<()> {
+    attach(layer, path)?;
+    flags.map(|flags| mount_remount(path_of(layer), MountFlags::BIND | flags, "")).transpose()?;
+    Ok(())
 }
 
 /// `None` if it has been unmounted or covered since the table was read.
@@ -117,13 +181,14 @@ fn counterpart(old: &MountEntry, top: BorrowedFd<'_>, root: BorrowedFd<'_>) -> R
     if path.as_os_str().is_empty() {
         return Ok(root.try_clone_to_owned()?);
     }
-    let inode = |file| {
-        statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO).map(|it| it.stx_ino)
-    };
     let moved = || format!("what it shows is no longer at {}", old.root.display());
     let found = find(root, path).with_context(moved)?;
     ensure!(inode(found.as_fd())? == inode(top)?, moved());
     Ok(found)
+}
+
+pub(super) fn inode(file: BorrowedFd<'_>) -> rustix::io::Result<u64> {
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO).map(|it| it.stx_ino)
 }
 
 pub(super) fn path_of(file: BorrowedFd<'_>) -> PathBuf {

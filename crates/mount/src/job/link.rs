@@ -13,7 +13,7 @@ use crate::kernel::DeviceNumber;
 /// From the daemon.
 #[derive(Serialize, Deserialize)]
 pub(super) enum News {
-    /// The mount is in place.
+    /// The mount is in place. The second time, the claimed directory's is.
     Ready(DeviceNumber),
     Loss,
 }
@@ -21,8 +21,17 @@ pub(super) enum News {
 /// From the supervisor.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
+    /// The job's directory exists, and has this inode number.
+    Claim { dir: u64, force: bool, keep: Option<Keep> },
     /// No process of the job is left.
     Leave,
+}
+
+/// For how long the job's tree is to outlast it, and the directory in which it was made.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Keep {
+    pub(super) time: std::time::Duration,
+    pub(super) parent: u64,
 }
 
 /// If the other has died, its stream says so.

@@ -4,7 +4,9 @@
 //! [takes the place](graft) of the machine's mount, whose options and environment it copies. Where the kernel keeps `syncfs` from FUSE, both it
 //! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
 //! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
+//! Its directory is [claimed](claim), and served by a second connection of the same daemon.
 
+mod claim;
 pub mod daemon;
 mod elsewhere;
 mod graft;
@@ -21,12 +23,12 @@ mod workplace;
 
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use deputy_cluster::ClusterId;
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{fchdir, getpid};
@@ -43,6 +45,8 @@ use crate::options::{Limits, Options};
 use crate::visits::JobName;
 use crate::visits::notes::Interest;
 
+const NOT_NEW: &str = "--keep is only for a directory that this run makes";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the command starts: a directory on a mount, which is made if it is missing
@@ -50,6 +54,14 @@ pub struct Args {
     /// Run the command as this user, by name or number, who then owns a new DIR
     #[arg(long)]
     user: Option<String>,
+    #[command(flatten)]
+    limits: crate::limits::LimitArgs,
+    /// Have the cluster remove DIR this long after the job's end or eviction, as in 2h. DIR must not exist yet
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    keep: Option<std::time::Duration>,
+    /// End another job's claim on DIR. If that job still runs, it fails
+    #[arg(long)]
+    force: bool,
     /// The program and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -69,6 +81,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let user = args.user.as_deref().map(find_user).transpose()?;
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
+<<<<<<< main
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
     let command_in = command(&args.command, user.clone(), &options)?;
     options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
@@ -78,6 +91,12 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let name = JobName::assume()?;
     let _interest = Interest::declare(name).context("cannot keep track of the job's work on other mounts")?;
     let elsewhere = Elsewhere::begin(name, &inherited)?;
+||||||| base
+    let inherited = inherited_files()?;
+=======
+    ensure!(args.keep.is_none() || destination.existing != destination.dir, NOT_NEW);
+    let inherited = inherited_files()?;
+>>>>>>> shelf
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
     // Inside another job, that one's listener serves this mount too.
@@ -86,9 +105,20 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     {
         say(format_args!("cannot install a seccomp filter for syncfs: {error}"));
     }
-    daemon.arg(&destination.existing).arg(&destination.dir);
+    daemon.arg(&destination.existing).arg(&destination.dir).args(args.limits.words());
     let (mut supervisor, device) = Supervisor::start(daemon)?;
+<<<<<<< main
     let workplace = match destination.make(device, user.as_ref(), elsewhere) {
+||||||| base
+    let workplace = match destination.make(device, args.user.as_ref(), inherited) {
+=======
+    let claim = |(dir, parent): (OwnedFd, Option<u64>)| {
+        let keep = args.keep.map(|time| parent.map(|parent| link::Keep { time, parent }).context(NOT_NEW));
+        let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, keep.transpose()?)?;
+        destination.enter(dir, claimed, inherited)
+    };
+    let workplace = match destination.make(device, args.user.as_ref()).and_then(claim) {
+>>>>>>> shelf
         Ok(workplace) => workplace,
         Err(error) => {
             supervisor.dismiss_daemon();

@@ -24,12 +24,10 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SI
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
-use super::graft::path_of;
-use super::link::{self, News, Order};
+use super::link::{self, Keep, News, Order};
 use super::processes::{self, Found};
 use super::receipt::Receipt;
 use super::workplace::Workplace;
-use crate::control;
 use crate::kernel::DeviceNumber;
 use crate::task::Task;
 
@@ -51,6 +49,7 @@ enum Event {
     ChildEnded,
     Signal { number: i32, is_from_terminal: bool },
     Loss,
+    Ready(DeviceNumber),
     Saved(Result<()>),
 }
 
@@ -64,11 +63,16 @@ pub(super) struct Supervisor {
     daemon: Pid,
     has_daemon: bool,
     has_loss: bool,
+<<<<<<< main
     /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
     inner_daemons: FxHashSet<Pid>,
     /// Of those in other PID namespaces.
     receipts: FxHashMap<Pid, Option<Receipt>>,
     has_inner_loss: bool,
+||||||| base
+=======
+    claimed: Option<DeviceNumber>,
+>>>>>>> shelf
     /// Until it has been reaped.
     command: Option<Pid>,
     status: Option<u8>,
@@ -95,10 +99,12 @@ impl Supervisor {
         let Some(News::Ready(device)) = news.next() else {
             bail!("the job's mount did not start ({})", child.wait()?);
         };
-        let losses = sender.clone();
-        thread::Builder::new()
-            .name("news".into())
-            .spawn(move || news.for_each(|_| _ = losses.send(Event::Loss)))?;
+        let on_news = sender.clone();
+        let pass_on = move |news| match news {
+            News::Ready(device) => _ = on_news.send(Event::Ready(device)),
+            News::Loss => _ = on_news.send(Event::Loss),
+        };
+        thread::Builder::new().name("news".into()).spawn(move || news.for_each(pass_on))?;
         let (daemon, has_daemon) = (Pid::from_child(&child), true);
         let (has_loss, command, status, interruption, saved, speaker) = Default::default();
         let supervisor = Supervisor {
@@ -113,6 +119,7 @@ impl Supervisor {
             inner_daemons: FxHashSet::default(),
             receipts: FxHashMap::default(),
             has_inner_loss: false,
+            claimed: None,
             command,
             status,
             interruption,
@@ -120,6 +127,13 @@ impl Supervisor {
             speaker,
         };
         Ok((supervisor, device))
+    }
+
+    /// Returns the device of the claimed directory's mount, once that is in place. The daemon says why it could not be.
+    pub(super) fn claim(&mut self, dir: u64, force: bool, keep: Option<Keep>) -> Result<DeviceNumber> {
+        link::send(&self.link, &Order::Claim { dir, force, keep });
+        self.wait_until(None, |it| it.claimed.is_some() || it.is_doomed());
+        self.claimed.context("it could not be claimed")
     }
 
     /// Returns the status to exit with.
@@ -144,8 +158,15 @@ impl Supervisor {
         let saved = self.save(Arc::clone(&workplace));
         let mut report = Vec::new();
         if saved.is_err() && self.has_daemon && !self.is_interrupted() {
+<<<<<<< main
             // The verdict stands without it.
             let _ = control::loss::describe(&path_of(workplace.dir()), &mut report);
+||||||| base
+            // The verdict stands without it.
+            let _ = control::loss::describe(&path_of(workplace.dir()), &mut io::stderr());
+=======
+            workplace.describe_losses();
+>>>>>>> shelf
         }
         self.dismiss_daemon();
         self.speaker.take().map(JoinHandle::join);
@@ -252,6 +273,7 @@ impl Supervisor {
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
             Event::Loss => self.has_loss = true,
+            Event::Ready(device) => self.claimed = Some(device),
             Event::Saved(saved) => self.saved = Some(saved),
         }
     }

@@ -29,7 +29,7 @@ pub(crate) const NO_INODE: FileAttr = FileAttr {
     flags: 0,
 };
 
-pub(crate) fn file_attr(AttrReply { ino, attr, holes }: &AttrReply) -> FileAttr {
+pub(crate) fn file_attr(AttrReply { ino, attr, holes, .. }: &AttrReply) -> FileAttr {
     let is_device = matches!(attr.kind, Kind::CharDevice | Kind::BlockDevice);
     let (size, rdev) = if is_device { (0, attr.size as u32) } else { (attr.size, 0) };
     FileAttr {

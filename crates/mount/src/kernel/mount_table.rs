@@ -24,6 +24,7 @@ pub(crate) struct MountEntry {
     pub(crate) is_shared: bool,
     pub(crate) is_slave: bool,
     pub(crate) is_unbindable: bool,
+    pub(crate) is_idmapped: bool,
     pub(crate) is_deputy: bool,
     pub(crate) superblock_options: String,
 }
@@ -62,6 +63,7 @@ impl MountEntry {
             is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
             is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
             is_unbindable: tags.iter().any(|tag| tag == b"unbindable"),
+            is_idmapped: options.split(|&byte| byte == b',').any(|it| it == b"idmapped"),
             is_deputy: kind.ends_with(b".deputy"),
             superblock_options: String::from_utf8_lossy(superblock_options).into_owned(),
         })
@@ -79,7 +81,13 @@ impl MountTable {
         fs::read(format!("/proc/{process}/mountinfo")).map(|text| MountTable::parse(&text))
     }
 
+<<<<<<< main
     pub(crate) fn parse(text: &[u8]) -> MountTable {
+||||||| base
+    fn parse(text: &[u8]) -> MountTable {
+=======
+    pub(super) fn parse(text: &[u8]) -> MountTable {
+>>>>>>> shelf
         MountTable(text.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect())
     }
 
@@ -89,6 +97,11 @@ impl MountTable {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &MountEntry> {
         self.0.iter()
+    }
+
+    /// Those that no other covers.
+    pub(crate) fn visible(&self) -> impl Iterator<Item = &MountEntry> {
+        self.iter().filter(|mount| self.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id))
     }
 
     /// `mount`, the one that it is mounted on, and so on.

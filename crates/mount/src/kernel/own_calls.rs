@@ -5,20 +5,24 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock, Weak};
 
-use deputy_filesystem::Cached;
-use deputy_kernel_cache::{Essentials, NodeId, Tid};
-use deputy_proto::Ino;
+use deputy_filesystem::{Cached, KeptPage, Progress};
+use deputy_kernel_cache::{Dentry, Essentials, NodeId, Tid};
+use deputy_proto::{Ino, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, StatxTimestamp, chownat, open, openat, statx};
 use rustix::io::Errno;
 
 use super::connection::Superblock;
 use super::device_number::DeviceNumber;
+use super::page_pipes::PagePipes;
 
 /// Why a thread of the daemon's has the kernel send it requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,12 +44,24 @@ pub(crate) struct OwnCalls {
     mountpoint: PathBuf,
     superblock: Superblock,
     anchor: Mutex<Weak<OwnedFd>>,
+    kept_anchor: OnceLock<Arc<OwnedFd>>,
     errands: Mutex<FxHashMap<Tid, Errand>>,
+    /// How many there are. Each getattr asks, and there are mostly none.
+    under_way: AtomicUsize,
+    page_pipes: PagePipes,
 }
 
 impl OwnCalls {
     pub(crate) fn new(mountpoint: PathBuf, superblock: Superblock) -> OwnCalls {
-        OwnCalls { mountpoint, superblock, anchor: Mutex::default(), errands: Mutex::default() }
+        OwnCalls {
+            mountpoint,
+            superblock,
+            anchor: Mutex::default(),
+            kept_anchor: OnceLock::new(),
+            errands: Mutex::default(),
+            under_way: 0.into(),
+            page_pipes: PagePipes::default(),
+        }
     }
 
     pub(crate) fn device_number(&self) -> DeviceNumber {
@@ -53,12 +69,36 @@ impl OwnCalls {
     }
 
     pub(crate) fn errand(&self, thread: Tid) -> Option<Errand> {
-        self.errands.lock().get(&thread).copied()
+        (self.under_way.load(SeqCst) > 0).then(|| self.errands.lock().get(&thread).copied())?
     }
 
     /// Finds out whether this process is allowed such calls. It needs no server.
     pub(crate) fn prove(&self, root: BorrowedFd<'_>) -> io::Result<()> {
         open_node(self.open_anchor(root)?.as_fd(), NodeId::of(Ino::ROOT), libc::O_PATH).map(drop)
+    }
+
+    /// For a mount that nobody unmounts. Then no call walks a path.
+    pub(crate) fn keep_anchor(&self, root: BorrowedFd<'_>) -> io::Result<()> {
+        let anchor = Arc::new(self.open_anchor(root)?);
+        *self.anchor.lock() = Arc::downgrade(self.kept_anchor.get_or_init(|| anchor));
+        Ok(())
+    }
+
+    pub(crate) fn cached_progress(&self, node: NodeId) -> io::Result<Progress> {
+        let inode = open_node(self.anchor()?.as_fd(), node, libc::O_PATH)?;
+        let cached =
+            statx(inode, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
+        let nanos =
+            |it: StatxTimestamp| it.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(it.tv_nsec.into());
+        let [mtime, ctime] = [cached.stx_mtime, cached.stx_ctime].map(nanos).map(Timestamp);
+        let is_file = FileType::from_raw_mode(cached.stx_mode.into()).is_file();
+        Ok(Progress {
+            perm: cached.stx_mode & 0o7777,
+            mtime,
+            ctime,
+            links: cached.stx_nlink,
+            size: if is_file { cached.stx_size } else { 0 },
+        })
     }
 
     /// Asks the daemon through the kernel, and then asks the kernel alone.
@@ -72,6 +112,12 @@ impl OwnCalls {
         let essentials =
             Essentials { perm: cached.stx_mode & 0o7777, uid: cached.stx_uid, gid: cached.stx_gid, size };
         Ok(Cached { essentials, links: cached.stx_nlink })
+    }
+
+    /// This is no errand: the requests are served as any program's.
+    pub(crate) fn look_up(&self, Dentry { parent, name }: &Dentry) -> io::Result<()> {
+        let dir = open_node(self.anchor()?.as_fd(), *parent, libc::O_PATH)?;
+        Ok(statx(dir, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS).map(drop)?)
     }
 
     pub(crate) fn cached_size(&self, node: NodeId) -> io::Result<u64> {
@@ -98,10 +144,36 @@ impl OwnCalls {
     ///
     /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
     /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
+    pub(crate) fn await_pages(&self, node: NodeId, flags: i32) -> io::Result<()> {
+        self.with_pages(node, flags, File::sync_all)
+    }
+
+    /// References to pages that the kernel has, locked or not. It fails where that does, and at a lease.
+    pub(crate) fn keep_pages(&self, node: NodeId, range: Range<u64>) -> io::Result<Vec<Arc<dyn KeptPage>>> {
+        self.with_pages(node, libc::O_NONBLOCK, |file| self.page_pipes.keep(file, range))
+    }
+
+    /// Opens a file for a `call` on its mapped pages.
+    ///
+    /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
+    /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
+<<<<<<< main
     pub(crate) fn with_pages<T>(&self, node: NodeId, call: fn(&File) -> io::Result<T>) -> io::Result<T> {
+||||||| base
+    pub(crate) fn with_pages<T>(&self, node: NodeId, call: impl FnOnce(&File) -> io::Result<()>) -> io::Result<T> {
+=======
+    pub(crate) fn with_pages<T>(&self, node: NodeId, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+>>>>>>> shelf
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
+<<<<<<< main
         let (anchor, flags) = (self.open_anchor(top.as_fd())?, libc::O_RDONLY | libc::O_NONBLOCK);
         self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, flags)?.into()))
+||||||| base
+        self.with_pages(top, node, flags, File::sync_all)
+=======
+        let anchor = self.open_anchor(top.as_fd())?;
+        self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, libc::O_RDONLY | flags)?.into()))
+>>>>>>> shelf
     }
 
     fn with_inode<T>(
@@ -134,6 +206,9 @@ impl OwnCalls {
     }
 
     pub(crate) fn top_in_place(&self) -> Option<OwnedFd> {
+        if let Some(kept) = self.kept_anchor.get() {
+            return kept.try_clone().ok();
+        }
         let is_ours = |top: &OwnedFd| DeviceNumber::of_file(top.as_fd()) == Ok(self.superblock.number());
         open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok().filter(is_ours)
     }
@@ -146,7 +221,9 @@ impl OwnCalls {
     fn run<T>(&self, errand: Errand, call: impl FnOnce() -> T) -> T {
         let thread = Tid(rustix::thread::gettid().as_raw_pid().cast_unsigned());
         self.errands.lock().insert(thread, errand);
+        self.under_way.fetch_add(1, SeqCst);
         let result = call();
+        self.under_way.fetch_sub(1, SeqCst);
         self.errands.lock().remove(&thread);
         result
     }

@@ -1,6 +1,6 @@
 //! The requests that we take, and what we ask of the kernel at the start.
 //!
-//! What we don't take gets `ENOSYS`, on which the kernel refuses it with the proper errno (`O_TMPFILE`, `ioctl`).
+//! What we don't take gets `ENOSYS`, on which the kernel refuses it with the proper errno (`ioctl`).
 
 use std::ffi::OsStr;
 use std::io;
@@ -12,11 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::{Allocation, CallId, Handle, NewInode, Sought, XattrChange, op};
 use deputy_filesystem::{
-    Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply, Opening,
-    Origin, Result, SetAttrRequest, WriteRequest,
+    AttrReply, Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply,
+    MAX_BACKGROUND_REQUESTS, Opening, Origin, Result, SetAttrRequest, WriteRequest,
 };
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
-use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Xattrs};
+use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Place, Xattrs};
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate,
@@ -24,12 +24,14 @@ use fuser::{
     ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 
+use super::edge;
 use super::host::Mount;
 use super::leaving::Departure;
 use super::replies::{
     Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
-    send_pieces, send_statfs, send_xattr,
+    send_pieces, send_statfs, send_statx, send_xattr,
 };
 use super::tasks::{prepare, run};
 use crate::kernel::{Errand, NO_INODE, SYNCFS_XATTR, set_time};
@@ -49,12 +51,14 @@ macro_rules! or_refuse {
 
 /// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
 /// truncate a file first, and only then see that it is a running program.
-const REQUIRED: InitFlags =
-    InitFlags::FUSE_POSIX_LOCKS.union(InitFlags::FUSE_FLOCK_LOCKS).union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+const REQUIRED: InitFlags = FOR_LOCKS.union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// Not `FUSE_NO_EXPORT_SUPPORT`, which would keep us from opening inodes by their ids.
 /// Nor `FUSE_DO_READDIRPLUS`: a thread can sleep while it files a listing, and we would take it to have finished.
 const WELCOME: InitFlags =
     InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
+
+/// In a claimed tree the kernel decides on locks by itself.
+const FOR_LOCKS: InitFlags = InitFlags::FUSE_POSIX_LOCKS.union(InitFlags::FUSE_FLOCK_LOCKS);
 
 /// Every mount enforces ACLs, since by the mode alone the group would get all that an ACL's mask allows.
 /// A default ACL overrides the umask, so the kernel must leave that to us.
@@ -62,8 +66,6 @@ const FOR_ACLS: InitFlags =
     InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK).union(InitFlags::FUSE_SETXATTR_EXT);
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
-/// Read-ahead that waits for the store must not hold up other files'.
-const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
 /// The handle of what the daemon opens on its own errands. The client core counts up from zero.
 const OWN_HANDLE: FileHandle = FileHandle(u64::MAX);
@@ -82,6 +84,11 @@ pub(crate) struct Adapter {
 fn keeping_dentries<T>(outcome: Result<T>) -> Result<T> {
     use deputy_filesystem::Errno;
     outcome.map_err(|errno| if errno == Errno::INTR { Errno::CANCELED } else { errno })
+}
+
+/// What a request is called in the other connection's client core.
+fn sibling_call(id: RequestId) -> CallId {
+    CallId(id.0 | 1 << 61)
 }
 
 fn handle(file: FileHandle) -> Handle {
@@ -113,7 +120,12 @@ impl Adapter {
     }
 
     fn decline(&self, reply: impl Refuse) {
-        reply.refuse(deputy_filesystem::Errno::NOSYS);
+        self.refuse(reply, deputy_filesystem::Errno::NOSYS);
+    }
+
+    /// For an error that programs meet all the time.
+    fn refuse(&self, reply: impl Refuse, errno: deputy_filesystem::Errno) {
+        self.serve(async move { reply.refuse(errno) });
     }
 
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
@@ -211,20 +223,44 @@ impl Adapter {
         reply: ReplyEntry,
         work: impl Future<Output = Result<Cacheable<EntryReply>>> + Send + 'static,
     ) {
-        let (device, id) = (self.fs.host().device(), request.request_id());
-        self.answer_cacheable(reply, work, move |reply, entry| send_entry(device, id, reply, entry));
+        let (fs, id) = (self.fs, request.request_id());
+        self.answer_cacheable(reply, work, move |reply, entry| send_entry(fs, id, reply, entry));
+    }
+
+    /// A job's other connection, and the request as that is to see it.
+    fn sibling(&self, request: &Request) -> Option<(&'static Mount, Origin)> {
+        let &sibling = self.fs.host().sibling.get()?;
+        Some((sibling, sibling.origin(sibling_call(request.request_id()), [0, 0], Tid(request.pid()))))
     }
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
+<<<<<<< main
         let is_for_job = self.is_for_job;
         let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
         async move {
+||||||| base
+        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
+        async move {
+=======
+        let (own, sibling, thread) = (self.begin(request), self.sibling(request), Tid(request.pid()));
+        let save = move |(fs, origin): (&'static Mount, Origin)| async move {
+>>>>>>> shelf
             fs.host().write_stores_back(thread).await?;
+<<<<<<< main
             // A drop does not wait for the write-backs that had begun.
             fs.follow_write_backs(origin).await?;
             fs.syncfs(origin).await?;
             if is_for_job && fs.has_given_up_a_read() { Err(deputy_filesystem::Errno::IO) } else { Ok(()) }
         }
+||||||| base
+            fs.syncfs(origin).await
+        }
+=======
+            fs.syncfs(origin).await
+        };
+        let saves = Vec::from_iter([own].into_iter().chain(sibling).map(save));
+        join_all(saves).map(|outcomes| outcomes.into_iter().collect())
+>>>>>>> shelf
     }
 
     /// `ENOSYS` for the others would have the kernel ask for no ACL either.
@@ -241,6 +277,46 @@ impl Adapter {
             reply,
             self.change(request, origin, move |origin| fs.change_xattr(origin, NodeId(ino.0), change)),
         );
+    }
+
+    fn create_file(
+        &self,
+        request: &Request,
+        dentry: Dentry,
+        [mode, umask]: [Mode; 2],
+        (flags, drop_privileges): (OpenFlags, bool),
+        reply: ReplyCreate,
+    ) {
+        let (fs, origin) = self.begin_outside_exec(request);
+        let opener = Task(request.pid());
+        let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, move |origin| {
+                fs.create(origin, dentry, mode.bits(), Opening(flags.0))
+            }),
+            move |reply, (open, entry)| {
+                fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
+                send_created(fs, reply, (open, entry));
+            },
+        );
+    }
+
+    fn describe<R: Refuse>(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: Option<FileHandle>,
+        reply: R,
+        send: impl FnOnce(R, AttrReply) + Send + 'static,
+    ) {
+        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
+        let attributes = async move {
+            let attributes = fs.getattr(origin, NodeId(ino.0), file.map(handle)).await?;
+            fs.host().show_times(thread, &attributes.reply).await;
+            Ok(attributes)
+        };
+        self.answer_cacheable(reply, attributes, send);
     }
 
     fn make(
@@ -270,9 +346,10 @@ impl Filesystem for Adapter {
             |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel lacks {what}"));
         let wanted = REQUIRED | FOR_ACLS | WELCOME & config.capabilities();
         let host = self.fs.host();
+        let wanted = if host.is_claimed() { wanted - FOR_LOCKS } else { wanted };
         // One flag allows all shared mappings of descriptors that bypass the cache. Linux has it from 6.6.
         let maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
-        let caches_reads = !maps.is_empty() && !host.allows_stores();
+        let caches_reads = !maps.is_empty() && !host.allows_stores() && !host.is_claimed();
         host.caches_reads.store(caches_reads, Ordering::Relaxed);
         // The first has each cached read begin with a getattr. The second keeps a new size or time from dropping pages that have stores.
         let pages = if caches_reads {
@@ -298,6 +375,7 @@ impl Filesystem for Adapter {
         // fuser is about to start the thread that asks again.
         self.fs.host().placement.stop_following();
         self.fs.interrupt(CallId(id.0));
+        self.fs.host().sibling.get().inspect(|sibling| sibling.interrupt(sibling_call(id)));
         Err(Errno::EAGAIN)
     }
 
@@ -305,13 +383,18 @@ impl Filesystem for Adapter {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let ((fs, origin), id) = (self.begin_outside_exec(request), request.request_id());
         self.answer_cacheable(reply, fs.lookup(origin, dentry), move |reply, found| match found {
-            LookupReply::Found(entry) => send_entry(fs.host().device(), id, reply, entry),
-            LookupReply::Absent => send_absent(reply),
+            LookupReply::Found(entry) => send_entry(fs, id, reply, entry),
+            LookupReply::Absent => send_absent(fs, reply),
         });
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        run(self.fs.forget(NodeId(ino.0), lookups));
+        self.fs.host().reader().serve_in_order(prepare(self.fs.forget(NodeId(ino.0), lookups)));
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[fuser::Forget]) {
+        nodes.iter().for_each(|node| run(self.fs.forget(NodeId(node.ino().0), node.nlookup())));
+        self.fs.host().reader().linger();
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
@@ -322,8 +405,7 @@ impl Filesystem for Adapter {
                 discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
             );
         }
-        let (fs, origin) = self.begin(request);
-        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
+        self.describe(request, ino, file, reply, send_attr);
     }
 
     fn setattr(
@@ -363,7 +445,7 @@ impl Filesystem for Adapter {
             return self.answer(reply, self.save_all(request), move |reply, ()| send_xattr(reply, room, &[]));
         }
         if !self.supports(name.as_bytes()) {
-            return reply.error(Errno::EOPNOTSUPP);
+            return self.refuse(reply, deputy_filesystem::Errno::OPNOTSUPP);
         }
         // The daemon's own calls must not wait for an ACL, nor have a file's capabilities taken off. At this error the
         // kernel goes on as if there were neither, and caches nothing.
@@ -372,7 +454,7 @@ impl Filesystem for Adapter {
         }
         let (fs, origin) = self.begin(request);
         let value = fs.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes()));
-        self.answer_cacheable(reply, value, move |reply, value| match value {
+        self.answer_cacheable(reply, value, move |reply, value: Option<Bytes>| match value {
             Some(value) => send_xattr(reply, room, &value),
             None => reply.refuse(deputy_filesystem::Errno::NODATA),
         });
@@ -488,19 +570,40 @@ impl Filesystem for Adapter {
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
+        let sibling = self.sibling(request);
+        let unlink = async move {
+            edge::before_removal((fs, origin), &dentry, sibling).await?;
+            fs.unlink(origin, dentry).await
+        };
         self.answer_cacheable(
             reply,
+<<<<<<< main
             self.change(request, origin, move |origin| fs.unlink(origin, dentry)),
+||||||| base
+            fs.unlink(origin, dentry),
+=======
+            unlink,
+>>>>>>> shelf
             |reply, ()| reply.ok(),
         );
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
-        let (fs, origin) = self.begin(request);
+        let ((fs, origin), sibling) = (self.begin(request), self.sibling(request));
+        let rmdir = async move {
+            edge::before_removal((fs, origin), &dentry, sibling).await?;
+            fs.rmdir(origin, dentry).await
+        };
         self.acknowledge(
             reply,
+<<<<<<< main
             self.change(request, origin, move |origin| fs.rmdir(origin, dentry)).map(keeping_dentries),
+||||||| base
+            fs.rmdir(origin, dentry).map(keeping_dentries),
+=======
+            rmdir.map(keeping_dentries),
+>>>>>>> shelf
         );
     }
 
@@ -517,16 +620,40 @@ impl Filesystem for Adapter {
     ) {
         let from = or_refuse!(self.dentry(dir, name), reply);
         let to = or_refuse!(self.dentry(new_dir, new_name), reply);
-        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+        let exchanges = flags == RenameFlags::RENAME_EXCHANGE;
+        if !exchanges && !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
         let (fs, origin) = self.begin(request);
+<<<<<<< main
         self.answer_cacheable(
             reply,
             self.change(request, origin, move |origin| fs.rename(origin, from, to, flags.is_empty()))
                 .map(keeping_dentries),
             |reply, ()| reply.ok(),
         );
+||||||| base
+        self.answer_cacheable(
+            reply,
+            fs.rename(origin, from, to, flags.is_empty()).map(keeping_dentries),
+            |reply, ()| reply.ok(),
+        );
+=======
+        let claimed = self.sibling(request).filter(|(it, _)| it.is_claimed());
+        let rename = async move {
+            if let Some(claimed) = claimed {
+                Box::pin(fs.save_claim_below(origin, &from, claimed)).await?;
+                if exchanges {
+                    Box::pin(fs.save_claim_below(origin, &to, claimed)).await?;
+                }
+            }
+            if exchanges {
+                return Box::pin(fs.exchange(origin, from, to)).await;
+            }
+            fs.rename(origin, from, to, flags.is_empty()).await
+        };
+        self.answer_cacheable(reply, rename.map(keeping_dentries), |reply, ()| reply.ok());
+>>>>>>> shelf
     }
 
     fn create(
@@ -543,19 +670,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
-        let (fs, origin) = self.begin_outside_exec(request);
-        let opener = Task(request.pid());
-        let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
-        self.answer_cacheable(
-            reply,
-            self.change(request, origin, move |origin| {
-                fs.create(origin, dentry, mode.bits(), Opening(flags.0))
-            }),
-            move |reply, (open, entry)| {
-                fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
-                send_created(reply, (open, entry));
-            },
-        );
+        self.create_file(request, dentry, [mode, umask], (flags, drop_privileges), reply);
     }
 
     fn open(
@@ -594,10 +709,18 @@ impl Filesystem for Adapter {
         owner: Option<fuser::LockOwner>,
         reply: ReplyData,
     ) {
+<<<<<<< main
         // The daemon wants only pages that are there.
         if file == OWN_HANDLE {
             return reply.error(Errno::EIO);
         }
+||||||| base
+=======
+        if file == OWN_HANDLE {
+            // The page that was to be kept has gone.
+            return reply.error(Errno::EIO);
+        }
+>>>>>>> shelf
         // Only a read that bypasses the page cache is any one process's.
         let call = op::Read { handle: handle(file), offset, len, fills_pages: owner.is_none() };
         let (fs, origin) = self.begin(request);
@@ -608,10 +731,24 @@ impl Filesystem for Adapter {
         let id = CallId(request.request_id().0);
         let key = (call.handle, Tid(request.pid()), id);
         let reserves = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
+<<<<<<< main
         let answer = fs.fill(origin, Ino(ino.0), call, reserves).map(move |outcome| match outcome {
             Ok((pieces, _unsent)) => send_pieces(reply, pieces),
+||||||| base
+        let answer = fs.fill(origin, Ino(ino.0), call, reserves).map(move |outcome| match outcome {
+            Ok(pieces) => send_pieces(reply, pieces),
+=======
+        let task = Task(request.pid());
+        let filled = async move {
+            fs.host().note_filler(NodeId(ino.0), task).await;
+            fs.fill(origin, Ino(ino.0), call, reserves).await
+        };
+        let answer = filled.map(move |outcome| match outcome {
+            Ok(pieces) => send_pieces(reply, pieces),
+>>>>>>> shelf
             Err(errno) => reply.refuse(errno),
         });
+<<<<<<< main
         let task = Task(request.pid());
         let is_in_way = move || {
             (reserves || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0)))) && task.has_ended()
@@ -621,6 +758,14 @@ impl Filesystem for Adapter {
                 .read_ahead
                 .begin(key, (Ino(ino.0), reserves), answer, is_in_way, move || fs.host().interrupt(id)),
         );
+||||||| base
+        let task = Task(request.pid());
+        let is_in_way = move || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0))) && task.has_ended();
+        self.serve(fs.host().read_ahead.begin(key, answer, is_in_way, move || fs.host().interrupt(id)));
+=======
+        let is_in_way = move || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0))) && task.has_ended();
+        self.serve(fs.host().read_ahead.begin(key, answer, is_in_way, move || fs.host().interrupt(id)));
+>>>>>>> shelf
     }
 
     fn write(
@@ -644,14 +789,14 @@ impl Filesystem for Adapter {
             is_mapped_page: how.contains(WriteFlags::FUSE_WRITE_CACHE),
             drops_privileges: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
-        let ((fs, origin), len) = (self.begin(request), data.len() as u32);
+        let (fs, origin) = self.begin(request);
         if write.is_mapped_page && fs.host().writes_back_copies {
             fs.expect_write_back(origin, len);
         }
         self.answer_cacheable(
             reply,
             self.change_if(!write.is_mapped_page, request, origin, move |origin| fs.write(origin, write)),
-            move |reply, ()| reply.written(len),
+            |reply, len| reply.written(len as u32),
         );
     }
 
@@ -733,9 +878,12 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
+        fs.note_close(Ino(ino.0), handle(file));
         let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
         self.acknowledge(reply, async move {
             closing.await;
+            // If that is interrupted, the last release saves them.
+            let _ = fs.save_late_reads(origin, Ino(ino.0), 0..u64::MAX).await;
             if fs.host().read_ahead.may_lock(handle(file)) {
                 // A process that is being killed loses its locks all the same.
                 let _ = fs.follow_write_backs(origin).await;
@@ -765,7 +913,7 @@ impl Filesystem for Adapter {
         // `close` has returned already, and the next request may be for a lock that this one frees.
         let released = async move {
             fs.save_landed_at_release(origin, Ino(ino.0), handle(file)).await;
-            fs.release(Ino(ino.0), handle(file), Opening(flags.0)).await;
+             fs.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).await;
             fs.host().page_holder.close(NodeId(ino.0)).await;
         };
         fs.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));
@@ -790,10 +938,18 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
+<<<<<<< main
         if file == OWN_HANDLE {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
+||||||| base
+=======
+        if self.fs.is_claimed() {
+            let (fs, origin) = self.begin(request);
+            return self.acknowledge(reply, fs.syncfs(origin));
+        }
+>>>>>>> shelf
         self.acknowledge(reply, fs.fsyncdir(origin, NodeId(dir.0), handle(file)));
     }
 
@@ -802,6 +958,10 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if self.fs.is_claimed() {
+            // From now on the kernel opens directories by itself, and keeps their listings.
+            return self.decline(reply);
+        }
         if self.own_opening(request).is_some() {
             return reply.opened(OWN_HANDLE, FopenFlags::empty());
         }
@@ -834,22 +994,24 @@ impl Filesystem for Adapter {
             self.fs.releasedir(handle(file));
         }
         reply.ok();
+        self.fs.host().reader().linger();
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
         let (fs, origin) = self.begin(request);
-        self.answer(reply, fs.statfs(origin), send_statfs);
+        self.answer(reply, fs.statfs(origin, NodeId(ino.0)), send_statfs);
     }
 
+    /// The kernel sends it in place of a getattr if a program asks for the birth time.
     fn statx(
         &self,
-        _: &Request,
-        _: INodeNo,
-        _: Option<FileHandle>,
+        request: &Request,
+        ino: INodeNo,
+        file: Option<FileHandle>,
         _: fuser::StatxMask,
         reply: fuser::ReplyStatx,
     ) {
-        self.decline(reply);
+        self.describe(request, ino, file, reply, send_statx);
     }
 
     fn ioctl(
@@ -880,17 +1042,18 @@ impl Filesystem for Adapter {
 
     fn tmpfile(
         &self,
-        _: &Request,
-        _: INodeNo,
-        _: Mode,
-        _: Mode,
-        _: OpenFlags,
+        request: &Request,
+        dir: INodeNo,
+        mode: Mode,
+        umask: Mode,
+        flags: OpenFlags,
         _: bool,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        self.decline(reply);
+        let dentry = Dentry { parent: NodeId(dir.0), name: Place::nameless(Ino(dir.0)).name };
+        self.create_file(request, dentry, [mode, umask], (flags, false), reply);
     }
 
     fn getlk(

@@ -4,12 +4,14 @@ use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_client::{CallId, Caller, op};
+use deputy_client::{CallId, Caller, FsError, Operation, op};
 
 use super::host::Mount;
 
 /// The kernel numbers its requests from 2.
 const OWN_CALL: CallId = CallId(0);
+/// It uses only even numbers.
+const END_OF_CLAIM: CallId = CallId(3);
 /// For a goodbye that only spares others the recall timeout. No `stat` recalls names, so one that ends those is worth more.
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -43,6 +45,17 @@ impl Departure {
             let (driver, began) = (&self.fs.host().driver, Instant::now());
             let allowed = if driver.hides_directory_times() { self.save_timeout } else { Duration::ZERO };
             let saved = self.save();
+            if self.fs.is_claimed()
+                && self.call(
+                    op::Unclaim {},
+                    END_OF_CLAIM,
+                    if saved.is_ok() { self.save_timeout } else { GOODBYE_TIMEOUT },
+                ) != Some(Ok(()))
+            {
+                tracing::warn!(
+                    "the servers have not confirmed the end of the claim; the next job here may need --force"
+                );
+            }
             if !driver.shut_down(allowed.saturating_sub(began.elapsed()).max(GOODBYE_TIMEOUT)) {
                 tracing::warn!("not every shard heard goodbye; others may wait out the recall timeout");
             }
@@ -67,16 +80,32 @@ impl Departure {
         while !self.fs.stop_calls() && began.elapsed() <= timeout {
             thread::sleep(POLL_INTERVAL);
         }
-        let (sender, receiver) = mpsc::sync_channel(1);
-        self.fs
-            .host()
-            .driver
-            .call(OWN_CALL, Caller::default(), op::SyncAll {}, move |outcome| _ = sender.send(outcome));
-        match receiver.recv_timeout(timeout.saturating_sub(began.elapsed())) {
+        match self.call(op::SyncAll {}, OWN_CALL, timeout.saturating_sub(began.elapsed())) {
+<<<<<<< main
             Ok(Ok(_)) if self.fs.has_given_up_a_read() => Err("a direct read into a mapping was lost".into()),
             Ok(Ok(_)) => Ok(()),
             Ok(Err(error)) => Err(error.to_string()),
             Err(_) => Err(unsaved()),
+||||||| base
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(error)) => Err(error.to_string()),
+            Err(_) => Err(unsaved()),
+=======
+            Some(outcome) => outcome.map_err(|error| error.to_string()),
+            None => Err(unsaved()),
+>>>>>>> shelf
         }
+    }
+
+    /// `None` if it takes too long.
+    fn call(
+        &self,
+        call: impl Operation<Output = ()>,
+        id: CallId,
+        timeout: Duration,
+    ) -> Option<Result<(), FsError>> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.fs.host().driver.call(id, Caller::default(), call, move |outcome| _ = sender.send(outcome));
+        receiver.recv_timeout(timeout).ok()
     }
 }

@@ -1,7 +1,10 @@
 //! The shell around `deputy-filesystem`, which decides what each request is answered.
 
 mod callers;
+mod descriptors;
+mod direct_reads;
 mod dispatch;
+mod edge;
 mod file_clock;
 mod host;
 mod leaving;
@@ -17,5 +20,6 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
+pub(crate) use edge::before_removal_of_tree;
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

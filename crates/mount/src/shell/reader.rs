@@ -1,7 +1,8 @@
 //! Where each request is served. One thread, the *reader*, takes them all from the kernel, and so knows their order.
 //!
-//! It serves a request itself unless another is waiting. Then the [`Workers`] do. While one program keeps it busy, it follows
-//! that to its core. Otherwise it spins a little for the next request, which saves waking its own core.
+//! Waking a caller on another core costs several times what reading its request does. So while several callers take turns, the
+//! [`Workers`] serve them all. A lone one is served by the reader, which follows it to its core. Unless it is following, it spins a
+//! little for the next request, which saves waking its own core.
 
 use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
@@ -15,12 +16,14 @@ use futures_timer::Delay;
 
 use super::system_call::number;
 use super::workers::Workers;
-use crate::load::{has_requests, spin};
+use crate::load::{has_idle_cores, has_requests, spin};
 use crate::placement::Placement;
 use crate::task::Task;
 
 /// A thread counts as the only caller once it has made this many requests with nobody else's between them.
 const STREAK: u32 = 16;
+/// Callers are taking turns if they have changed this often in the last 32 requests. Programs that run one after another don't.
+const MIN_CHANGES: u32 = 4;
 /// The reader can't keep more of them busy.
 const MAX_WORKERS: usize = 8;
 /// A worker is worth a core of its own only if programs have several.
@@ -34,9 +37,10 @@ pub(crate) struct Reader {
     placement: &'static Placement,
     /// None on a small machine.
     workers: Option<&'static Workers>,
-    /// Who made the latest request, and how many in a row.
+    /// Who made the latest request.
     caller: AtomicU32,
-    streak: AtomicU32,
+    /// A bit for each request, the latest lowest: whether it had another caller than the one before.
+    changes: AtomicU32,
     requests: AtomicU64,
     thread: OnceLock<Task>,
 }
@@ -51,7 +55,7 @@ impl Reader {
             placement,
             workers,
             caller: 0.into(),
-            streak: 0.into(),
+            changes: 0.into(),
             requests: 0.into(),
             thread: OnceLock::new(),
         })
@@ -63,8 +67,8 @@ impl Reader {
         self.requests.fetch_add(1, Release);
         self.thread.get_or_init(|| Task(rustix::thread::gettid().as_raw_pid().cast_unsigned()));
         if task.is_visible() {
-            let is_same = self.caller.swap(task.0, Relaxed) == task.0;
-            self.streak.store(if is_same { self.streak.load(Relaxed).saturating_add(1) } else { 1 }, Relaxed);
+            let is_other = self.caller.swap(task.0, Relaxed) != task.0;
+            self.changes.store(self.changes.load(Relaxed) << 1 | u32::from(is_other), Relaxed);
         }
     }
 
@@ -77,19 +81,28 @@ impl Reader {
 
     /// Has `task` polled here or by a worker. Returns when it is time to read again.
     pub(super) fn serve(&self, task: Runnable) {
-        let is_pressed = !self.has_one_caller() && has_requests(self.device);
+        // With no core idle, no worker is awake in advance.
+        let is_pressed = self.changes.load(Relaxed).count_ones() >= MIN_CHANGES
+            && !self.has_one_caller()
+            && (has_idle_cores() || has_requests(self.device));
         if is_pressed {
             self.placement.stop_following();
         }
         match self.workers.filter(|_| is_pressed) {
             Some(workers) => workers.take(task).unwrap_or_else(|task| _ = task.run()),
-            None => self.serve_in_order(task),
+            None => _ = task.run(),
         }
+        self.linger();
     }
 
     /// The same for a request that its thread does not wait for, and that no later one may overtake.
     pub(super) fn serve_in_order(&self, task: Runnable) {
         task.run();
+        self.linger();
+    }
+
+    /// After any request. Returns when it is time to read again.
+    pub(super) fn linger(&self) {
         if self.workers.is_some() && !self.placement.is_following() {
             spin(|| has_requests(self.device).then_some(()));
         }
@@ -102,9 +115,17 @@ impl Reader {
         while has_requests(self.device) && count() < until {
             Delay::new(LOOK_INTERVAL).await;
         }
+<<<<<<< main
         // It may have one in hand, which is behind it once it sleeps in `read`, and not for a lock, or has counted the next.
         let is_reading =
             |it: &Task| it.call().ok().flatten().is_some_and(|call| number(&call) == Some(libc::SYS_read));
+||||||| base
+        // It may have one in hand, which is behind it once it sleeps or has counted the next.
+=======
+        // It may have one in hand, which is behind it once it sleeps in `read` or has counted the next. If it runs this itself, it has none.
+        let is_reading =
+            |it: &Task| it.call().is_some_and(|call| number(&call).is_none_or(|it| it == libc::SYS_read));
+>>>>>>> shelf
         let until = count() + 2;
         while count() < until && !self.thread.get().is_none_or(is_reading) {
             Delay::new(LOOK_INTERVAL).await;
@@ -112,6 +133,6 @@ impl Reader {
     }
 
     fn has_one_caller(&self) -> bool {
-        self.streak.load(Relaxed) >= STREAK
+        self.changes.load(Relaxed).trailing_zeros() >= STREAK
     }
 }

@@ -14,12 +14,18 @@ use fuser::{
     ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
 };
 
-use crate::kernel::{Device, NO_INODE, file_attr, file_type};
+use super::host::Mount;
+use crate::kernel::{NO_INODE, file_attr, file_type, system_time};
 
 /// Inode numbers are never reused.
 const GENERATION: Generation = Generation(0);
-/// The kernel asks about every name and attribute: see "The kernel's caches" in `ARCHITECTURE.md`.
-const NO_TIMEOUT: &Duration = &Duration::ZERO;
+/// Ten years. The kernel counts in ticks, which must not overflow.
+const ENDLESS: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+/// Outside a claim the kernel asks about every name and attribute: see "The kernel's caches" in `ARCHITECTURE.md`.
+fn timeout(is_lasting: bool) -> &'static Duration {
+    if is_lasting { &ENDLESS } else { &Duration::ZERO }
+}
 
 /// Any of fuser's replies.
 pub(super) trait Refuse: Send + 'static {
@@ -40,33 +46,51 @@ impl_refuse!(ReplyAttr ReplyCopyFileRange ReplyCreate ReplyData ReplyDirectory R
 impl_refuse!(fuser::ReplyIoctl fuser::ReplyPoll fuser::ReplyStatx);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
-    reply.attr(NO_TIMEOUT, &file_attr(&attributes));
+    reply.attr(timeout(attributes.is_lasting), &file_attr(&attributes));
 }
 
-pub(super) fn send_entry(device: &Device, id: RequestId, reply: ReplyEntry, entry: EntryReply) {
+pub(super) fn send_statx(reply: fuser::ReplyStatx, attributes: AttrReply) {
+    let btime = attributes.birth.time().map(system_time);
+    reply.statx(timeout(attributes.is_lasting), &fuser::StatxAttr { btime, ..file_attr(&attributes).into() });
+}
+
+pub(super) fn send_entry(fs: &Mount, id: RequestId, reply: ReplyEntry, entry: EntryReply) {
     if entry.node.is_alias() {
-        return device.send_entry(id, &entry, |errno| reply.error(errno));
+        return fs.host().device().send_entry(id, &entry, |errno| reply.error(errno));
     }
-    reply.entry(NO_TIMEOUT, &file_attr(&entry.attributes), GENERATION);
+    reply.entry_with_ttls(
+        timeout(entry.attributes.is_lasting),
+        timeout(fs.is_claimed()),
+        &file_attr(&entry.attributes),
+        GENERATION,
+    );
 }
 
-pub(super) fn send_absent(reply: ReplyEntry) {
-    reply.entry(NO_TIMEOUT, &NO_INODE, GENERATION);
+pub(super) fn send_absent(fs: &Mount, reply: ReplyEntry) {
+    reply.entry(timeout(fs.is_claimed()), &NO_INODE, GENERATION);
 }
 
 pub(super) fn send_opened(reply: ReplyOpen, open: OpenReply) {
     reply.opened(FileHandle(open.handle.0), open_flags(open));
 }
 
-pub(super) fn send_created(reply: ReplyCreate, (open, entry): (OpenReply, EntryReply)) {
+pub(super) fn send_created(fs: &Mount, reply: ReplyCreate, (open, entry): (OpenReply, EntryReply)) {
     let (attr, handle) = (file_attr(&entry.attributes), FileHandle(open.handle.0));
-    reply.created(NO_TIMEOUT, &attr, GENERATION, handle, open_flags(open));
+    reply.created_with_ttls(
+        timeout(false),
+        timeout(fs.is_claimed()),
+        &attr,
+        GENERATION,
+        handle,
+        open_flags(open),
+    );
 }
 
 fn open_flags(open: OpenReply) -> FopenFlags {
     let mut flags = FopenFlags::empty();
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, open.keeps_pages);
     flags.set(FopenFlags::FOPEN_DIRECT_IO, open.is_direct);
+    flags.set(FopenFlags::FOPEN_NOFLUSH, open.skips_flush);
     flags
 }
 

@@ -7,6 +7,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use deputy_filesystem::{AppendFlag, FromEnd, Pieces, Splitting};
 
 use crate::task::{NAME_MAKERS, Task};
@@ -31,6 +32,14 @@ const PLAIN_WRITES: &[libc::c_long] = &[
 /// The same, for 32-bit programs.
 const PLAIN_WRITES_32: &[libc::c_long] =
     if cfg!(target_arch = "x86_64") { &[4, 146, 181, 334, 187, 239, 313, 377] } else { &[] };
+
+/// `write` and `pwrite64`, for 32-bit programs.
+const BUFFER_WRITES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[4, 181] } else { &[] };
+/// `writev`, `pwritev` and `pwritev2`, for 32-bit programs.
+const VECTOR_WRITES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[146, 334, 379] } else { &[] };
+
+/// `rename`, `renameat` and `renameat2`, for 32-bit programs.
+const RENAMES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[38, 302, 353] } else { &[] };
 
 /// The calls that write a list of pieces, and the same for 32-bit programs.
 const LIST_WRITES: [libc::c_long; 3] = [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
@@ -97,6 +106,19 @@ pub(super) fn paths_to_change(call: &str) -> Vec<u64> {
 /// Not if it is hidden, or makes or removes a name.
 pub(super) fn has_pass_to_spare(call: &str) -> bool {
     number(call).is_some_and(|number| !NAME_MAKERS.contains(&number)) && paths_to_change(call).is_empty()
+}
+
+pub(super) fn may_be_rename(call: &str) -> bool {
+    let has_two_paths = |number| NAME_CHANGES.iter().any(|&(it, paths)| it == number && paths.len() == 2);
+    number(call).is_none_or(|number| has_two_paths(number) || RENAMES_32.contains(&number))
+}
+
+/// `None` if the call can't be read, or is known here as no rename, as a 32-bit program's is.
+pub(super) fn is_exchange(call: &str) -> Option<bool> {
+    match number(call).filter(|_| may_be_rename(call))? {
+        libc::SYS_renameat2 => Some(argument(call, 4)? & u64::from(libc::RENAME_EXCHANGE) != 0),
+        number => NAME_MAKERS.contains(&number).then_some(false),
+    }
 }
 
 pub(super) fn number(call: &str) -> Option<libc::c_long> {
@@ -185,9 +207,13 @@ pub(super) struct Batch {
 
 impl Batch {
     const MAX_LEN: u64 = 1024;
+    /// Each append in a batch reads the bytes of all.
+    const MAX_JOINED_LEN: u64 = 64;
     /// Where `struct iocb` has them.
     const FLAGS_AT: u64 = if cfg!(target_endian = "little") { 12 } else { 8 };
     const OPCODE_AT: u64 = 16;
+    const BUFFER_AT: u64 = 24;
+    const LENGTH_AT: u64 = 32;
     /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`
     const WRITES: [u16; 2] = [1, 8];
 
@@ -217,12 +243,35 @@ pub(super) fn splitting(call: &str) -> Splitting {
         Some(len) if takes_list && u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN => Splitting::Possible,
         _ => Splitting::Never,
     }
+
+    /// All the bytes of the write that begins with `sent`. Any that does may be the one under way, so they must agree.
+    pub(super) fn write_with(&self, sent: &[u8], caller: Task, room: u64) -> Option<Bytes> {
+        (self.len <= Batch::MAX_JOINED_LEN).then_some(())?;
+        let (memory, mut found) = (caller.memory()?, None);
+        let word = |address, offset| read(&memory, address, offset).map(u64::from_ne_bytes);
+        for n in 0..self.len {
+            let entry = word(self.list, 8 * n)?;
+            let (address, len) = (word(entry, Batch::BUFFER_AT)?, word(entry, Batch::LENGTH_AT)?);
+            let opcode = u16::from_ne_bytes(read(&memory, entry, Batch::OPCODE_AT)?);
+            let source = match Batch::WRITES.map(|it| it == opcode) {
+                [true, _] => (len <= Vector::MAX_BYTES).then_some(Source::Buffer { address, len })?,
+                [_, true] => Source::Vector(Vector::new(address, len, false)?),
+                _ => continue,
+            };
+            let bytes = source.read(caller, room)?;
+            if bytes.starts_with(sent) && *found.get_or_insert_with(|| bytes.clone()) != bytes {
+                return None;
+            }
+        }
+        found
+    }
 }
 
 /// The pieces that a thread has given to `write`, `writev` or their like.
 pub(super) struct Vector {
     address: u64,
     len: u64,
+    has_32_bits: bool,
 }
 
 impl Vector {
@@ -233,17 +282,30 @@ impl Vector {
 
     /// Only if the kernel may split it.
     pub(super) fn of(call: &str) -> Option<Vector> {
+        Vector::any_of(call).filter(|it| it.len > Vector::MAX_UNSPLIT_LEN)
+    }
+
+    fn any_of(call: &str) -> Option<Vector> {
         let (number, address, len) =
             (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
-        LIST_WRITES.contains(&number).then_some(())?;
-        (len > Vector::MAX_UNSPLIT_LEN && len <= libc::UIO_MAXIOV as u64).then_some(Vector { address, len })
+        let has_32_bits = VECTOR_WRITES_32.contains(&number);
+        (has_32_bits || LIST_WRITES.contains(&number))
+            .then_some(())?;
+        Vector::new(address, len, has_32_bits)
+    }
+
+    fn new(address: u64, len: u64, has_32_bits: bool) -> Option<Vector> {
+        (len <= libc::UIO_MAXIOV as u64).then_some(Vector { address, len, has_32_bits })
     }
 
     /// The kernel writes no more than there is `room` for.
     pub(super) fn join(&self, caller: Task, room: u64) -> Option<Pieces> {
-        let mut list = vec![0; 16 * self.len as usize];
+        let mut list = vec![0; self.len as usize * if self.has_32_bits { 8 } else { 16 }];
         caller.read_as_itself(self.address, &mut list)?;
-        let words = Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let words = match self.has_32_bits {
+            true => Vec::from_iter(list.as_chunks().0.iter().map(|&it| u32::from_ne_bytes(it).into())),
+            false => Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes)),
+        };
         let pieces: Vec<[u64; 2]> = words.as_chunks().0.to_vec();
         if pieces.iter().fold(0, |sum: u64, &[_, len]| sum.saturating_add(len)) > Vector::MAX_BYTES {
             return Some(Pieces::NotSought);
@@ -255,6 +317,37 @@ impl Vector {
             caller.read_as_itself(address, &mut whole[start..])?;
         }
         Some(Pieces::Joined(whole.into()))
+    }
+}
+
+/// Where the bytes of any write are.
+pub(super) enum Source {
+    Buffer { address: u64, len: u64 },
+    Vector(Vector),
+}
+
+impl Source {
+    /// Only if they may be more than `sent`, and are promised to be whole in an append.
+    pub(super) fn of(call: &str, sent: u64) -> Option<Source> {
+        let number = number(call)?;
+        if ![libc::SYS_write, libc::SYS_pwrite64].contains(&number) && !BUFFER_WRITES_32.contains(&number) {
+            return Vector::any_of(call).map(Source::Vector);
+        }
+        let (address, len) = (argument(call, 1)?, argument(call, 2)?);
+        (sent < len && len <= Vector::MAX_BYTES).then_some(Source::Buffer { address, len })
+    }
+
+    pub(super) fn read(&self, caller: Task, room: u64) -> Option<Bytes> {
+        match *self {
+            Source::Buffer { address, len } => {
+                let mut whole = vec![0; len.min(room) as usize];
+                caller.read_as_itself(address, &mut whole).map(|_| whole.into())
+            }
+            Source::Vector(ref vector) => match vector.join(caller, room)? {
+                Pieces::Joined(whole) => Some(whole),
+                Pieces::NotSought | Pieces::Unreadable => None,
+            },
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use deputy_packs::{
 };
 use deputy_proto::{PackId, PackRange, Reference, Retired, ShardId, Stock};
 
-use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read};
+use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read};
 
 crate::on_each_store!(
     only_packs_that_nothing_can_need_are_deleted,
@@ -59,7 +59,7 @@ fn only_packs_that_nothing_can_need_are_deleted(site: Site) {
     let [dead, used, unclaimed] = [1, 2, 3].map(pack);
     let elsewhere = PackId { shard: ShardId(SHARD.0 * 10), ..dead };
     [dead, used, unclaimed, elsewhere].into_iter().for_each(|pack| site.write(pack, 10_000));
-    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(site.store(), SHARD);
     assert_eq!(sweeper.sweep(&mut LateLeader { is_leading: false }).unwrap().deleted, 0);
     assert_eq!(sweep(&mut sweeper, &Shard::new(2, &[(2, 9_999, 1)])).deleted, 1);
     let reader = site.client();
@@ -72,7 +72,7 @@ fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
     site.write(pack(1), 4 * MIB + 5);
     let files = [(1, 10_000, 5000), (1, MIB - 1, MIB), (1, 3 * MIB, 70_000), (1, 4 * MIB, 5)];
     // With no cache, this reader has only the layout that it remembers from last time.
-    let (reader, mut sweeper) = (Packs::new(site.store(), 0), Sweeper::new(site.store(), SHARD, SHARDS));
+    let (reader, mut sweeper) = (Packs::new(site.store(), 0), Sweeper::new(site.store(), SHARD));
     for live in [&files[..], &files[2..], &files[3..]] {
         let shard = Shard::new(1, live);
         assert_eq!(sweep(&mut sweeper, &shard).deferred, 1);
@@ -117,10 +117,10 @@ fn readers_and_rival_collectors_never_lose_a_live_byte(site: Site) {
             });
         }
         scope.spawn(|| {
-            let mut rival = Sweeper::new(site.store(), SHARD, SHARDS);
+            let mut rival = Sweeper::new(site.store(), SHARD);
             while_files_die().for_each(|dead| collect(&mut rival, dead.saturating_sub(10)));
         });
-        let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
+        let mut sweeper = Sweeper::new(site.store(), SHARD);
         for n in 1..=127 {
             dead.store(n, Ordering::SeqCst);
             if n % 4 == 0 {
@@ -134,7 +134,7 @@ fn readers_and_rival_collectors_never_lose_a_live_byte(site: Site) {
 }
 
 fn packs_are_deleted_and_compacted_with_no_walk_and_no_listing(site: Site) {
-    let (mut sweeper, mut shard) = (Sweeper::new(site.store(), SHARD, SHARDS), Shard::new(9, &[(1, 0, MIB)]));
+    let (mut sweeper, mut shard) = (Sweeper::new(site.store(), SHARD), Shard::new(9, &[(1, 0, MIB)]));
     site.write(pack(1), MIB);
     sweep(&mut sweeper, &shard);
     (2..=4).for_each(|batch| site.write(pack(batch), MIB));
@@ -155,7 +155,7 @@ fn a_damaged_pack_is_not_rewritten(site: Site) {
     let flip = |object: &mut Vec<u8>| object[100] ^= 1;
     site.write(pack(1), MIB);
     site.tamper(pack(1), flip);
-    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(site.store(), SHARD);
     (0..3).for_each(|_| assert_eq!(sweep(&mut sweeper, &Shard::new(1, &[(1, 0, 10)])).freed_bytes, 0));
     site.tamper(pack(1), flip);
     assert_eq!(read(&site.client(), pack(1), 0, MIB), Ok(()));
@@ -167,7 +167,7 @@ fn another_cluster_in_the_same_store_is_left_alone(site: Site) {
     let other = Store::open(&Cluster { id: ClusterId::new_v4(), ..site.cluster.clone() }).unwrap();
     other.create().unwrap();
     let round @ Round { listing_time, census_time, .. } =
-        sweep(&mut Sweeper::new(other, SHARD, SHARDS), &Shard::new(9, &[]));
+        sweep(&mut Sweeper::new(other, SHARD), &Shard::new(9, &[]));
     assert_eq!(round, Round { listing_time, census_time, ..Round::default() });
     assert_eq!(read(&site.client(), pack(1), 0, 100), Ok(()));
 }
@@ -179,7 +179,7 @@ fn half_written_files_go_with_their_packs_and_strangers_stay() {
     let beside = |batch, suffix| site.root().join(site.name(pack(batch)) + suffix);
     let files = [beside(1, "#1"), beside(2, "#1"), beside(3, "#1"), beside(1, ".bak")];
     files.iter().for_each(|file| fs::write(file, "half").unwrap());
-    sweep(&mut Sweeper::new(site.store(), SHARD, SHARDS), &Shard::new(2, &[(2, 0, 1)]));
+    sweep(&mut Sweeper::new(site.store(), SHARD), &Shard::new(2, &[(2, 0, 1)]));
     assert_eq!(files.map(|file| file.exists()), [false, true, true, true]);
     assert_eq!(read(&site.client(), pack(2), 0, 100), Ok(()));
 }
@@ -190,7 +190,17 @@ fn a_collector_starts_work_when_its_replica_leads() {
     site.write(pack(1), 100);
     let store = site.store();
     let _collector =
-        Collector::start(Sweeper::new(store.clone(), SHARD, SHARDS), LateLeader { is_leading: false })
-            .unwrap();
+        Collector::start(Sweeper::new(store.clone(), SHARD), LateLeader { is_leading: false }).unwrap();
     eventually(|| !store.has_packs().unwrap());
+}
+
+/// Servers refuse to form a cluster whose store has packs, and mounts may start before them.
+#[test]
+fn an_object_that_only_tests_the_store_is_no_pack() {
+    for site in [Site::directory(), Site::garage()] {
+        site.write(deputy_proto::PackId { session: deputy_proto::SessionId(0), ..pack(1) }, 1);
+        assert!(!site.store().has_packs().unwrap());
+        site.write(pack(1), 1);
+        assert!(site.store().has_packs().unwrap());
+    }
 }

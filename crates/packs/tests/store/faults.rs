@@ -8,7 +8,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, S
 use deputy_proto::{PackId, ServerId, ShardId};
 
 use crate::site::{
-    MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read, start_read, start_upload, upload_again, wait,
+    MIB, SHARD, Shard, Site, eventually, pack, read, relay, start_read, start_upload, upload_again, wait,
 };
 
 crate::on_each_store!(
@@ -71,7 +71,7 @@ fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
     let (upload, fetch) = (start_upload(&writer, pack(2), 2 * MIB), start_read(&reader, pack(1), 5, MIB));
     eventually(|| writer.counters().retries >= 3 && reader.counters().retries >= 3);
     assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
-    assert!(Sweeper::new(store.clone(), SHARD, SHARDS).sweep(&mut Shard::new(9, &[])).is_err());
+    assert!(Sweeper::new(store.clone(), SHARD).sweep(&mut Shard::new(9, &[])).is_err());
     assert!(store.scrub([pack(1)], Depth::Headers).is_err());
 
     site.bring_back();
@@ -99,16 +99,9 @@ fn writes_of_one_pack_side_by_side_leave_it_whole(mut site: Site) {
     let writer = site.client();
     site.take_away();
     let uploads: Vec<_> = (1..=8).map(|batch| start_upload(&writer, pack(batch), 2 * MIB)).collect();
-    let repeat_all = || (1..=8).for_each(|batch| writer.upload_again(pack(batch)));
-    eventually(|| {
-        repeat_all();
-        writer.counters().repeats >= 8
-    });
+    assert!(!relay(&site.store(), pack(1), 2 * MIB));
     site.bring_back();
-    eventually(|| {
-        repeat_all();
-        writer.counters().pending_uploads == 0
-    });
+    (1..=8).for_each(|batch| eventually(|| relay(&site.store(), pack(batch), 2 * MIB)));
     uploads.into_iter().for_each(wait);
     (1..=8).for_each(|batch| assert_eq!(read(&site.client(), pack(batch), 0, 2 * MIB), Ok(())));
 }

@@ -3,6 +3,7 @@
 mod access;
 mod collection;
 mod damage;
+mod disk_cache;
 mod faults;
 mod forgery;
 mod gateway;
@@ -10,6 +11,7 @@ mod lost_writes;
 mod outsiders;
 mod reading;
 mod relay;
+mod services;
 mod sharing;
 mod site;
 mod stamps;

@@ -1,9 +1,23 @@
 //! Copying to shared packs, and collecting those.
 
+use std::convert::Infallible;
 use std::sync::mpsc::channel;
 
+<<<<<<< main
 use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
+||||||| base
+use deputy_packs::format::{ChecksumSeed, Layout};
+use deputy_packs::{Depth, Fault, Key, ReadError, Sharer, Sweeper};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
+=======
+use deputy_packs::format::{ChecksumSeed, Layout};
+use deputy_packs::{
+    Census, Depth, Fault, Key, Listing, Reach, ReadError, Round, Sharer, Shelves, Sweeper, Tally, TempFile,
+    delete_dead_packs,
+};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, PackId, Retired, ShardId};
+>>>>>>> shelf
 
 use crate::gateway::{behind, reply};
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
@@ -13,8 +27,18 @@ crate::on_each_store!(
     a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it,
     a_census_of_a_history_that_was_given_up_deletes_nothing,
     a_compacted_pack_lists_nothing_to_share,
+<<<<<<< main
     an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage,
+||||||| base
+    an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage,
+    scrubbing_finds_bytes_that_do_not_have_their_hash,
+=======
+    a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage,
+    a_pack_with_chunks_of_other_partitions_is_mended_from_theirs,
+    scrubbing_finds_bytes_that_do_not_have_their_hash,
+>>>>>>> shelf
     a_damaged_pack_is_mended_only_when_all_of_it_can_be,
+    a_pack_counts_as_mended_only_by_a_try_that_the_store_has_confirmed,
 );
 
 fn shared() -> PackId {
@@ -26,8 +50,12 @@ pub(crate) fn chunk(offset: u32, len: u32) -> Chunk {
 }
 
 fn share(site: &Site, chunks: &[Chunk]) -> Option<Vec<Chunk>> {
+    share_as(site, shared(), chunks).map(|(list, _)| list)
+}
+
+fn share_as(site: &Site, to: PackId, chunks: &[Chunk]) -> Option<(Vec<Chunk>, deputy_proto::Stamp)> {
     let ((done, list), sharer) = (channel(), Sharer(site.store()));
-    sharer.copy(pack(1), shared(), chunks.into(), move |list| done.send(list).unwrap());
+    sharer.copy(vec![(pack(1), chunks.into())], to, move |list| done.send(list).unwrap());
     wait(list)
 }
 
@@ -53,7 +81,7 @@ fn only_chunks_that_have_their_hashes_are_shared(site: Site) {
     assert_eq!(wait(read), Some(list));
 
     // That leaves a census beside the pack.
-    Sweeper::new(site.store(), ShardId(0), 2).sweep(&mut Shard::new(1, &[])).unwrap();
+    Sweeper::new(site.store(), ShardId(0)).sweep(&mut Shard::new(1, &[])).unwrap();
     let (done, packs) = channel();
     sharer.list_packs(move |packs| done.send(packs).unwrap());
     assert_eq!(wait(packs), [shared()]);
@@ -66,7 +94,7 @@ fn a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it(si
         panic!("all three are true")
     };
     let extent = |it: Chunk| Extent { offset: 0, len: it.len, pack: shared(), pack_offset: it.offset };
-    let mut all = [0, 1, 2, 3].map(|id| (Sweeper::new(site.store(), ShardId(id), 4), Shard::new(1, &[])));
+    let mut all = [0, 1, 2, 3].map(|id| (Sweeper::new(site.store(), ShardId(id)), Shard::new(1, &[])));
     let sweep = |all: &mut [(Sweeper, Shard)]| {
         (0..4).for_each(|_| all.iter_mut().for_each(|(sweeper, shard)| _ = sweeper.sweep(shard).unwrap()));
     };
@@ -94,8 +122,9 @@ fn a_census_of_a_history_that_was_given_up_deletes_nothing(site: Site) {
     site.write(pack(1), 100);
     let chunk = share(&site, &[chunk(0, 10)]).unwrap()[0];
     let [mut first, mut second, mut passed_over] =
-        [0, 1, 1].map(|id| Sweeper::new(site.store(), ShardId(id), 2));
+        [0, 1, 1].map(|id| Sweeper::new(site.store(), ShardId(id)));
     let (mut index, mut old, mut new) = (Shard::new(1, &[]), Shard::new(1, &[]), Shard::new(1, &[]));
+    index.shards = 2;
     index.retired = Retired::all_before(PackId::shared(2, 0), []);
     first.sweep(&mut index).unwrap();
     new.extents = vec![Extent { offset: 0, len: 10, pack: shared(), pack_offset: chunk.offset }];
@@ -113,12 +142,55 @@ fn a_census_of_a_history_that_was_given_up_deletes_nothing(site: Site) {
     assert_eq!(check(&site, chunk), Err(ReadError::Gone));
 }
 
+/// It has one shared pack, and goes on showing the first shard's first census, as if that had been written last.
+struct LateStore {
+    census: Option<Census>,
+    deleted: Vec<Key>,
+}
+
+impl Shelves for LateStore {
+    type Error = Infallible;
+
+    fn list(&mut self, dir: ShardId) -> Result<Listing, Infallible> {
+        let objects = Vec::from_iter((dir == PackId::SHARED).then_some((Key::first(shared()), 100)));
+        Ok(Listing { objects, temp_files: Vec::new() })
+    }
+
+    fn delete(&mut self, _: ShardId, keys: Vec<Key>, _: Vec<TempFile>) -> Result<(), Infallible> {
+        self.deleted.extend(keys);
+        Ok(())
+    }
+
+    fn census(&mut self, shard: ShardId) -> Result<Option<Census>, Infallible> {
+        Ok(self.census.clone().filter(|_| shard == ShardId(0)))
+    }
+
+    fn replace_census(&mut self, _: ShardId, new: Option<&Census>) -> Result<(), Infallible> {
+        self.census = self.census.take().or(new.cloned());
+        Ok(())
+    }
+}
+
+#[test]
+fn a_deposed_collector_deletes_nothing_that_a_shard_added_since_uses() {
+    let mut deposed = Shard { shards: 1, ..Shard::new(1, &[]) };
+    let mut present =
+        Shard { shards: 2, retired: Retired::all_before(PackId::shared(2, 0), []), ..deposed.clone() };
+    let mut store = LateStore { census: None, deleted: Vec::new() };
+    for source in [&mut present, &mut deposed] {
+        let (tally, round) = (&mut Tally::default(), &mut Round::default());
+        let Ok(_) = delete_dead_packs(ShardId(0), &mut store, (source, tally), Reach::All, round);
+    }
+    assert_eq!(store.deleted, []);
+}
+
 /// Only an override can make an index ask. The list is still there, in the same block as a live chunk.
 fn a_compacted_pack_lists_nothing_to_share(site: Site) {
     site.write(pack(1), MIB);
     let list = share(&site, &[chunk(0, 10), chunk(10, MIB / 2)]).unwrap();
-    let (mut sweeper, mut shard) = (Sweeper::new(site.store(), ShardId(0), 1), Shard::new(1, &[]));
+    let (mut sweeper, mut shard) = (Sweeper::new(site.store(), ShardId(0)), Shard::new(1, &[]));
     shard.extents = vec![Extent { offset: 0, len: 10, pack: shared(), pack_offset: list[0].offset }];
+    shard.shards = 1;
     shard.retired = Retired::all_before(PackId::shared(2, 0), []);
     (0..4).for_each(|_| _ = sweeper.sweep(&mut shard).unwrap());
     assert_eq!((check(&site, list[0]), check(&site, list[1])), (Ok(()), Err(ReadError::Gone)));
@@ -127,16 +199,17 @@ fn a_compacted_pack_lists_nothing_to_share(site: Site) {
     assert_eq!(wait(read), Some(Vec::new()));
 }
 
-fn an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage(mut site: Site) {
-    site.write(pack(1), 3 * MIB);
-    let list = share(&site, &[chunk(0, MIB), chunk(MIB, MIB), chunk(2 * MIB, 9000)]).unwrap();
-    let (sharer, damaged) = (Sharer(site.store()), || Health::Damaged(Vec::new()));
-    let inspect = |pack, chunks: &[Chunk]| {
-        let (done, health) = channel();
-        sharer
-            .inspect(Inspection { number: 0, pack, chunks: chunks.into() }, move |it| done.send(it).unwrap());
-        wait(health)
+fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage(mut site: Site) {
+    site.write(pack(1), MIB);
+    let packs = [0, 1_000_000_999, 1_000_001_000].map(|number| PackId::shared(1, number));
+    let written = packs.map(|to| Some(share_as(&site, to, &[chunk(0, 9000)]).unwrap().1));
+    let sharer = Sharer(site.store());
+    let call_roll = || {
+        let (done, stamps) = channel();
+        sharer.call_roll(packs.into(), move |it| done.send(it).unwrap());
+        wait(stamps)
     };
+<<<<<<< main
     assert_eq!(
         (inspect(shared(), &list), inspect(PackId::shared(1, 1).signed(), &list)),
         (Health::Sound, damaged())
@@ -144,20 +217,59 @@ fn an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage(mut site: 
     assert_eq!(inspect(shared(), &[Chunk { hash: list[1].hash, ..list[0] }]), damaged());
     site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
     assert_eq!((inspect(shared(), &list[..2]), inspect(shared(), &list)), (Health::Sound, damaged()));
+||||||| base
+    assert_eq!((inspect(shared(), &list), inspect(PackId::shared(1, 1), &list)), (Health::Sound, damaged()));
+    assert_eq!(inspect(shared(), &[Chunk { hash: list[1].hash, ..list[0] }]), damaged());
+    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
+    assert_eq!((inspect(shared(), &list[..2]), inspect(shared(), &list)), (Health::Sound, damaged()));
+=======
+    assert_eq!(call_roll().unwrap(), written);
+    site.tamper(packs[0], |object| *object.last_mut().unwrap() ^= 1);
+    site.drop_object(&site.name(packs[1]));
+    let stamps = call_roll().unwrap();
+    assert!(stamps[0].is_some() && stamps[0] != written[0]);
+    assert_eq!(stamps[1..], [None, written[2]]);
+>>>>>>> shelf
     site.take_away();
-    assert_eq!(inspect(shared(), &list), Health::Unknown);
+    assert_eq!(call_roll(), None);
+}
+
+/// Those of format 6 are such.
+fn a_pack_with_chunks_of_other_partitions_is_mended_from_theirs(site: Site) {
+    site.write(pack(1), MIB);
+    let list = share(&site, &[chunk(0, 9000)]).unwrap();
+    share_as(&site, PackId::shared_in(ShardId(2), 1, 0), &[chunk(0, 9000)]).unwrap();
+    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
+    let ((done, health), sharer) = (channel(), Sharer(site.store()));
+    let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: true };
+    sharer.check(checkup, move |health| done.send(health).unwrap());
+    assert_eq!((wait(health), check(&site, list[0])), (Health::Sound, Ok(())));
 }
 
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     site.write(pack(1), MIB);
     let chunks = [chunk(0, 9000), chunk(9000, 9000), chunk(18_000, 9000)];
+<<<<<<< main
     let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1).signed());
     let ((done, copied), sharer) = (channel(), Sharer(site.store()));
     sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
     let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));
+||||||| base
+    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
+    let ((done, copied), sharer) = (channel(), Sharer(site.store()));
+    sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
+    let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));
+=======
+    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
+    let (sharer, (copied, _)) =
+        (Sharer(site.store()), share_as(&site, other, &[chunks[2], chunks[1], chunks[0]]).unwrap());
+    let spares = Vec::from_iter(copied.into_iter().map(|chunk| (other, chunk)));
+>>>>>>> shelf
     let checkup = |list: &[Chunk], spares: &[(PackId, Chunk)]| {
         let ((done, health), list, spares) = (channel(), list.into(), spares.into());
-        sharer.check(Checkup { pack: shared(), list, spares }, move |health| done.send(health).unwrap());
+        sharer.check(Checkup { pack: shared(), list, spares, looks_abroad: false }, move |health| {
+            done.send(health).unwrap()
+        });
         wait(health)
     };
     let is_whole =
@@ -174,6 +286,7 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     assert_eq!((checkup(&list, &spares[..2]), site.tries(shared())), (Health::Damaged(list.clone()), before));
     assert_eq!((checkup(&list, &spares), is_whole()), (Health::Sound, true));
     assert_eq!(checkup(&[], &[]), Health::Sound, "its own list is back too");
+<<<<<<< main
 }
 
 #[test]
@@ -211,4 +324,26 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     site.drop_object(unconfirmed);
     assert_eq!((verdicts, check(&site, list[0])), ([Health::Damaged(Vec::new()), Health::Sound], Ok(())));
     assert_eq!(fault(&working), None);
+||||||| base
+=======
+}
+
+/// An earlier mending has timed out. Its try can be read for now, beside the damaged first.
+fn a_pack_counts_as_mended_only_by_a_try_that_the_store_has_confirmed(site: Site) {
+    site.write(pack(1), MIB);
+    let list = share(&site, &[chunk(0, 9000)]).unwrap();
+    let (parts, _) = deputy_packs::shared::compose(&list, |_| Some(contents(pack(1), 0, 9000))).unwrap();
+    let ((done, written), client) = (channel(), site.client());
+    client.upload(shared(), parts, true, move |_| done.send(()).unwrap());
+    wait(written);
+    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
+    let unconfirmed = site.tries(shared()).pop().unwrap();
+
+    let ((done, health), sharer) = (channel(), Sharer(site.store()));
+    let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: false };
+    sharer.check(checkup, move |health| done.send(health).unwrap());
+    assert_eq!(wait(health), Health::Sound);
+    site.tries(shared()).iter().filter(|it| **it == unconfirmed).for_each(|it| site.drop_object(it));
+    assert_eq!(check(&site, list[0]), Ok(()));
+>>>>>>> shelf
 }

@@ -10,9 +10,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
+<<<<<<< main
 use deputy_net::{Authority, Role};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
 use deputy_proto::{Extent, PackId, Reference, Retired, Seq, ServerId, SessionId, ShardId, Stock};
+||||||| base
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
+use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
+=======
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store, UploadNews};
+use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
+>>>>>>> shelf
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -21,8 +29,13 @@ use tempfile::TempDir;
 
 pub(crate) const MIB: u32 = 1 << 20;
 pub(crate) const SHARD: ShardId = ShardId(3);
+<<<<<<< main
 pub(crate) const SHARDS: u16 = 4;
 pub(crate) const SERVER: Role = Role::Server(ServerId(0));
+||||||| base
+pub(crate) const SHARDS: u16 = 4;
+=======
+>>>>>>> shelf
 /// Only so that a hang ends with a message.
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -46,7 +59,7 @@ impl Site {
         Site::new(Some(Garage::of_nodes(3, copies)))
     }
 
-    fn new(garage: Option<Garage>) -> Site {
+    pub(crate) fn new(garage: Option<Garage>) -> Site {
         let dir = tempfile::tempdir().unwrap();
         let mut cluster = Cluster::new(dir.path().to_owned(), Vec::new());
         garage.iter().for_each(|garage| garage.host(&mut cluster));
@@ -160,7 +173,8 @@ fn block_on<T>(future: impl Future<Output = T>) -> T {
 /// A shard whose one session has had its batches up to `saved` applied.
 #[derive(Clone)]
 pub(crate) struct Shard {
-    saved: Seq,
+    pub(crate) saved: Seq,
+    pub(crate) shards: u16,
     pub(crate) term: u64,
     /// The eras that it knows shards to have begun.
     pub(crate) eras: BTreeMap<ShardId, u64>,
@@ -178,6 +192,7 @@ impl Shard {
         let extent = |&(batch, pack_offset, len)| Extent { offset: 0, len, pack: pack(batch), pack_offset };
         Shard {
             saved: Seq(saved),
+            shards: 4,
             term: 1,
             eras: BTreeMap::new(),
             extents: files.iter().map(extent).collect(),
@@ -219,6 +234,10 @@ impl ShardSnapshot for Shard {
         &self.retired
     }
 
+    fn shards(&self) -> u16 {
+        self.shards
+    }
+
     fn may_yet_claim(&self, pack: PackId) -> bool {
         pack.batch > self.saved
     }
@@ -251,14 +270,29 @@ pub(crate) fn start_upload(packs: &Packs, pack: PackId, len: u32) -> Receiver<()
         parts.push(rest.split_to(rest.len().min(parts.len() % 5 * 7001)));
     }
     let (done, receiver) = channel();
-    packs.upload(pack, parts, false, move || done.send(()).unwrap());
+    packs.upload(pack, parts, false, when_durable(done));
     receiver
+}
+
+fn when_durable(done: std::sync::mpsc::Sender<()>) -> impl Fn(UploadNews) {
+    move |news| {
+        if news == UploadNews::Durable {
+            done.send(()).unwrap()
+        }
+    }
+}
+
+/// Returns whether that try is durable.
+pub(crate) fn relay(store: &Store, pack: PackId, len: u32) -> bool {
+    let (done, is_durable) = channel();
+    store.write_relayed(pack, vec![contents(pack, 0, len)], move |it| done.send(it).unwrap());
+    wait(is_durable)
 }
 
 /// Says that it was stored before.
 pub(crate) fn upload_again(packs: &Packs, pack: PackId, len: u32) {
     let (done, is_durable) = channel();
-    packs.upload(pack, vec![contents(pack, 0, len)], true, move || done.send(()).unwrap());
+    packs.upload(pack, vec![contents(pack, 0, len)], true, when_durable(done));
     wait(is_durable);
 }
 

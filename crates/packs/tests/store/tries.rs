@@ -8,8 +8,8 @@ use deputy_proto::Resident;
 
 use crate::gateway::{behind, reply};
 use crate::site::{
-    MIB, SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_read, start_upload,
-    upload_again, wait,
+    MIB, SHARD, Shard, Site, contents, eventually, pack, read, relay, start_read, start_upload, upload_again,
+    wait,
 };
 
 crate::on_each_store!(
@@ -23,7 +23,7 @@ const LEN: u32 = 200_000;
 
 /// Two rounds, since a pack is rewritten only if it was worth that in the last one too.
 fn collect(store: Store, shard: &Shard) -> bool {
-    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(store, SHARD);
     (0..2).all(|_| sweeper.sweep(&mut shard.clone()).is_ok())
 }
 
@@ -191,7 +191,7 @@ fn shelving_that_fails_again_and_again_does_not_fill_the_store() {
 }
 
 #[test]
-fn a_repeat_has_another_key_and_other_bytes_and_is_found_while_the_first_try_hangs() {
+fn a_relayed_try_has_another_key_and_other_bytes_and_is_found_while_the_first_try_hangs() {
     let site = Site::garage_cluster(3);
     let first = format!("{} ", site.name(pack(1)));
     let store = behind(&site, move |request, service| {
@@ -204,10 +204,9 @@ fn a_repeat_has_another_key_and_other_bytes_and_is_found_while_the_first_try_han
     let writer = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
     let upload = start_upload(&writer, pack(1), LEN);
     eventually(|| !site.tries(pack(1)).is_empty());
-    eventually(|| {
-        writer.upload_again(pack(1));
-        upload.try_recv().is_ok()
-    });
+    assert!(relay(&store, pack(1), LEN));
+    writer.cancel_upload(pack(1));
+    assert!(upload.recv().is_err() && writer.counters().pending_uploads == 0);
     let began = std::time::Instant::now();
     assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, LEN), Ok(()));
     assert!(began.elapsed().as_secs() < 55, "it has waited for the request to be given up");
@@ -281,12 +280,27 @@ fn a_store_that_deletes_nothing_is_not_filled_with_rewrites() {
         _ if is_deletion(request) && refuses.load(SeqCst) => reply("403 Forbidden", ""),
         _ => service(),
     });
-    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(store, SHARD);
     (0..8).for_each(|_| _ = sweeper.sweep(&mut using(10)));
     assert_eq!(site.tries(pack(1)).len(), 2);
     is_refusing.store(false, SeqCst);
     sweeper.sweep(&mut using(10)).unwrap();
     assert_eq!(site.tries(pack(1)).len(), 1);
+}
+
+/// A service that deletes a request's keys one by one could not finish a thousand in time.
+#[test]
+fn dead_packs_are_deleted_a_hundred_to_a_request() {
+    let (site, deletions) = (Site::garage(), Arc::new(AtomicU32::new(0)));
+    (1..=101).for_each(|batch| site.write(pack(batch), 1));
+    let count = deletions.clone();
+    let store = behind(&site, move |request, service| {
+        count.fetch_add(is_deletion(request).into(), SeqCst);
+        service()
+    });
+    let round = Sweeper::new(store, SHARD).sweep(&mut Shard::new(101, &[])).unwrap();
+    assert_eq!((round.deleted, deletions.load(SeqCst)), (101, 2));
+    assert_eq!(site.store().size(SHARD.0 + 1).unwrap().objects, 0);
 }
 
 /// Whatever the reader is about to ask for has just been replaced, sixteen times in a row.

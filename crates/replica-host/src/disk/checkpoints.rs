@@ -109,8 +109,8 @@ impl Checkpoints {
             return Ok(0);
         }
         let file = File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        let (kept, wanted) = (file.metadata().at(&path)?.len(), bytes + bytes / 8);
-        if kept > bytes + bytes / 4 {
+        let (kept, wanted) = (file.metadata().at(&path)?.len(), bytes + bytes / 16);
+        if kept > bytes + bytes / 8 {
             file.set_len(wanted).at(&path)?;
         } else if kept < bytes && files::has_room(&file, wanted - kept + 2 * RESERVE_BYTES) {
             rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, wanted)

@@ -8,6 +8,7 @@ use deputy_proto::ServerId;
 pub struct Identity {
     pub cluster: u128,
     pub server: ServerId,
+    /// How many the cluster was founded with.
     pub shards: u16,
 }
 

@@ -35,11 +35,12 @@ mod tmpfs;
 
 use std::path::Path;
 
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{Format, ServerId, ShardId};
 use deputy_replica::checkpoint::{Checkpoint, Owner};
 use deputy_replica::{Finished, Job, LogWrite, Machine, Position, Stored, initial_placement};
 
 pub(crate) use self::checkpoints::Checkpoints;
+pub use self::claim::mark_format;
 pub use self::error::DiskError;
 pub use self::identity::Identity;
 pub(crate) use self::log::{Log, LogReader, LogWriter};
@@ -66,7 +67,7 @@ pub fn format(
     servers: &[ServerId],
     replicas: usize,
 ) -> Result<(), DiskError> {
-    let log = open(dir, identity)?;
+    let log = open(dir, identity, Format::NEWEST)?;
     if !salvage::logs_aside(dir)?.is_empty() {
         return Ok(());
     }
@@ -83,9 +84,15 @@ pub fn format(
     Ok(())
 }
 
+/// The format that the disk in `dir` has, or will have once it is opened. A blank one may be joining a cluster in the
+/// middle of an upgrade, so it gets the oldest that will do.
+pub fn disk_format(dir: &Path, identity: Identity) -> Format {
+    claim::marked_format(dir, identity).unwrap_or(Format::OLDEST).max(Format::OLDEST_WRITTEN)
+}
+
 /// Opens the disk, or claims a blank one.
-pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
-    let lock = claim::claim(dir, identity)?;
+pub(crate) fn open(dir: &Path, identity: Identity, if_blank: Format) -> Result<Log, DiskError> {
+    let lock = claim::claim(dir, identity, if_blank)?;
     // They hold every name and the bytes of small writes. `dir` itself is the operator's, and may have other uses.
     for path in [dir.join(log::DIR), dir.join(checkpoints::DIR)].into_iter().chain(salvage::logs_aside(dir)?)
     {

@@ -95,7 +95,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let disk = Tmpfs::mount(root.path().join("disk"), "200m");
         let identity = Identity { cluster: 7, server: ServerId(0), shards: 2 };
-        let log = disk::open(&disk.0, identity).unwrap();
+        let log = disk::open(&disk.0, identity, deputy_proto::Format::NEWEST).unwrap();
         let (mut idle, mut busy) = (log.writer(ShardId(0)), log.writer(ShardId(1)));
         (1..=5).for_each(|index| idle.write(append(index)).unwrap());
         (1..=140).for_each(|index| busy.write(append(index)).unwrap());
@@ -105,7 +105,8 @@ mod tests {
         on_a_full_disk(&disk.0, || (6..=45).try_for_each(|index| idle.write(append(index))));
 
         drop((log, idle, busy));
-        let (_, entries) = disk::open(&disk.0, identity).unwrap().reader(ShardId(0)).load(0);
+        let (_, entries) =
+            disk::open(&disk.0, identity, deputy_proto::Format::NEWEST).unwrap().reader(ShardId(0)).load(0);
         assert!(entries.into_iter().eq((1..=45).map(entry)));
     }
 }

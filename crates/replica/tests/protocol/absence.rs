@@ -1,6 +1,7 @@
 //! A voter that stays away loses its vote, so that the other two may restart without it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use deputy_proto::ServerId;
 use deputy_replica::{MemoryDisk, Override, Refusal, Waiting};
@@ -388,7 +389,8 @@ fn a_voter_whose_floor_died_with_the_leader_says_so_and_can_be_overridden() {
 #[test]
 fn an_override_beside_a_current_voter_loses_nothing_whatever_else_happens() {
     let mut overrides = 0;
-    for seed in 0..90 {
+    // In the last, the chosen server crashes at once.
+    for seed in (0..90).chain([168]) {
         let mut cluster = Cluster::seeded(3, seed);
         if seed >= 60 {
             cluster.give_notice();
@@ -408,9 +410,10 @@ fn an_override_beside_a_current_voter_loses_nothing_whatever_else_happens() {
             cluster.isolate(absent);
             cluster.run_ms(6000);
             let voter = 3 - learner - absent;
+            let mut choice = None;
             if matches!(cluster.status(voter).waiting, Some(Waiting::Voter { .. })) {
                 overrides += 1;
-                cluster.override_all(&[voter, learner]);
+                choice = Some(cluster.override_among(&[voter, learner]).unwrap());
             }
             let millis = cluster.rng.u64(..1500);
             cluster.run_ms(millis);
@@ -423,7 +426,13 @@ fn an_override_beside_a_current_voter_loses_nothing_whatever_else_happens() {
             }
             cluster.run_ms(millis);
             cluster.cut.clear();
-            cluster.save(20);
+            let (confirmed, late) = (cluster.confirmed.len(), cluster.now + Duration::from_secs(30));
+            cluster.until("it is late", |it| it.confirmed.len() >= confirmed + 20 || it.now >= late);
+            if let Some(choice) = choice.filter(|_| cluster.now >= late) {
+                cluster.finish_override(&[0, 1, 2], &choice);
+            }
+            let took = cluster.until("the numbers are saved", |it| it.confirmed.len() >= confirmed + 20);
+            assert!(took <= Duration::from_secs(30), "seed {seed}");
             cluster.is_loaded = false;
             await_three_voters(&mut cluster);
             cluster.settle();
@@ -579,9 +588,16 @@ fn the_notice_leaves_one_leader_if_each_side_of_a_partition_falsely_names_the_ot
     }
 }
 
+<<<<<<< main
 /// The first side serves, loses the store, and is then taken for stopped by the other.
+||||||| base
+/// No replica reads the store here, as if the first side had lost it. Both sides then save numbers.
+=======
+/// The first side serves, and loses the store. The second is overridden `millis` later.
+>>>>>>> shelf
 #[test]
 fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the_store() {
+<<<<<<< main
     for learner in [2, 3] {
         let mut cluster = split_with_a_learner_on_each_side(Cluster::giving_notice(4), learner);
         let (near, far) = ([0, learner], [1, 5 - learner]);
@@ -600,6 +616,30 @@ fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the
         // Numbers go to every server, and the cluster fails by itself if two leaders save different ones.
         cluster.checks_only_leaders = true;
         cluster.save(100);
+||||||| base
+    for learner in [2, 3] {
+        let mut cluster = split_with_a_learner_on_each_side(Cluster::of(4), learner);
+        assert_eq!(override_all(&mut cluster), 1);
+=======
+    for (learner, millis) in
+        [2, 3].into_iter().flat_map(|it| [0, 3000, 7000, 20_000].map(|millis| (it, millis)))
+    {
+        let mut cluster = Cluster::seeded(4, 0);
+        cluster.give_notice();
+        (0..4).for_each(|number| cluster.start(number));
+        cluster.settle();
+        let mut cluster = split_with_a_learner_on_each_side(cluster, learner);
+        cluster.run_ms(10_000);
+        cluster.go_on_with(&[0, learner]);
+        // A follower may apply what its leader never confirms.
+        cluster.checks_only_leaders = true;
+        [0, learner].into_iter().for_each(|number| cluster.servers[number].reaches_store = false);
+        cluster.run_ms(millis);
+        cluster.go_on_with(&[1, 5 - learner]);
+        cluster.save(100);
+        assert_eq!(cluster.status(0).waiting, Some(Waiting::Mandate));
+        assert!(cluster.confirmed.iter().all(|number| cluster.history.contains(number)));
+>>>>>>> shelf
         cluster.cut.clear();
         cluster.save(10);
     }
@@ -681,7 +721,14 @@ fn overrides_among_five_lose_nothing_that_was_confirmed_however_they_are_interru
 
 /// A copy that was chosen has taken its whole log for committed, and the next override may pass it over.
 #[test]
+<<<<<<< main
+||||||| base
+#[should_panic(expected = "applied another number")]
+=======
+#[should_panic(expected = "Some(Diverged)")]
+>>>>>>> shelf
 fn interrupted_overrides_among_five_leave_nobody_aside() {
+<<<<<<< main
     let operate = |cluster: &mut Cluster, _: &[usize]| {
         cluster.checks_only_leaders = true;
         override_each_side(cluster) > 0
@@ -692,6 +739,15 @@ fn interrupted_overrides_among_five_leave_nobody_aside() {
         assert!(!(0..5).any(is_aside));
         recover_by_hand(cluster);
     });
+||||||| base
+    partition_five(|cluster, _| override_each_side(cluster) > 0, |_| ());
+=======
+    let operate = |cluster: &mut Cluster, _: &[usize]| {
+        cluster.checks_only_leaders = true;
+        override_each_side(cluster) > 0
+    };
+    partition_five(operate, |_| ());
+>>>>>>> shelf
 }
 
 /// The leader runs only for a moment in each 100 ms, which is two ticks.

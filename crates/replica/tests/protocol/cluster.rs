@@ -176,8 +176,7 @@ impl Cluster {
 
     /// The same, with all others named as stopped, whether they are or not.
     pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Choice, Refusal> {
-        let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
-        self.try_override(numbers, &Override { from: None, stopped: ids(&others) })
+        self.try_override(numbers, &self.naming_all_but(numbers))
     }
 
     /// The same, and it must be taken.
@@ -185,7 +184,25 @@ impl Cluster {
         self.override_among(numbers).unwrap();
     }
 
-    /// The same, and it takes what they go on with for the history.
+    /// What the command does last, if the shard does not serve by itself.
+    pub(crate) fn finish_override(&mut self, numbers: &[usize], choice: &Choice) -> bool {
+        self.naming_all_but(numbers).finish(&mut Operator::new(self, numbers), choice).unwrap()
+    }
+
+<<<<<<< main
+    /// The same, with all others named as stopped, whether they are or not.
+    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Choice, Refusal> {
+||||||| base
+    /// The same, with all others named as stopped, whether they are or not.
+    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Option<Choice>, Refusal> {
+=======
+    fn naming_all_but(&self, numbers: &[usize]) -> Override {
+>>>>>>> shelf
+        let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
+        Override { from: None, stopped: ids(&others), replicas: None }
+    }
+
+    /// An override that must be taken. This takes what they go on with for the history.
     pub(crate) fn go_on_with(&mut self, numbers: &[usize]) {
         self.override_all(numbers);
         self.until("they go on", |cluster| numbers.iter().any(|it| cluster.leader() == Some(*it)));

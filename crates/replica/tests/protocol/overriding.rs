@@ -1,7 +1,7 @@
 //! What an override refuses, which copy it takes, and when the shard then serves.
 
 use deputy_proto::ServerId;
-use deputy_replica::{MemoryDisk, Order, Override, Position, Refusal, Waiting};
+use deputy_replica::{Choice, MemoryDisk, Order, Override, Position, Refusal, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::eras::{back_up, restore};
@@ -24,7 +24,7 @@ fn with_an_older_and_a_newer_copy(servers: usize) -> (Cluster, usize) {
 }
 
 fn without_2(from: Option<u32>) -> Override {
-    Override { from: from.map(ServerId), stopped: ids(&[2]) }
+    Override { from: from.map(ServerId), stopped: ids(&[2]), replicas: None }
 }
 
 #[test]
@@ -32,7 +32,9 @@ fn an_override_passes_over_only_servers_that_are_named_as_stopped() {
     let (mut cluster, _) = with_an_older_and_a_newer_copy(4);
     let stored = cluster.store;
     let mut refusal = |answering: &[usize], stopped: &[usize]| {
-        cluster.try_override(answering, &Override { from: None, stopped: ids(stopped) }).unwrap_err()
+        cluster
+            .try_override(answering, &Override { from: None, stopped: ids(stopped), replicas: None })
+            .unwrap_err()
     };
     assert_eq!(refusal(&[0, 1, 3], &[]), Refusal::NotNamed(ids(&[2])));
     // The disks that answer may be too old to know that the shard has moved to it.
@@ -41,6 +43,21 @@ fn an_override_passes_over_only_servers_that_are_named_as_stopped() {
     assert_eq!(refusal(&[0], &[1, 2, 3]), Refusal::TooFew { needed: 2, able: ids(&[0]) });
     assert_eq!(cluster.store, stored);
     cluster.start(2);
+    cluster.save(10);
+}
+
+#[test]
+fn an_override_during_a_replacement_needs_no_more_servers_than_at_other_times() {
+    let mut cluster = Cluster::of(4);
+    cluster.crash(2);
+    cluster.run_ms(20_000);
+    cluster.replica(0).place(ids(&[0, 1, 2, 3])).unwrap();
+    cluster.save(10);
+    cluster.crash(1);
+    cluster.start(0);
+    cluster.run_ms(5000);
+    let asked = Override { from: None, stopped: ids(&[1, 2]), replicas: Some(3) };
+    cluster.try_override(&[0, 3], &asked).unwrap();
     cluster.save(10);
 }
 
@@ -99,6 +116,24 @@ fn an_override_that_is_broken_off_after_the_fence_elects_nobody_until_it_is_give
     cluster.run_ms(20_000);
     assert!((0..3).all(|number| cluster.status(number).waiting == Some(Waiting::Unfinished)));
     cluster.override_all(&[0, 1, 2]);
+    cluster.save(10);
+    cluster.settle();
+}
+
+#[test]
+fn an_override_is_finished_though_the_chosen_server_crashes_before_its_disk_has_the_order() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    let mark = cluster.status(0).known.after_override(Position::default());
+    (0..3).for_each(|number| assert!(cluster.replica(number).obey(Order::Fence(mark))));
+    cluster.run_ms(20_000);
+    let choice = cluster.override_among(&[0, 1, 2]).unwrap();
+    cluster.start(choice.from.0 as usize);
+    cluster.run_ms(20_000);
+    assert_eq!(cluster.leader(), None);
+    let longer = Choice { last: Position { index: choice.last.index + 1, ..choice.last }, ..choice.clone() };
+    assert!(!cluster.finish_override(&[0, 1, 2], &longer), "that copy is gone");
+    assert!(cluster.finish_override(&[0, 1, 2], &choice));
     cluster.save(10);
     cluster.settle();
 }

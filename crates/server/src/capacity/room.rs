@@ -21,8 +21,9 @@ const BACKLOG_PERCENT: u64 = 10;
 /// The part that trees and whole logs may take together, as they do at a start.
 const START_PERCENT: u64 = 80;
 
-/// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large again as one.
-const DISK_PERCENT_OF_TREE: u64 = 350;
+/// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large as one. It grows longer only while the disk is not short.
+const DISK_PERCENT_OF_TREE: u64 = 250;
+/// A log ends up to this much of the length at which a checkpoint is due.
 const LOG_PERCENT: u64 = 150;
 /// No large checkpoint is written with less than this free.
 const MIN_FREE_DISK_BYTES: u64 = 64 << 20;
@@ -32,10 +33,12 @@ const DISK_OVERHEAD_BYTES: u64 = MIN_FREE_DISK_BYTES + (160 << 20);
 const LOG_PARTS: u64 = 16;
 const MIN_LOG_BYTES: u64 = 1 << 20;
 
-/// The bytes of one shard. Its checkpoint is smaller.
+/// The bytes of one shard.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Size {
     pub(super) tree: u64,
+    /// The part of that which no checkpoint has.
+    pub(super) gaps: u64,
     /// Its resident packs.
     pub(super) packs: u64,
 }
@@ -45,9 +48,14 @@ impl Size {
         self.tree + self.packs
     }
 
+    /// The most that a checkpoint takes for them. It is usually far less, but calls that add nothing, and so can't be refused, can change that.
+    fn saved_bytes(&self) -> u64 {
+        self.bytes() - self.gaps
+    }
+
     /// With something for its sessions and rights.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
-        self.bytes() + (256 << 10)
+        self.saved_bytes() + (256 << 10)
     }
 }
 
@@ -76,13 +84,13 @@ impl Footprint {
 
     /// The most that the disk would hold if no tree grew, and all were checkpointed at the worst moment.
     fn disk_bytes(&self) -> u64 {
-        let peak = |bytes: u64| 2 * bytes + percent(bytes.max(self.checkpoint_after_bytes), LOG_PERCENT);
-        self.shards.iter().map(Size::bytes).map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
+        let peak = |bytes: u64| 2 * bytes + percent(self.checkpoint_after_bytes, LOG_PERCENT).max(bytes / 2);
+        self.shards.iter().map(Size::saved_bytes).map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
     }
 
     /// Whether the logs must stop growing, for a checkpoint of every shard to fit beside what comes while it is written.
     pub(super) fn is_disk_short(&self, disk_limit: u64, unused_bytes: u64) -> bool {
-        let checkpoints: u64 = self.shards.iter().map(Size::bytes).sum();
+        let checkpoints: u64 = self.shards.iter().map(Size::saved_bytes).sum();
         unused_bytes < checkpoints + 2 * MIN_FREE_DISK_BYTES + percent(disk_limit, RESERVE_PERCENT)
     }
 
@@ -141,7 +149,7 @@ mod tests {
 
     fn footprint(tree_bytes: u64, resident_bytes: u64) -> Footprint {
         Footprint {
-            shards: vec![Size { tree: tree_bytes, packs: 0 }; 2],
+            shards: vec![Size { tree: tree_bytes, gaps: 0, packs: 0 }; 2],
             resident_bytes,
             checkpoint_after_bytes: 64 << 20,
         }
@@ -168,7 +176,8 @@ mod tests {
     #[test]
     fn a_disk_keeps_room_for_checkpoints_and_has_some_again_before_the_next_one() {
         let is_full = |footprint: Footprint, free| footprint.room(u64::MAX, 7 * GIB, free).is_full();
-        assert!(is_full(footprint(GIB, 0), 7 * GIB));
+        assert!(is_full(footprint(GIB * 5 / 4, 0), 7 * GIB));
+        assert!(!is_full(footprint(GIB, 0), 7 * GIB));
         assert!(!is_full(footprint(GIB / 4, 0), 5 * GIB));
         assert!(is_full(footprint(0, 0), 1 << 20));
     }
@@ -182,12 +191,21 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_that_is_nearly_full_of_trees_is_short_while_a_tenth_is_left_beside_two_checkpoints() {
+        let (trees, disk) = (2400 << 20, 7 * GIB);
+        let footprint = footprint(trees / 2, 0);
+        assert!(!footprint.room(u64::MAX, disk, disk).is_full());
+        assert!(!footprint.is_disk_short(disk, disk - trees - trees / 4 - DISK_OVERHEAD_BYTES));
+        assert!(footprint.is_disk_short(disk, trees + disk / 10));
+    }
+
+    #[test]
     fn resident_packs_are_counted_and_kept_to_what_a_disk_of_the_planned_size_holds() {
         for shards in [1, 4, 8] {
             let disk = (250 + 100 * shards as u64) << 20;
             let assess = |packs| {
                 let checkpoint_after_bytes = checkpoint_threshold(64 << 20, disk, shards);
-                let shards = vec![Size { tree: 0, packs }; shards];
+                let shards = vec![Size { tree: 0, gaps: 0, packs }; shards];
                 let footprint = Footprint { shards, resident_bytes: 0, checkpoint_after_bytes };
                 let room = footprint.room(u64::MAX, disk, disk);
                 (room.is_full(), footprint.headroom(room).resident_bytes as u64)

@@ -9,6 +9,7 @@ use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
 use crate::budget::Reservation;
+use crate::formats::Registration;
 
 const MAIL: Token = Token(usize::MAX);
 
@@ -17,6 +18,7 @@ pub(crate) enum Mail {
         link: Box<Link>,
         who: Principal,
         reservation: Reservation,
+        registration: Registration,
         serial: u64,
     },
     Reply {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use deputy_net::Roster;
-use deputy_proto::{Note, ShardId, Stamp, TokenVerdict};
+use deputy_proto::{Note, ServerId, ShardId, Stamp, TokenVerdict};
 use deputy_replica::PeerMessage;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
     Note { from: ShardId, to: ShardId, note: Note, hops: u8 },
     Roster(Roster),
+    Founders(Vec<(ShardId, Vec<ServerId>)>),
+    Load(deputy_balance::Report),
+    Order(ShardId, deputy_balance::Order),
     Capacity(capacity::Report),
     Stamp(Stamp),
     Census { shard: ShardId, census: Bytes, may_relay: bool },
@@ -52,6 +55,7 @@ impl PeerFrame {
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
                 PeerFrame::Census { census, .. } => census.len(),
+<<<<<<< main
                 PeerFrame::Note { .. }
                 | PeerFrame::Roster(_)
                 | PeerFrame::Capacity(_)
@@ -61,6 +65,16 @@ impl PeerFrame {
                 | PeerFrame::LookedFor { .. }
                 | PeerFrame::Endorsed
                 | PeerFrame::Vouch => 0,
+||||||| base
+                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
+=======
+                PeerFrame::Note { .. }
+                | PeerFrame::Roster(_)
+                | PeerFrame::Founders(_)
+                | PeerFrame::Load(_)
+                | PeerFrame::Order(..)
+                | PeerFrame::Capacity(_) => 0,
+>>>>>>> shelf
             }
     }
 }

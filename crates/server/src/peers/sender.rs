@@ -11,6 +11,7 @@ use deputy_proto::{Refusal, ServerId, Stamp};
 use tracing::{info, warn};
 
 use super::frame::PeerFrame;
+use crate::capacity::Report;
 use crate::counters::Counters;
 
 /// Frames are dropped while this much waits. Replicas limit what they have in flight to much less.
@@ -21,7 +22,7 @@ const DIAL_PATIENCE: Duration = Duration::from_secs(3);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A server that answers and says no will say so again.
 const REFUSED_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
-const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The thread ends soon after this is dropped.
 pub(super) struct Sender(Arc<Queue>);
@@ -37,8 +38,13 @@ struct State {
     frames: Vec<PeerFrame>,
     bytes: usize,
     roster: Roster,
+<<<<<<< main
     /// The last that was to be sent.
     stamp: Option<Stamp>,
+||||||| base
+=======
+    report: Option<Report>,
+>>>>>>> shelf
     closed: bool,
 }
 
@@ -79,6 +85,12 @@ impl Sender {
         }
         drop(state);
         self.0.changed.notify_one();
+    }
+
+    /// The latest is also the first frame on each new connection, since a server that has restarted knows none.
+    pub(super) fn report(&self, report: Report) {
+        self.0.state.lock().unwrap().report = Some(report);
+        self.send([PeerFrame::Capacity(report)].into_iter());
     }
 
     /// Unlike a frame, this is never dropped: it is sent again on each new connection.
@@ -138,7 +150,8 @@ impl Queue {
 
     /// Sends until the sender is closed or the connection fails.
     fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
-        let mut announced = Roster::default();
+        let (mut announced, report) = (Roster::default(), self.state.lock().unwrap().report);
+        report.map_or(Ok(()), |report| link.send(&PeerFrame::Capacity(report)))?;
         loop {
             let has_news =
                 |state: &State, announced: &Roster| state.roster.generation > 0 && state.roster != *announced;

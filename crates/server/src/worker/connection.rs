@@ -5,14 +5,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::time::Instant;
 
 use deputy_net::{Link, LinkError, Scratch, ToClient, ToServer, Traffic};
-use deputy_proto::{EarlyGrant, MAX_REQUEST_BYTES, Principal, Refusal, Reply, Request, ShardId, decode};
+use deputy_proto::{
+    CertificateName, EarlyGrant, MAX_REQUEST_BYTES, Principal, Refusal, Reply, Request, ShardId, decode,
+};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 
 use super::feed::Feed;
-use crate::budget::{Budget, Reservation};
+use super::renewals::Renewals;
+use crate::budget::Reservation;
+use crate::formats::Registration;
+use crate::shared::Shared;
 
 /// A request, and the shard's number before it.
 const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 3;
@@ -34,7 +40,9 @@ pub(super) struct Connection {
     pub(super) listed_to_flush: bool,
     shards: BTreeMap<ShardId, PerShard>,
     held_bytes: usize,
+    renewals: Renewals,
     reservation: Reservation,
+    registration: Registration,
     stalled_ticks: u8,
     /// Once refused: the ticks left before it is closed.
     lingering: Option<u8>,
@@ -50,7 +58,13 @@ struct PerShard {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnId, who: Principal, link: Link, reservation: Reservation) -> Connection {
+    pub(super) fn new(
+        id: ConnId,
+        who: Principal,
+        link: Link,
+        reservation: Reservation,
+        registration: Registration,
+    ) -> Connection {
         Connection {
             id,
             who,
@@ -59,7 +73,9 @@ impl Connection {
             listed_to_flush: false,
             shards: BTreeMap::new(),
             held_bytes: 0,
+            renewals: Renewals::default(),
             reservation,
+            registration,
             stalled_ticks: 0,
             lingering: None,
         }
@@ -69,14 +85,20 @@ impl Connection {
     pub(super) fn read(
         &mut self,
         feeds: &mut [Feed],
-        budget: &Budget,
+        shared: &Shared,
         scratch: &mut Scratch,
         look_for: &impl Fn(u64),
     ) -> Result<bool, LinkError> {
         for _ in 0..READS_PER_TURN {
             let progress = match self.lingering {
                 Some(_) => self.link.discard(scratch)?,
+<<<<<<< main
                 None => self.route_frames(feeds, budget, look_for)? && self.link.fill(scratch)?,
+||||||| base
+                None => self.route_frames(feeds, budget)? && self.link.fill(scratch)?,
+=======
+                None => self.route_frames(feeds, shared)? && self.link.fill(scratch)?,
+>>>>>>> shelf
             };
             if !progress {
                 return Ok(false);
@@ -89,19 +111,28 @@ impl Connection {
     fn route_frames(
         &mut self,
         feeds: &mut [Feed],
-        budget: &Budget,
+        shared: &Shared,
         look_for: &impl Fn(u64),
     ) -> Result<bool, Refusal> {
-        while self.held_bytes == 0 || (self.held_bytes < MAX_HELD_BYTES && !budget.is_tight()) {
+        while self.held_bytes == 0 || (self.held_bytes < MAX_HELD_BYTES && !shared.budget.is_tight()) {
             let Some(frame) = self.link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
             let ToServer { shard, request } =
                 decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
+<<<<<<< main
             if let Request::LookFor { token } = request {
                 look_for(token);
                 continue;
             }
+||||||| base
+=======
+            let Some(request) = shared.relaying.intercept(self.id, request) else { continue };
+            if let Request::Hello { label, .. } = &request {
+                self.registration.set_label(CertificateName::split_label(label, self.who).0);
+            }
+>>>>>>> shelf
             let bytes = weight(&request, frame.len());
             let feed = feeds.get_mut(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard))?;
+            self.renewals.on_request(Instant::now(), shard, &request);
             let PerShard { held, is_known } = self.shards.entry(shard).or_default();
             // If anything is held, this connection is waiting at the feed, so the feed is not open.
             if feed.is_open() {
@@ -133,10 +164,18 @@ impl Connection {
         held.shrink_to_fit();
     }
 
-    pub(super) fn send(&mut self, message: &ToClient) {
+    pub(super) fn send(&mut self, message: ToClient) {
         if self.lingering.is_none() {
-            self.link.send(message);
+            self.renewals.pass(message).for_each(|message| self.link.send(&message));
         }
+    }
+
+    pub(super) fn renewals_due(&self) -> Option<Instant> {
+        self.renewals.due()
+    }
+
+    pub(super) fn release_renewals(&mut self) {
+        self.renewals.release().for_each(|message| self.link.send(&message));
     }
 
     pub(super) fn is_refused(&self) -> bool {
@@ -145,7 +184,7 @@ impl Connection {
 
     /// Sends `refusal` as the last word. Nothing more reaches a shard.
     pub(super) fn refuse(&mut self, shard: ShardId, refusal: Refusal, feeds: &mut [Feed]) {
-        self.send(&ToClient::Reply(shard, Reply::Refused(refusal)));
+        self.send(ToClient::Reply(shard, Reply::Refused(refusal)));
         self.lingering = Some(LINGER_TICKS);
         self.leave_shards(feeds);
     }
@@ -190,6 +229,7 @@ impl Connection {
             *ticks = ticks.checked_sub(1).ok_or(LinkError::Silent)?;
             return Ok(());
         }
+        self.registration.check()?;
         self.stalled_ticks += 1;
         if self.stalled_ticks > MAX_STALLED_TICKS {
             return Err(io::Error::other("the client is not reading its replies").into());
@@ -212,14 +252,24 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
     let growth = match request {
         Request::Hello { .. }
         | Request::Renew { .. }
+        | Request::RoutineRenew { .. }
+        | Request::Attend(_)
         | Request::Batch(_)
         | Request::BatchToVet(_)
         | Request::Handback(_) => 1,
         Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) | Request::Bookmark(_) | Request::Resized { .. } => 1,
+<<<<<<< main
         Request::StoreTrouble(_) | Request::Relay(_) | Request::LookFor { .. } => 1,
-        Request::Find { .. } | Request::Offer { .. } => 2,
+||||||| base
+=======
+        Request::RelayOffer(_)
+        | Request::RelayPart(_)
+        | Request::StoreTrouble(_)
+        | Request::AskAfterStore { .. } => 1,
+>>>>>>> shelf
+        Request::Find { .. } | Request::Offer { .. } | Request::StillUploading { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),
         // Each may have been four bytes.

@@ -20,8 +20,13 @@ fn a_path_leads_to_its_holder_and_back() {
     assert_eq!(admin.resolve(Path::new("/jobs/./17/../17")).unwrap(), job);
     assert_eq!(admin.path_of(ROOT_SHARD, job).unwrap(), "/jobs/17");
     assert_eq!(admin.path_of(ROOT_SHARD, Ino::ROOT).unwrap(), "/");
-    let holder =
-        Holder { session: writer.session, label: "tester".into(), mode: Mode::Write, span: Span::Whole };
+    let holder = Holder {
+        session: writer.session,
+        label: "tester".into(),
+        certificate: format!("{:032x}", cluster.client.principal().0),
+        mode: Mode::Write,
+        span: Span::Whole,
+    };
     assert_eq!(admin.holders(job).unwrap(), (ROOT_SHARD, vec![holder]));
     assert!(matches!(admin.resolve(Path::new("/jobs/18")), Err(AdminError::NoSuchPath(_))));
     assert!(matches!(admin.sessions(ShardId(2)), Err(AdminError::NoSuchShard(_))));

@@ -199,6 +199,7 @@ fn a_crowd_that_calls_at_once_gets_its_own_replies() {
         let hello = Request::Hello {
             sent: Instant(client.into()),
             resume: None,
+            opening: None,
             label: String::new(),
             seen: Default::default(),
             in_touch_for: Default::default(),

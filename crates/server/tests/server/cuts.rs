@@ -53,6 +53,7 @@ fn both_ends_give_up_and_the_session_goes_on(to_server: bool, to_client: bool) {
         let hello = Request::Hello {
             sent: Instant(0),
             resume: Some(session),
+            opening: None,
             label: String::new(),
             seen: Default::default(),
             in_touch_for: Default::default(),

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use deputy_net::{BlockingLink, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, ToServer};
 use deputy_proto::{
-    Answer, Batch, Ino, Instant, MAX_REQUEST_BYTES, Query, Refusal, Request, Seq, ShardId, Space, VERSION,
+    Answer, Batch, Format, Ino, Instant, MAX_REQUEST_BYTES, Query, Refusal, Request, Seq, ShardId, Space,
     encode,
 };
 
@@ -115,7 +115,10 @@ fn a_bad_greeting_is_refused_with_the_reason() {
             other => panic!("{other:?}"),
         }
     };
-    assert_eq!(verdict(&framed(b"deputy\x63\x00 and more")), Refusal::Version { theirs: 99, ours: VERSION });
+    assert_eq!(
+        verdict(&framed(b"deputy\x63\x00 and more")),
+        Refusal::Version { theirs: 99, ours: Format::NEWEST.number() }
+    );
     assert!(cluster.status(FIRST).refused_node.unwrap().contains("version 99"));
     assert!(matches!(verdict(&framed(b"hello")), Refusal::Malformed(_)));
     assert!(matches!(verdict(&framed(&[0; 5000])), Refusal::Oversized { .. }));

@@ -11,4 +11,5 @@ mod membership;
 mod restores;
 mod roles;
 mod stand_ins;
+mod upgrades;
 mod wire;

@@ -28,7 +28,7 @@ struct Load {
 impl Load {
     fn start(cluster: &TestCluster) -> Load {
         let mut load = Load { saved: Arc::default(), stop: Arc::default(), threads: Vec::new() };
-        for shard in cluster.description.shard_ids() {
+        for shard in (0..cluster.description.shards).map(ShardId) {
             let servers = cluster.description.server_ids();
             let addresses = servers.iter().map(|&id| (id, cluster.address(id))).collect();
             let dialer = Dialer::new(&cluster.client, addresses, Duration::from_millis(2)).unwrap();
@@ -74,6 +74,7 @@ fn write(
                 &Request::Hello {
                     sent: Instant(0),
                     resume,
+                    opening: None,
                     label: "load".into(),
                     seen: Default::default(),
                     in_touch_for: Default::default(),
@@ -138,7 +139,7 @@ fn placements(cluster: &TestCluster) -> Vec<BTreeSet<u32>> {
         let placement = |shard| {
             Some(statuses.leader(shard)?.1.replica.membership.placement.iter().map(|id| id.0).collect())
         };
-        cluster.description.shard_ids().map(placement).collect()
+        (0..cluster.description.shards).map(ShardId).map(placement).collect()
     })
 }
 
@@ -459,4 +460,24 @@ fn a_copy_at_other_addresses_does_not_start_unless_its_description_lists_every_s
     assert!(complaint.contains("does not list server 3"), "{complaint}");
     start_elsewhere(cluster.option.load().unwrap()).unwrap();
     cluster.restart(FIRST);
+}
+
+#[test]
+fn no_server_is_let_go_that_a_new_shard_is_waiting_for() {
+    let mut cluster = TestCluster::start(4, 1);
+    let spare = ServerId((0..4).find(|id| !placements(&cluster)[0].contains(id)).unwrap());
+    cluster.stop(spare);
+    let mut admin = cluster.admin().with_timeout(PATIENCE);
+    let why = eventually("a leader that has logged the new shard answers", || {
+        let add = LeaderCall::AddShards { first: ShardId(1), placements: vec![vec![spare]] };
+        admin.call_leader::<()>(ShardId(0), add).ok()?;
+        let statuses = admin.cluster_status();
+        let (leader, _) = statuses.leader(ShardId(0)).filter(|_| statuses.shards().len() == 2)?;
+        let mut roster = cluster.status(leader).roster;
+        roster.generation += 1;
+        roster.addresses.remove(&spare);
+        let refusal = admin.call::<()>(leader, &Call::Adopt(roster)).expect_err("the founder was let go");
+        Some(refusal.to_string()).filter(|why| why.contains("founding"))
+    });
+    assert!(why.contains(&format!("server {spare} is founding")), "{why}");
 }

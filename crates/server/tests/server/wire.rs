@@ -57,6 +57,7 @@ impl Wire {
             Request::Hello {
                 sent: Instant(0),
                 resume,
+                opening: None,
                 label: "tester".into(),
                 seen: Default::default(),
                 in_touch_for: Default::default(),

@@ -3,9 +3,10 @@
 use deputy_namespace::Inode;
 use deputy_proto::probe;
 use deputy_proto::{
-    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, PackRange, Residence, SessionId,
-    Span, Target,
+    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Location, Mode, Name, PackRange, Residence,
+    SessionId, Span, Target,
 };
+use rustc_hash::FxHashSet;
 
 use super::policy::Chooser;
 use super::queues::Waiter;
@@ -28,7 +29,24 @@ fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) ->
     let open_elsewhere = state.pins().elsewhere(ino, session);
     let (xattrs, is_remote) = (state.tree().xattrs(ino), inode.access.is_remote);
     let (body, is_watched) = (inode.body(&span), state.pins().other_watchers(ino, session).next().is_some());
-    Grant { ino, mode, attr: inode.attr, xattrs, body, span, open_elsewhere, is_watched, is_remote }
+    let is_in_use =
+        state.pins().on(ino).any(|(holder, _)| holder != session) || state.locks().has_any_on(ino);
+    let volume = state.tree().volume(ino);
+    Grant {
+        ino,
+        mode,
+        attr: inode.attr,
+        birth: state.tree().birth(ino, inode),
+        xattrs,
+        body,
+        span,
+        open_elsewhere,
+        is_watched,
+        is_remote,
+        is_in_use,
+        volume,
+        charge: state.tree().charge_of(ino),
+    }
 }
 
 pub(super) fn resident(state: &State, ranges: Vec<PackRange>) -> Answer {
@@ -36,6 +54,23 @@ pub(super) fn resident(state: &State, ranges: Vec<PackRange>) -> Answer {
         [range] => vec![state.residents().read_around(range)],
         _ => ranges.into_iter().map(|range| (range, state.residents().read(range))).collect(),
     })
+}
+
+/// It reads the entries only if there are `children` to find.
+pub(super) fn location(state: &State, ino: Ino, children: Vec<Ino>) -> Answer {
+    let (tree, children) = (state.tree(), FxHashSet::from_iter(children));
+    let Some(inode) = tree.get(ino) else {
+        return match tree.forward(ino) {
+            Some(home) => Answer::Moved(home),
+            None if state.txns().may_bring(ino) => Answer::AskAgain,
+            None => Answer::Located(None),
+        };
+    };
+    let entries = inode.dir().into_iter().flat_map(|dir| dir.entries.iter());
+    let wanted = entries.filter(|(_, target)| children.contains(&target.ino)).take(children.len());
+    let names = wanted.filter_map(|(name, target)| Some((target.ino, Name::new(name)?))).collect();
+    let parent = inode.dir().map(|dir| dir.parent);
+    Answer::Located(Some(Location { parent, charge: tree.charge_below(ino), names }))
 }
 
 /// About what an inode's attributes take on the wire.
@@ -103,6 +138,7 @@ pub(super) fn glimpse(
     Answer::Glimpse(Glimpse {
         attr: inode.attr,
         holes: inode.holes(),
+        birth: state.tree().birth(ino, inode),
         xattrs: state.tree().xattrs(ino),
         is_changing: is_own || chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),

@@ -82,7 +82,10 @@ impl Intake {
         match command.stream().filter(is_bulk) {
             Some(session) => {
                 *self.in_bulk.entry(session).or_default() += 1;
-                self.bulk_senders.insert(session);
+                // A small file's bytes use no credit, and all workers bring some to the shard of a scratch directory.
+                if command.batch().is_some_and(|(_, batch)| batch.tree_bytes() > EXPRESS_BYTES) {
+                    self.bulk_senders.insert(session);
+                }
                 self.bulk.push_back((self.now, command));
             }
             None => self.express.push_back((self.now, command)),
@@ -148,9 +151,25 @@ fn fill(commands: &mut Vec<Command>, lane: &mut Lane, may_go: impl Fn(&Command) 
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Batch, Seq};
+    use deputy_proto::{Batch, PackId, Record, Resident, Seq, encode};
 
     use super::*;
+
+    #[test]
+    fn sessions_that_send_only_the_bytes_of_small_files_take_no_share_of_the_credit() {
+        let mut intake = Intake::default();
+        let bytes = vec![0; 4 * EXPRESS_BYTES];
+        let resident = Resident { pack: PackId::shared(0, 0), offset: 0, bytes: bytes.clone().into() };
+        for session in (1..=4000).map(SessionId) {
+            let records = if session.0 == 1 {
+                bytes.clone()
+            } else {
+                encode(&vec![Record::Resident(resident.clone())])
+            };
+            intake.push(Command::Batch { session, batch: Batch { seq: Seq(1), records: records.into() } });
+        }
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
+    }
 
     #[test]
     fn idle_sessions_that_all_start_at_once_have_a_bounded_backlog() {

@@ -32,16 +32,16 @@ impl Leader {
     ) -> T {
         let Leader { liveness, arbiter, clients, intake, pipeline, .. } = self;
         let result = work(liveness, &View { state, recalls: arbiter.recalls(), clients, intake, pipeline });
-        self.obey_liveness(out);
+        self.obey_liveness(state, out);
         result
     }
 
-    pub(super) fn obey_liveness(&mut self, out: &mut VecDeque<Output>) {
+    pub(super) fn obey_liveness(&mut self, state: &State, out: &mut VecDeque<Output>) {
         use deputy_liveness::Output as Order;
         while let Some(order) = self.liveness.poll_output() {
             match order {
                 Order::Reply { conn, reply } => out.push_back(Output::Reply { conn, reply }),
-                Order::Tell { session, reply } => self.clients.send(session, reply, out),
+                Order::Say { session, reply } => self.clients.send(session, reply, out),
                 Order::Hail => self.hail(out),
                 Order::Note { to, note } => out.push_back(Output::Note { to, note }),
                 Order::TestStore(test) => out.push_back(Output::TestStore(test)),
@@ -49,6 +49,11 @@ impl Leader {
                 Order::Extend { session, timer } => {
                     let abandoned = self.arbiter.abandoned_flushes(session);
                     self.intake.push(Command::Extend { session, timer, abandoned });
+                }
+                Order::Overdue { session } => {
+                    if self.arbiter.name_grants().withhold_from(state, session) {
+                        self.intake.push(Command::Away { session });
+                    }
                 }
                 Order::Forfeit { session } => self.intake.push(Command::Forfeit { session }),
                 Order::Evict { session, reason } => self.intake.push(Command::Evict { session, reason }),
@@ -114,6 +119,14 @@ impl ShardView for View<'_> {
 
     fn session_on(&self, conn: ConnId) -> Option<SessionId> {
         self.clients.session_on(conn)
+    }
+
+    fn is_connected(&self, session: SessionId) -> bool {
+        self.clients.is_connected(session)
+    }
+
+    fn term(&self) -> u64 {
+        self.state.recalls().leader_number()
     }
 
     fn is_owned_by(&self, session: SessionId, who: Principal) -> bool {

@@ -45,6 +45,10 @@ impl Leader {
         Some(Entry { time, basis: state.basis(), queries, recalls, early_grants, commands, decisions })
     }
 
+    pub(crate) fn has_entries_in_flight(&self) -> bool {
+        self.pipeline.proposed() > self.pipeline.applied()
+    }
+
     /// Acts on the oldest proposal having been applied.
     pub(crate) fn on_applied(
         &mut self,
@@ -56,8 +60,12 @@ impl Leader {
         let is_prompt = self.with_liveness(state, out, |liveness, shard| liveness.is_prompt(now, shard));
         self.advance_clock(now, state, out);
         let renewals = self.pipeline.on_applied();
+        self.announce_shards(state, out);
         self.start_index(state, out);
-        let policy = self.clients.headroom().restrict(&self.config.policy);
+        let policy = self
+            .clients
+            .headroom()
+            .restrict(&self.config.policy.with_resident_packs(state.residents().count()));
         let was_crowded = self.is_crowded;
         self.is_crowded = state.residents().memory_bytes() > policy.crowded_above_bytes;
         let (events, freed) = events.into_parts();
@@ -78,10 +86,8 @@ impl Leader {
     fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
         match event {
             Event::Reply(session, reply) => {
-                match reply {
-                    Reply::Prepared { .. } => self.send_vote(session, state, out),
-                    Reply::Bounced { .. } => self.vetting.on_rewound(session),
-                    _ => {}
+                if let Reply::Prepared { .. } = reply {
+                    self.send_vote(session, state, out);
                 }
                 self.clients.send(session, reply, out)
             }
@@ -124,6 +130,7 @@ impl Leader {
                 self.with_liveness(state, out, |liveness, _| liveness.on_forfeited(session));
                 self.send_forfeit(session, state, out);
             }
+            Event::Away(session) => self.arbiter.name_grants().on_away(session),
             Event::Resolved => self.arbiter.on_doubt_resolved(),
             Event::Ended(session) => {
                 self.arbiter.on_ended(self.liveness.now(), session);

@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{EarlyGrant, EarlyGrantId, Ino, MAX_EARLY_GRANTS, Mode, NameRange, SessionId, Span};
-use rustc_hash::FxHashMap;
+use deputy_proto::{
+    EarlyGrant, EarlyGrantId, Format, Ino, MAX_EARLY_GRANTS, Mode, NameRange, SessionId, Span,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bound::Bound;
 use crate::right::Right;
@@ -32,6 +34,8 @@ pub(super) struct NameGrants {
     /// How many early grants each session has in those. None has zero.
     early: FxHashMap<SessionId, usize>,
     made: u64,
+    /// Those that an entry on its way will show as away.
+    leaving: FxHashSet<SessionId>,
 }
 
 impl NameGrants {
@@ -86,6 +90,8 @@ impl NameGrants {
             && !range.start.is_empty()
             && state.tree().get(dir)?.dir()?.entries.within(range).next().is_none()
             && !self.is_full()
+            && !state.is_away(session)
+            && !self.leaving.contains(&session)
             && self.early.get(&session).is_none_or(|&count| count < MAX_EARLY_GRANTS);
         is_allowed.then(|| {
             self.made += 1;
@@ -101,6 +107,18 @@ impl NameGrants {
     pub(super) fn log(&mut self, session: SessionId, grant: EarlyGrant) {
         *self.early.entry(session).or_default() += 1;
         self.unproposed.push((session, grant));
+    }
+
+    /// Returns whether to log that `session` is away. It gets no early grant from now on.
+    pub(super) fn withhold_from(&mut self, state: &State, session: SessionId) -> bool {
+        state.format() >= Format::V10
+            && state.holders().name_rights_of(session) > 0
+            && !state.is_away(session)
+            && self.leaving.insert(session)
+    }
+
+    pub(super) fn on_away(&mut self, session: SessionId) {
+        self.leaving.remove(&session);
     }
 
     pub(super) fn is_full(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_proto::{Intent, Mode, Name};
+use deputy_proto::{Intent, Mode, Name, NameRange, SessionId};
 
 use super::birth::Birth;
 use super::queues::{Pending, Stage, Waiter, is_for_reader};
@@ -46,6 +46,8 @@ pub(super) struct Neighbours {
     oldest_writer: Option<Birth>,
     /// Several sessions are waiting to change names.
     is_crowded: bool,
+    /// If several sessions wait, the names that they would change or create.
+    wanted: BTreeSet<(Name, SessionId)>,
     /// A listing has had a writer flush. No second writer may get in until it is answered.
     is_listing: bool,
     /// One who is ahead is taking what has changed since its first parts.
@@ -70,6 +72,12 @@ impl Neighbours {
             ..Neighbours::default()
         };
         for waiter in queue {
+            if let Intent::Change { name, .. } | Intent::Lookup { name, creating: Some(_), .. } =
+                &waiter.intent
+                && neighbours.has_several_sessions
+            {
+                neighbours.wanted.insert((name.clone(), waiter.session));
+            }
             neighbours.is_listing |= waiter.intent == Intent::List
                 && matches!(waiter.stage, Stage::Flushing(_))
                 && !waiter.is_loading();
@@ -121,6 +129,11 @@ impl Neighbours {
 
     pub(super) fn is_crowded(&self) -> bool {
         self.is_crowded
+    }
+
+    pub(super) fn is_wanted_by_others(&self, range: &NameRange, asker: SessionId) -> bool {
+        let from_start = self.wanted.range((range.start.clone(), SessionId(0))..);
+        from_start.take_while(|(name, _)| *name < range.end).any(|&(_, session)| session != asker)
     }
 
     /// Returns true the first time.

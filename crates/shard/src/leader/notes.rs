@@ -31,8 +31,14 @@ impl Leader {
         }
         match note {
             Note::Damaged { pack } => self.suspect(pack, state, out),
+            Note::Stock(stock) => self.take_stock(&stock, state, out),
             Note::Prepared { .. } | Note::Question { .. } | Note::Finding { .. } => {
                 self.on_vetting_note(from, note, state, out)
+            }
+            Note::Shards { .. }
+                if self.intake.is_full() || !self.recent_notes.insert((from, note.clone())) => {}
+            Note::Shards { count, inheritance } => {
+                self.on_count(from, count, inheritance.as_deref(), state, out)
             }
             _ => self.log_note(from, note),
         }
@@ -46,7 +52,7 @@ impl Leader {
 
     pub(super) fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
         let hears_clients = self.liveness.hears_clients();
-        for to in (0..self.config.shards).map(ShardId) {
+        for to in (0..state.shards()).map(ShardId) {
             let doubts = state.txns().doubts_for(to).map(|txn| {
                 let has_evicted =
                     state.txns().preparer(txn).is_some_and(|it| state.sessions().was_given_up(it));

@@ -2,6 +2,7 @@
 //!
 //! An entry that commits proves that this replica still led when it was proposed. So renewals are not written to the
 //! log: each waits for the next entry to be proposed, and is answered when that is applied.
+//! Heartbeats prove as much. A routine renewal takes whichever leaves next, and so costs the servers no message of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -21,9 +22,13 @@ pub(super) type Renewals = BTreeMap<SessionId, Renewal>;
 #[derive(Default)]
 pub(super) struct Pipeline {
     unproposed: Renewals,
+    /// Whether one of those is not routine.
+    is_hurried: bool,
+    /// Whether heartbeats are about to leave in any case.
+    is_beating: bool,
     /// When each was proposed, by the real clock.
     in_flight: VecDeque<(Instant, Renewals)>,
-    /// Renewals that wait for a round of heartbeats instead, because the log is slow.
+    /// Renewals that wait for a round of heartbeats instead.
     confirming: Option<Renewals>,
     applied: u64,
 }
@@ -43,7 +48,7 @@ impl Pipeline {
     }
 
     pub(super) fn needs_entry(&self) -> bool {
-        !self.unproposed.is_empty()
+        self.is_hurried && !self.unproposed.is_empty()
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
@@ -51,7 +56,12 @@ impl Pipeline {
     }
 
     pub(super) fn add_renewal(&mut self, session: SessionId, renewal: Renewal) {
+        self.is_hurried = self.needs_entry() || !renewal.is_routine;
         self.unproposed.insert(session, renewal);
+    }
+
+    pub(super) fn on_heartbeat(&mut self) {
+        self.is_beating = true;
     }
 
     pub(super) fn on_proposed(&mut self, now: Instant) {
@@ -67,9 +77,11 @@ impl Pipeline {
     /// A lease that waited for slow disks would be over when it arrived. So it waits for heartbeats, which prove as
     /// much as an entry does. Returns whether to send them.
     pub(super) fn begin_confirmation(&mut self, now: Instant) -> bool {
-        let is_due = self.confirming.is_none() && self.is_stalled(now);
+        let can_ride = take(&mut self.is_beating) && !self.unproposed.is_empty();
+        let is_due = self.confirming.is_none() && (can_ride || self.is_stalled(now));
         if is_due {
-            let proposed = self.in_flight.iter_mut().map(|(_, renewals)| renewals);
+            let is_stalled = self.is_stalled(now);
+            let proposed = self.in_flight.iter_mut().filter(|_| is_stalled).map(|(_, renewals)| renewals);
             self.confirming = Some(proposed.chain([&mut self.unproposed]).flat_map(take).collect());
         }
         is_due
@@ -88,7 +100,8 @@ mod tests {
 
     #[test]
     fn a_renewal_is_answered_only_after_something_that_began_later_has_been_confirmed() {
-        let renewal = || Renewal { conn: ConnId(0), sent: Instant(0), distance: Distance::Near };
+        let renewal =
+            || Renewal { conn: ConnId(0), sent: Instant(0), distance: Distance::Near, is_routine: false };
         let (mut pipeline, later) = (Pipeline::default(), Instant(0) + 2 * STALL);
         pipeline.on_proposed(Instant(0));
         pipeline.add_renewal(SessionId(1), renewal());

@@ -11,6 +11,7 @@ use deputy_proto::{
 };
 use rustc_hash::FxHashMap;
 
+use super::neighbours::Neighbours;
 use super::queues::Waiter;
 use crate::config::Policy;
 use crate::right::Right;
@@ -24,10 +25,11 @@ const LONGEST_RESPITE: Duration = Duration::from_millis(200);
 const WORKING_THROUGH: usize = 16;
 /// For each so many that it reads ahead, it is sent as many entries again as any other.
 const PREFETCH_PER_DOUBLE: usize = 1024;
+/// The most entries in a stretch. They cost about as much as the miss did, so a client that jumps about loses little.
+const LONGEST_STRETCH: usize = 512;
 
 pub(super) struct Chooser {
     policy: Policy,
-    shards: u16,
     /// Directories that one client has lately taken whole from another.
     handed_over: Marks,
     /// Those in which clients have lately wanted the same name, or names at the same time.
@@ -51,9 +53,9 @@ impl Marks {
 }
 
 impl Chooser {
-    pub(super) fn new(policy: Policy, shards: u16) -> Chooser {
+    pub(super) fn new(policy: Policy) -> Chooser {
         let (handed_over, fought_over, changing, stopped, prompted) = Default::default();
-        Chooser { policy, shards, handed_over, fought_over, changing, stopped, prompted }
+        Chooser { policy, handed_over, fought_over, changing, stopped, prompted }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -149,7 +151,8 @@ impl Chooser {
             return Right::whole(ino, if writes { Mode::Write } else { Mode::Read });
         };
         // The first to write in an empty directory needs all of it, to move it to another shard.
-        let may_move = self.shards > 1 && ino.origin() == state.tree().shard() && dir.entries.is_empty();
+        let may_move =
+            state.shard_count().open > 1 && ino.origin() == state.tree().shard() && dir.entries.is_empty();
         let whole_or_name = |mode, name: &Name| {
             let is_shared =
                 is_crowded && !may_move && mode == Mode::Write || !self.suits_whole(state, waiter, ino, mode);
@@ -163,6 +166,7 @@ impl Chooser {
             | Intent::Finish
             | Intent::Flush => Right::whole(ino, Mode::Read),
             Intent::Whole(mode) => Right::whole(ino, *mode),
+            Intent::Move => Right::whole(ino, Mode::Write),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),
             Intent::Lookup { name, taking: true, .. } if self.may_take(state, waiter, ino, name) => {
@@ -232,7 +236,7 @@ impl Chooser {
         asker: SessionId,
         right: &Right,
         intent: &Intent,
-        is_crowded: bool,
+        neighbours: &Neighbours,
     ) -> Right {
         let (
             Intent::Change { range: wanted, .. } | Intent::Lookup { creating: Some(wanted), .. },
@@ -247,13 +251,30 @@ impl Chooser {
             || holders.split(dir).map_or_else(|| wanted.clone(), |split| split.room(asker, name, wanted));
         let predicted = (!wanted.is_single() && wanted.contains(name))
             .then(room)
-            // While other writers wait, a range as wide as the directory would be recalled at once.
-            .filter(|room| !(room.is_single() || is_crowded && room.start.is_empty()))
+            // While other writers wait, a range with their names would be recalled at once, and they would all be served in turn.
+            .filter(|room| !(room.is_single() || neighbours.is_crowded() && room.start.is_empty()))
+            .filter(|room| !neighbours.is_wanted_by_others(room, asker))
             .filter(|room| !has_more_entries(state, dir, room, self.policy.max_entries_unasked));
         let stem = Some(NameRange::stem(name)).filter(|stem| !has_more_entries(state, dir, stem, 0));
         let mut wider =
             predicted.into_iter().chain(stem).map(|range| Right { span: Span::Names(range), ..*right });
         wider.find(|it| holders.conflicting(asker, it).is_empty()).unwrap_or_else(|| right.clone())
+    }
+
+    /// Widens a right to write an entry to a *stretch* of those that follow it. That is for a lone writer that is working through
+    /// a directory which is too large to be sent.
+    pub(super) fn stretch(&self, state: &State, waiter: &Waiter, right: &Right) -> Option<Right> {
+        let (name, entries) = (right.name()?, &state.tree().get(right.ino)?.dir()?.entries);
+        let (holders, count) = (state.holders(), LONGEST_STRETCH.min(waiter.prefetch as usize));
+        let is_of_use = right.mode == Mode::Write
+            && count >= WORKING_THROUGH
+            && entries.len() > self.policy.max_entries_unasked
+            && entries.get(name).is_some()
+            && holders.of_names(right.ino, Mode::Write).all(|writer| writer == waiter.session);
+        let (last, _) = is_of_use.then(|| entries.iter_from(name).take(count).last())??;
+        let range = NameRange { start: name.clone(), end: NameRange::only(&Name::new(last)?).end };
+        Some(Right { span: Span::Names(range), ..*right })
+            .filter(|it| holders.conflicting(waiter.session, it).is_empty())
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) struct Waiter {
     pub(super) rank: Instant,
     /// Its client is far away: see `precedence`.
     pub(super) is_far: bool,
+    /// It wants a whole directory only to move it: see `relocations`.
+    pub(super) is_mover: bool,
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
     pub(super) has_asked_ahead: bool,
@@ -46,6 +48,8 @@ pub(super) struct Waiter {
     pub(super) stopped_writers_at: Option<Instant>,
     /// It has sat through a long stall, and its client may have failed meanwhile.
     pub(super) may_have_died: bool,
+    /// Its client wants no right for it any more.
+    pub(super) is_withdrawn: bool,
     /// What it has been sent ahead of its answer.
     pub(super) transfer: Option<Box<Transfer>>,
     /// Its client has too much to read for its answer to be sent now.
@@ -133,6 +137,7 @@ impl Stage {
             Intent::Anchor
             | Intent::Lookup { opening: true, .. }
             | Intent::Whole(_)
+            | Intent::Move
             | Intent::Change { .. } => Stage::Acquiring { has_displaced: false },
         }
     }
@@ -255,12 +260,14 @@ mod tests {
             began: Birth::default(),
             rank: Instant(rank),
             is_far: false,
+            is_mover: false,
             stage: Stage::Glimpsing,
             pending: None,
             has_asked_ahead: false,
             stopped_writers_at: None,
             awaits_roll_call: false,
             may_have_died: false,
+            is_withdrawn: false,
             transfer: None,
             awaits_turn: false,
             promised_bytes: 0,

@@ -60,7 +60,12 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
     if let Some(dir) = taken_dir.filter(|dir| dir.entries.len() <= MAX_ENTRIES_TAKEN) {
         next.extend(dir.entries.iter().filter_map(|(_, target)| take(target.ino)));
     }
-    if let (Mode::Write, Some(name), Some(child)) = (right.mode, right.name(), child)
+    if let (Span::Names(stretch), Some(dir)) = (&right.span, state.tree().get(right.ino).and_then(Inode::dir))
+        && !stretch.is_single()
+    {
+        let others = dir.entries.within(stretch).filter(|(_, target)| Some(target.ino) != child);
+        next.extend(others.filter_map(|(_, target)| take(target.ino)));
+    } else if let (Mode::Write, Some(name), Some(child)) = (right.mode, right.name(), child)
         && holders.writes_whole(asker, child)
     {
         next.extend(own_names(state, waiter, right.ino, name));

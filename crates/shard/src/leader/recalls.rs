@@ -81,11 +81,11 @@ impl Recalls {
         (id, message)
     }
 
-    /// The message for a flush of `dir` that nobody waits for. It is not logged and has no deadline, so it costs a
+    /// The message for a recall of `ino` that no program waits for. It is not logged and has no deadline, so it costs a
     /// silent holder nothing. Its acknowledgement is ignored, but not what is released with that.
-    pub(super) fn prompt(&mut self, state: &State, dir: Ino) -> Reply {
+    pub(super) fn prompt(&mut self, state: &State, ino: Ino, kind: RecallKind) -> Reply {
         self.sent += 1;
-        let subject = Subject::Right { ino: dir, span: Span::Whole, kind: RecallKind::Flush };
+        let subject = Subject::Right { ino, span: Span::Whole, kind };
         message(state.recalls().id(self.sent), &subject, Extras::default())
     }
 

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 
 use deputy_index::Event;
 use deputy_proto::{
-    Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    MAX_PREFETCH, MAX_RESIDENT_READ, MAX_TROUBLE_BYTES, Principal, Query, QueryId, RANGE_SIZE, Refusal,
-    Reply, Request, SessionId,
+    Answer, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
+    MAX_NAME_BYTES, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_TROUBLE_BYTES, Mode, Principal, Query, QueryId,
+    RANGE_SIZE, Refusal, Reply, Request, SessionId,
 };
 
+use super::answers::location;
 use super::birth::Birth;
 use super::precedence::HANDICAP;
 use super::queues::{Stage, Waiter, is_for_reader};
+use super::revocations::is_shut_out;
 use super::{Leader, answer};
 use crate::entry::Command;
 use crate::output::{ConnId, Output};
@@ -28,6 +30,13 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
+        if !state.is_counted() {
+            let hello = if let Request::Hello { sent, .. } = request { Some(sent) } else { None };
+            return Some(Reply::NotLeader { leader: None, hello });
+        }
+        if is_shut_out(who, &request, state) {
+            return Some(Reply::Refused(Refusal::Revoked));
+        }
         if let Request::Renew { progress, .. } = &mut request
             && let Some(session) = self.clients.session_on(conn)
         {
@@ -43,6 +52,9 @@ impl Leader {
             (Request::Hello { seen, .. }, _) if state.era_names().clashes_with(seen.era, self.era) => {
                 Command::Disown { conn }
             }
+            (Request::Hello { sent, resume: None, opening: Some(opening), label, seen, .. }, _) => {
+                Command::Open { conn, who, sent, opening, label, seen }
+            }
             (Request::Hello { sent, resume, label, seen, .. }, _) => {
                 Command::Hello { conn, who, sent, resume, label, seen }
             }
@@ -51,11 +63,16 @@ impl Leader {
                 return None;
             }
             (Request::Find { pack, hashes }, _) => {
+                self.traffic.note_search();
                 self.tell_index(Event::Find { conn, asker: pack, hashes: &hashes }, state, out);
                 return None;
             }
             (Request::Offer { pack, chunks }, _) => {
                 self.tell_index(Event::Offer { pack, chunks }, state, out);
+                return None;
+            }
+            (Request::StillUploading { pack, bytes }, _) => {
+                self.tell_index(Event::StillUploading { batch: pack, bytes }, state, out);
                 return None;
             }
             (Request::Damaged { pack }, _) => {
@@ -95,6 +112,7 @@ impl Leader {
                 return None;
             }
             (Request::Withdraw { ino, query }, Some(session)) => {
+                self.arbiter.withdraw(ino, (session, query));
                 self.lock_queues.withdraw(self.liveness.now(), ino, (session, query));
                 self.advance_lock_queues(vec![ino], state, out);
                 return None;
@@ -118,7 +136,9 @@ impl Leader {
             (Request::Query { id, query }, Some(session)) => {
                 return self.on_query(session, id, query, state, out);
             }
-            (Request::Renew { .. }, Some(_)) => return None,
+            (Request::Renew { .. } | Request::RoutineRenew { .. } | Request::Attend(_), Some(_)) => {
+                return None;
+            }
         };
         match self.take_in(command, state, out) {
             true => None,
@@ -140,12 +160,20 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
         let saved = state.sessions().get(session)?.saved();
+        if let Query::Right { ino, intent: Intent::Move, .. } = query
+            && !self.begin_move(session, ino, state)
+        {
+            return Some(answer(id, saved, Answer::CalledOff));
+        }
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
         let command = match query {
             Query::Right { ino, intent, also, prefetch, call_age } => {
                 let (queued_at, stage) = (self.liveness.now(), Stage::first_for(&intent));
                 let is_far = self.liveness.distance(session) != Distance::Near;
+                self.traffic.note(session, ino, &intent);
+                let is_mover = intent == Intent::Move;
+                let intent = if is_mover { Intent::Whole(Mode::Write) } else { intent };
                 let rank = match is_far && !is_for_reader(&intent) {
                     true => queued_at + HANDICAP,
                     false => queued_at.before(call_age.min(policy.max_call_age)),
@@ -163,12 +191,14 @@ impl Leader {
                     began: Birth::of(call_age, queued_at),
                     rank,
                     is_far,
+                    is_mover,
                     stage,
                     pending: None,
                     has_asked_ahead: false,
                     stopped_writers_at: None,
                     awaits_roll_call: false,
                     may_have_died: false,
+                    is_withdrawn: false,
                     transfer: None,
                     awaits_turn: false,
                     promised_bytes: 0,
@@ -181,7 +211,12 @@ impl Leader {
                 query: id,
                 count: u64::from(ranges.clamp(1, policy.max_number_ranges)) * RANGE_SIZE,
             },
-            Query::Lock(wants) => {
+            Query::Lock(wants) | Query::LockWithin(wants, _) => {
+                if let Some(volume) =
+                    state.tree().volume(wants.ino).filter(|&it| query != Query::LockWithin(wants, it))
+                {
+                    return Some(answer(id, saved, Answer::Within(volume)));
+                }
                 self.on_lock_query(session, id, wants, state, out);
                 return None;
             }
@@ -196,6 +231,13 @@ impl Leader {
                 return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
             }
             Query::Space => Command::Usage { session, query: id },
+            Query::Account(top) => Command::Account { session, query: id, top },
+            Query::Accounts { after } => {
+                return Some(answer(id, saved, Answer::Accounts(state.tree().accounts(after, MAX_ACCOUNTS))));
+            }
+            Query::Locate { ino, children } => {
+                return Some(answer(id, saved, location(state, ino, children)));
+            }
         };
         self.intake.push(command);
         None
@@ -220,6 +262,9 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
                 || ranges.iter().map(|it| u64::from(it.len)).sum::<u64>() > MAX_RESIDENT_READ.0 =>
         {
             Some("the query reads too much")
+        }
+        Request::Query { query: Query::Locate { children, .. }, .. } if children.len() > MAX_ACCOUNTS => {
+            Some("the query asks for too many names")
         }
         Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
         Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),

@@ -1,10 +1,10 @@
-//! Drives the index, and has shared packs retired.
+//! Drives this shard's partition of the index, and has shared packs retired.
 
 use std::collections::VecDeque;
 
-use deputy_index::{Event, Index};
+use deputy_index::{Config, Event, Index};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{INDEX_SHARD, Note, PackId, Reply, Retired, Whereabouts};
+use deputy_proto::{Note, PackId, Reply, Retired, ShardId, Stock, Whereabouts, partitions};
 
 use super::Leader;
 use crate::entry::Command;
@@ -14,10 +14,13 @@ use crate::state::State;
 impl Leader {
     /// Call once its first entry is applied, which gives it a number to name packs by.
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        if self.config.id == INDEX_SHARD && self.index.is_none() {
-            let (leader, grace) = (state.recalls().leader_number(), self.config.policy.shared_pack_grace);
-            let first_number = state.era_names().pack_base(state.era()).0;
-            self.index = Some(Index::new(self.liveness.now(), leader, first_number, grace));
+        let (partition, shards) = (self.config.id, self.config.shards);
+        if partition.0 < partitions(shards) && self.index.is_none() {
+            let (grace, patience) = (self.config.policy.shared_pack_grace, self.config.patience());
+            let config = Config { partition, shards, grace, patience };
+            let (leader, base) =
+                (state.recalls().leader_number(), state.era_names().pack_base(state.era()).0);
+            self.index = Some(Index::new(self.liveness.now(), leader, base, config));
             self.obey_index(state, out);
         }
     }
@@ -25,12 +28,12 @@ impl Leader {
     pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
         match (&mut self.index, event) {
             (Some(index), mut event) => {
-                if let Event::Listed { pack, list: Some(list) } = &mut event {
-                    if index.is_writing(*pack) {
-                        self.intake.push(Command::Shared(*pack));
-                    } else if !state.confirmed_packs().contains(*pack)
-                        && !probe::planted(Bug::ShareUnconfirmedPack)
-                    {
+                if let Event::Listed { pack, list: Some(list), stamp } = &mut event
+                    && !index.is_writing(*pack)
+                {
+                    if state.confirmed_packs().contains(*pack) {
+                        *stamp = state.confirmed_packs().stamp(*pack);
+                    } else if !probe::planted(Bug::ShareUnconfirmedPack) {
                         probe::reached("passed over a shared pack that was never confirmed");
                         list.clear();
                     }
@@ -57,18 +60,35 @@ impl Leader {
                 Wish::Job(job) => out.push_back(Output::Index(job)),
                 Wish::ListSharedPacks => out.push_back(Output::ListSharedPacks),
                 Wish::Check(checkup) => out.push_back(Output::Check(checkup)),
-                Wish::Inspect(inspection) => out.push_back(Output::Inspect(inspection)),
+                Wish::RollCall(call) => out.push_back(Output::RollCall(call)),
+                Wish::TimeStore { number, bytes } => out.push_back(Output::TimeStore { number, bytes }),
+                Wish::Verified { pack, stamp } => self.intake.push(Command::Verified(pack, stamp)),
                 Wish::Retire(packs) => self.retire(packs, state),
             }
         }
     }
 
     pub(crate) fn suspect(&mut self, pack: PackId, state: &State, out: &mut VecDeque<Output>) {
-        if self.config.id == INDEX_SHARD {
+        if self.config.id == pack.partition() {
             self.tell_index(Event::Suspect(pack), state, out);
-        } else {
-            out.push_back(Output::Note { to: INDEX_SHARD, note: Note::Damaged { pack } });
+        } else if pack.partition().0 < partitions(self.config.shards) {
+            out.push_back(Output::Note { to: pack.partition(), note: Note::Damaged { pack } });
         }
+    }
+
+    pub(crate) fn share_out_stock(&mut self, all: &[Stock], state: &State, out: &mut VecDeque<Output>) {
+        for to in (0..partitions(self.config.shards)).map(ShardId) {
+            let stock = Vec::from_iter(all.iter().copied().filter(|it| it.pack.partition() == to));
+            if to == self.config.id {
+                self.take_stock(&stock, state, out);
+            } else {
+                out.push_back(Output::Note { to, note: Note::Stock(stock) });
+            }
+        }
+    }
+
+    pub(super) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
+        self.tell_index(Event::Stock { stock, retired: state.retired() }, state, out);
     }
 
     pub(crate) fn retire(&mut self, packs: Retired, state: &State) {

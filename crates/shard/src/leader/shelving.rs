@@ -18,6 +18,26 @@ use crate::state::State;
 const MAX_AT_ONCE: usize = 32;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
+/// For each so many packs, a shard allows their usual memory once more, up to a limit.
+const PACKS_PER_ALLOWANCE: usize = 8192;
+const MAX_ALLOWANCES: usize = 16;
+/// For each so many, they may stay their usual time once more.
+const PACKS_PER_STAY: usize = 256;
+
+impl Policy {
+    /// Each pack costs the store a write and a deletion, however small it is. So many small ones get more memory and time, in which most die.
+    pub(super) fn with_resident_packs(&self, packs: usize) -> Policy {
+        let counted = packs.min((MAX_ALLOWANCES - 1) * PACKS_PER_ALLOWANCE);
+        let raised = |bytes: usize| bytes + bytes / PACKS_PER_ALLOWANCE * counted;
+        Policy {
+            shelve_after: self.shelve_after.saturating_mul((1 + packs / PACKS_PER_STAY) as u32),
+            shelve_above_bytes: raised(self.shelve_above_bytes),
+            crowded_above_bytes: raised(self.crowded_above_bytes),
+            ..*self
+        }
+    }
+}
+
 pub(super) struct Shelving {
     /// Being written, or written and on their way through the log.
     under_way: BTreeSet<PackId>,

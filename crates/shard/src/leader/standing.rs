@@ -24,9 +24,15 @@ impl Leader {
         let lease =
             self.with_liveness(state, out, |liveness, shard| liveness.on_greeted(conn, session, shard));
         self.clients.attach(conn, session);
+        self.news_of_shards().into_iter().for_each(|news| self.clients.send(session, news, out));
         let term = state.recalls().leader_number();
         let era = state.era_names().name_of(state.era());
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease, term, era }, out);
+        #[cfg(feature = "next-format")]
+        if state.format() >= deputy_proto::Format::Next {
+            self.intake.push(crate::entry::Command::Next);
+            self.clients.send(session, Reply::Next { welcomes: state.welcomes }, out);
+        }
         self.send_forfeit(session, state, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
@@ -40,12 +46,18 @@ impl Leader {
         }
     }
 
+    pub(crate) fn on_heartbeat(&mut self) {
+        self.pipeline.on_heartbeat();
+    }
+
     pub(crate) fn begin_confirmation(&mut self, now: Instant) -> bool {
         self.pipeline.begin_confirmation(now)
     }
 
     pub(crate) fn on_confirmed(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
-        self.with_liveness(state, out, |liveness, _| liveness.on_confirmed(now));
+        if self.pipeline.is_stalled(now) {
+            self.with_liveness(state, out, |liveness, _| liveness.on_confirmed(now));
+        }
         self.advance_clock(now, state, out);
         let renewals = self.pipeline.on_confirmed();
         self.renew(renewals, false, state, out);

@@ -40,7 +40,7 @@ pub(super) struct Vetting {
 }
 
 impl Vetting {
-    /// The client will send again all that is not confirmed, after a welcome or a bounce.
+    /// The client will send again all that is not confirmed, after a welcome. Not so after a bounce, which may be no news to it.
     pub(super) fn on_rewound(&mut self, session: SessionId) {
         self.lines.remove(session);
         self.examiner.cancel(session);

@@ -3,6 +3,9 @@
 //! After an election, each session that writes names in a directory is *unheard* there, and stands in the way of every free
 //! name. A client restates its early grants before anything else that it says to a leader. So it has been heard once it
 //! acknowledges any recall that the present leader has sent.
+//!
+//! A dead writer would so stop every other for a patience, at each election. So one that misses a renewal is logged as *away*,
+//! behind all its early grants. It gets no more until an ordinary grant has ended that, and no new leader need hear from it.
 
 use deputy_proto::{EarlyGrant, Ino, Mode, RecallId, SessionId, Span};
 
@@ -10,6 +13,10 @@ use super::State;
 use crate::right::Right;
 
 impl State {
+    pub(crate) fn is_away(&self, session: SessionId) -> bool {
+        self.away.contains(&session)
+    }
+
     /// A correct client has ignored any that this leaves out: the grant crossed its release of its last name there.
     pub(super) fn on_early_grant(&mut self, session: SessionId, EarlyGrant { id, dir, range }: EarlyGrant) {
         if !self.sessions.get_mut(session).is_some_and(|it| it.log_early_grant(id))

@@ -50,7 +50,19 @@ impl EraNames {
 
 #[cfg(test)]
 mod tests {
+    use deputy_proto::{PackId, SessionId, ShardId};
+
     use super::*;
+
+    #[test]
+    fn an_advance_belongs_to_its_batch_in_every_era() {
+        for started in 1..100 {
+            let mut names = EraNames::default();
+            names.enter(1, Timestamp(started));
+            let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: names.pack_base(1) };
+            assert!(pack.siblings().all(|it| it.whole() == pack));
+        }
+    }
 
     #[test]
     fn an_era_of_another_history_clashes_unless_this_one_has_skipped_it() {

@@ -63,6 +63,7 @@ pub(crate) enum Event {
     },
     /// The session is lapsed, whether or not it was already.
     Forfeited(SessionId),
+    Away(SessionId),
     /// A [`Command::Vetted`](crate::entry::Command::Vetted) has been applied, whether or not its batch was taken.
     VettedApplied(SessionId),
     /// A transaction that was in doubt no longer is.

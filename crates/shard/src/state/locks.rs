@@ -27,6 +27,11 @@ impl Locks {
         self.counts.get(&session).copied().unwrap_or(0)
     }
 
+    /// Custody counts.
+    pub(crate) fn has_any_on(&self, ino: Ino) -> bool {
+        self.files.contains_key(&ino) || self.custodians.contains_key(&ino)
+    }
+
     /// The listed locks that keep `asker` from taking `lock`, and whose each is.
     pub(crate) fn conflicts(
         &self,

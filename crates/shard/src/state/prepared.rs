@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deputy_proto::{Batch, Change, Ino, Record, SessionId, TxnId};
+use deputy_namespace::Namespace;
+use deputy_proto::{Batch, Change, Ino, Record, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
-use super::footprint::Footprint;
+use super::footprint::{Footprint, Use};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepared {
@@ -36,17 +37,20 @@ impl Prepared {
 
     /// If it moves `dir`, the nearest directory above its new place that it does not bring.
     fn ancestor_for(&self, dir: Ino) -> Option<Ino> {
-        let parent_in = |record| match record {
-            Record::Create { place, target, .. } => Some((target.ino, place.dir)),
-            Record::Change(change) | Record::Part(change, _) => match change {
-                Change::Rename { to, target, .. } => Some((target.ino, to.dir)),
-                Change::Relocate { dir, parent, .. } => Some((dir, parent)),
-                _ => None,
-            },
-            _ => None,
-        };
         let mut parents = BTreeMap::new();
-        parents.extend(self.records().into_iter().filter_map(parent_in));
+        for record in self.records() {
+            match record {
+                Record::Create { place, target, .. } => parents.extend([(target.ino, place.dir)]),
+                Record::Change(change) | Record::Part(change, _) => match change {
+                    Change::Relocate { dir, parent, .. } => parents.extend([(dir, parent)]),
+                    Change::Rename { .. } | Change::Exchange { .. } => {
+                        parents.extend(change.named().map(|(to, target)| (target.ino, to.dir)))
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
         std::iter::successors(parents.remove(&dir), |above| parents.remove(above))
             .find(|&above| !self.footprint.brings(above))
     }
@@ -79,6 +83,15 @@ impl PreparedTable {
     pub(crate) fn parents_for(&self, dir: Ino) -> Vec<Ino> {
         let changing = self.involving(dir).filter(|(_, it)| it.footprint.changes_whole(dir));
         changing.filter_map(|(_, it)| it.ancestor_for(dir)).collect()
+    }
+
+    /// Where these batches may give the tree of `top` an exit. Another shard may have lost its own by them already.
+    pub(crate) fn exits(&self, tree: &Namespace, top: Ino) -> BTreeSet<ShardId> {
+        let is_in_tree = |(ino, usage): (Ino, &Use)| {
+            *usage != Use::Mentions && tree.charge_below(ino).tops().contains(&top)
+        };
+        let batches = self.iter().filter(|it| it.footprint.iter().any(is_in_tree));
+        batches.flat_map(|it| it.footprint.iter()).map(|(ino, _)| ino.origin()).collect()
     }
 
     pub(crate) fn of_session(&self, session: SessionId) -> Option<(TxnId, &Prepared)> {

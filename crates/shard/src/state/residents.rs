@@ -116,6 +116,10 @@ impl Residents {
         self.packs.len()
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.packs.len()
+    }
+
     pub(crate) fn memory_bytes(&self) -> usize {
         self.memory_bytes
     }

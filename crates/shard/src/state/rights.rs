@@ -225,10 +225,10 @@ impl Rights {
         }
     }
 
-    pub(super) fn on_new_leader(&mut self) {
+    pub(super) fn on_new_leader(&mut self, away: &BTreeSet<SessionId>) {
         let written = self.all_splits().filter(|(_, split)| split.holders(Mode::Write).next().is_some());
         for dir in Vec::from_iter(written.map(|(dir, _)| dir)) {
-            self.splits.get_mut(dir.0).map(Arc::make_mut).into_iter().for_each(Split::on_new_leader);
+            self.splits.get_mut(dir.0).map(Arc::make_mut).into_iter().for_each(|it| it.on_new_leader(away));
         }
     }
 
@@ -276,7 +276,8 @@ impl Rights {
         self.readers.restore(number, page);
     }
 
-    pub(super) fn restore_split(&mut self, dir: Ino, split: Arc<Split>, sessions: &Sessions) {
+    pub(super) fn restore_split(&mut self, dir: Ino, mut split: Arc<Split>, sessions: &Sessions) {
+        Arc::make_mut(&mut split).reindex();
         for id in split.holders(Mode::Read).filter(|&id| sessions.is_live(id)) {
             *self.name_rights.entry(id).or_default() += split.parts_of(id);
         }

@@ -43,6 +43,10 @@ impl Session {
         MountKey(FxBuildHasher.hash_one((self.owner.0, &self.label)))
     }
 
+    pub(crate) fn owner(&self) -> Principal {
+        self.owner
+    }
+
     pub(crate) fn is_owned_by(&self, who: Principal) -> bool {
         self.owner == who
     }
@@ -234,6 +238,15 @@ impl Sessions {
         })
     }
 
+    pub(crate) fn is_at_a_limit(&self, limits: &Limits) -> bool {
+        self.live.len() >= limits.sessions
+            || self.opened_by.values().any(|&opened| opened >= limits.sessions_per_certificate)
+    }
+
+    pub(crate) fn has_any_of(&self, owner: Principal) -> bool {
+        self.opened_by.contains_key(&owner)
+    }
+
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
     }
@@ -318,7 +331,9 @@ mod tests {
             (Sessions::default(), Limits { sessions_per_certificate: 1, ..Limits::default() });
         let mut open = |who| sessions.open(Principal(who), String::new(), &limits);
         assert_eq!([open(1), open(1), open(2)], [Some(SessionId(1)), None, Some(SessionId(2))]);
-        sessions.end(SessionId(1), &limits);
+        assert!(sessions.is_at_a_limit(&limits));
+        [1, 2].into_iter().for_each(|id| _ = sessions.end(SessionId(id), &limits));
+        assert!(!sessions.is_at_a_limit(&limits));
         assert_eq!(sessions.open(Principal(1), String::new(), &limits), Some(SessionId(3)));
     }
 }

@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deputy_namespace::{Inode, Namespace};
+use deputy_namespace::{BirthPage, Inode, Namespace, Rows, StampPage};
 use deputy_proto::{
-    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, Seq, SessionId, ShardId, Xattrs,
-    decode_next, encode_into, stable_hash,
+    Charge, DecodeError, Extent, Format, Ino, Opening, PackId, PackRange, Principal, Residence, Retired, Seq,
+    SessionId, ShardId, Xattrs, decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::confirmed::ConfirmedPacks;
 use super::era_names::EraNames;
+use super::growth::Growth;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
@@ -39,13 +40,16 @@ pub enum RestoreError {
 #[expect(clippy::large_enum_variant, reason = "they are made one at a time")]
 enum Item<'a> {
     Head(Cow<'a, State>),
+    /// Only in checkpoints before format 10.
     Inode(Ino, Cow<'a, Inode>),
     Xattrs(Ino, Xattrs),
     Forward(Ino, ShardId),
     Readers(u64, Cow<'a, Page>),
     Split(Ino, Arc<Split>),
     Resident(PackId, Arc<Pack>),
-    End { inodes: u64 },
+    End {
+        inodes: u64,
+    },
     Watch(Ino, SessionId),
     Format(Format),
     ConfirmedPacks(Arc<ConfirmedPacks>),
@@ -54,6 +58,18 @@ enum Item<'a> {
     SetBack(Arc<BTreeMap<SessionId, Seq>>),
     Foretold(SessionId),
     KeptBatches(Arc<BTreeMap<SessionId, Seq>>),
+    Opening((Principal, Opening), SessionId),
+    Stamps(u64, Cow<'a, StampPage>),
+    Revoked(Principal),
+    Growth(Growth),
+    Charges(u64, Cow<'a, StampPage<Charge>>),
+    Away(SessionId),
+    Inodes(Rows<'a>),
+    Births(u64, Cow<'a, BirthPage>),
+    PackStamp(PackId, deputy_proto::PackStamp),
+    /// For `make test-upgrade`. It must stay last.
+    #[cfg(feature = "next-format")]
+    Next(u64),
 }
 
 impl Snapshot {
@@ -63,6 +79,10 @@ impl Snapshot {
 
     pub(crate) fn into_state(self) -> State {
         self.0
+    }
+
+    pub fn format(&self) -> Format {
+        self.0.format
     }
 
     pub(crate) fn basis(&self) -> Basis {
@@ -146,8 +166,25 @@ impl Snapshot {
                     (Item::KeptBatches(batches), Some(state)) => state.kept_batches = batches,
                     (Item::Foretold(session), Some(state)) => state.foretold = Some(session),
                     (Item::SetBack(sessions), Some(state)) => state.set_back = sessions,
+                    #[cfg(feature = "next-format")]
+                    (Item::Next(welcomes), Some(state)) => state.welcomes = welcomes,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
+                    (Item::Inodes(rows), Some(state)) => {
+                        for row in rows.into_inodes() {
+                            let (ino, inode) = row.ok_or(RestoreError::Incomplete)?;
+                            state.tree.insert(ino, inode);
+                        }
+                    }
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
+                    (Item::Stamps(number, page), Some(state)) => {
+                        state.tree.restore_stamps(number, page.into_owned())
+                    }
+                    (Item::Charges(number, page), Some(state)) => {
+                        state.tree.restore_charges(number, page.into_owned())
+                    }
+                    (Item::Births(number, page), Some(state)) => {
+                        state.tree.restore_births(number, page.into_owned())
+                    }
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
                     (Item::Readers(number, page), Some(state)) => {
                         state.rights.restore_readers(number, page.into_owned())
@@ -158,6 +195,13 @@ impl Snapshot {
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
+                    (Item::PackStamp(pack, stamp), Some(state)) => {
+                        Arc::make_mut(&mut state.confirmed_packs).stamps.insert(pack, stamp);
+                    }
+                    (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
+                    (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
+                    (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
+                    (Item::Opening(key, session), Some(state)) => state.openings.insert(key, session),
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
                     }
@@ -180,21 +224,33 @@ impl Snapshot {
 
     fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, residents, .. } = &self.0;
+        let format = [Item::Format(self.0.format)];
+        #[cfg(feature = "next-format")]
+        let format =
+            format.into_iter().chain((self.0.format >= Format::Next).then_some(Item::Next(self.0.welcomes)));
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
-            .chain([Item::Format(self.0.format)])
+            .chain(format)
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
             .chain(self.0.kept_through.map(Item::KeptThrough))
             .chain(self.0.kept_through.map(|_| Item::KeptBatches(self.0.kept_batches.clone())))
             .chain(self.0.foretold.map(Item::Foretold))
             .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
-            .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
+            .chain(tree.rows().map(Item::Inodes))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
+            .chain(tree.stamp_pages().map(|(number, page)| Item::Stamps(number, Cow::Borrowed(page))))
+            .chain(tree.charge_pages().map(|(number, page)| Item::Charges(number, Cow::Borrowed(page))))
+            .chain(tree.birth_pages().map(|(number, page)| Item::Births(number, Cow::Borrowed(page))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
+            .chain(self.0.confirmed_packs.stamps.iter().map(|(&pack, &stamp)| Item::PackStamp(pack, stamp)))
+            .chain(self.0.away.iter().copied().map(Item::Away))
+            .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
+            .chain(self.0.growth.clone().map(Item::Growth))
+            .chain(self.0.revoked.iter().copied().map(Item::Revoked))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }
 }

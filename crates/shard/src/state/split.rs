@@ -21,6 +21,21 @@ pub(crate) struct Split {
 
     /// The count of ended sessions when their rights were last cleared out.
     pruned_at: u32,
+
+    /// The starts in `writers` and the names in `readers`, so that one session's are found without a walk past all others'.
+    #[serde(skip)]
+    written_by: BySession<Bound>,
+    #[serde(skip)]
+    read_by: BySession<Name>,
+}
+
+/// No set is empty.
+type BySession<T> = BTreeMap<SessionId, BTreeSet<T>>;
+
+fn unlist<T: Ord>(index: &mut BySession<T>, session: SessionId, item: &T) {
+    if index.get_mut(&session).is_some_and(|own| own.remove(item) && own.is_empty()) {
+        index.remove(&session);
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -30,6 +45,16 @@ struct Count {
 }
 
 impl Split {
+    /// For one that has just been read from a checkpoint.
+    pub(crate) fn reindex(&mut self) {
+        for (start, (_, writer)) in &self.writers {
+            self.written_by.entry(*writer).or_default().insert(start.clone());
+        }
+        for (name, reader) in &self.readers {
+            self.read_by.entry(*reader).or_default().insert(name.clone());
+        }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.holders.is_empty()
     }
@@ -45,12 +70,10 @@ impl Split {
 
     /// The sessions that hold some name in at least `mode`.
     pub(crate) fn holders(&self, mode: Mode) -> impl Iterator<Item = SessionId> {
-        let is_possible = mode == Mode::Read || !self.writers.is_empty();
-        self.holders
-            .iter()
-            .take_while(move |_| is_possible)
-            .filter(move |(_, count)| mode == Mode::Read || count.writes > 0)
-            .map(|(&id, _)| id)
+        match mode {
+            Mode::Read => Left(self.holders.keys().copied()),
+            Mode::Write => Right(self.written_by.keys().copied()),
+        }
     }
 
     pub(crate) fn is_writer(&self, session: SessionId) -> bool {
@@ -61,8 +84,9 @@ impl Split {
         &self.unheard
     }
 
-    pub(crate) fn on_new_leader(&mut self) {
-        self.unheard = self.holders(Mode::Write).collect();
+    pub(crate) fn on_new_leader(&mut self, away: &BTreeSet<SessionId>) {
+        let may_have_more = |writer: &SessionId| !away.contains(writer) || self.unheard.contains(writer);
+        self.unheard = self.holders(Mode::Write).filter(may_have_more).collect();
     }
 
     /// All of the session's early grants are in the log.
@@ -81,7 +105,7 @@ impl Split {
     /// The same for those that hold one for reading.
     pub(crate) fn readers_in(&self, span: &Span) -> impl Iterator<Item = SessionId> {
         match span {
-            Span::Whole => Left(self.holders.iter().filter(|(_, count)| count.reads > 0).map(|(&id, _)| id)),
+            Span::Whole => Left(self.read_by.keys().copied()),
             Span::Names(range) => {
                 let from_start = self.readers.range((range.start.clone(), SessionId(0))..);
                 Right(from_start.take_while(|(name, _)| *name < range.end).map(|&(_, reader)| reader))
@@ -136,6 +160,7 @@ impl Split {
     pub(crate) fn grant(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
         match mode {
             Mode::Read if self.readers.insert((range.start.clone(), session)) => {
+                self.read_by.entry(session).or_default().insert(range.start.clone());
                 self.recount(session, |count| count.reads += 1);
             }
             Mode::Read => {}
@@ -156,8 +181,7 @@ impl Split {
         let (first, after) = (Bound::from(&range.start), Bound::from(&range.end));
         let own = self.overlapping(range).filter(|&(_, _, holder)| holder == session);
         for (start, end) in own.map(|(start, end, _)| (start.clone(), end.clone())).collect::<Vec<_>>() {
-            self.writers.remove(&start);
-            self.recount(session, |count| count.writes -= 1);
+            self.remove_writer(session, &start);
             if start < first {
                 self.add_writer(session, start, first.clone());
             }
@@ -165,39 +189,51 @@ impl Split {
                 self.add_writer(session, after.clone(), end);
             }
         }
-        if mode == Mode::Read && self.holders.get(&session).is_some_and(|count| count.reads > 0) {
-            let within = (range.start.clone(), SessionId(0))..(range.end.clone(), SessionId(0));
-            let dropped = self.readers.extract_if(within, |&(_, reader)| reader == session).count();
-            self.recount(session, |count| count.reads -= dropped);
+        if let Some(names) = self.read_by.get(&session).filter(|_| mode == Mode::Read) {
+            for name in Vec::from_iter(names.range::<Name, _>(&range.start..&range.end).cloned()) {
+                self.remove_reader(session, name);
+            }
         }
     }
 
     /// Takes away all that `session` holds in at least `mode`.
     pub(crate) fn clear(&mut self, session: SessionId, mode: Mode) {
-        let Some(&count) = self.holders.get(&session) else { return };
-        if count.writes > 0 {
-            self.writers.retain(|_, (_, holder)| *holder != session);
+        for start in self.written_by.remove(&session).unwrap_or_default() {
+            self.remove_writer(session, &start);
         }
-        if mode == Mode::Read && count.reads > 0 {
-            self.readers.retain(|&(_, reader)| reader != session);
+        if mode == Mode::Read {
+            for name in self.read_by.remove(&session).unwrap_or_default() {
+                self.remove_reader(session, name);
+            }
         }
-        let reads = if mode == Mode::Read { 0 } else { count.reads };
-        self.recount(session, |count| *count = Count { reads, writes: 0 });
     }
 
     /// Clears out the rights of the `ended` sessions, which `keep` tells from the rest.
     pub(crate) fn prune(&mut self, ended: u32, keep: impl Fn(SessionId) -> bool) {
         self.pruned_at = ended;
-        if self.holders.extract_if(.., |&id, _| !keep(id)).count() > 0 {
-            self.writers.retain(|_, (_, holder)| keep(*holder));
-            self.readers.retain(|&(_, reader)| keep(reader));
+        let gone = Vec::from_iter(self.holders.keys().copied().filter(|&id| !keep(id)));
+        if !gone.is_empty() {
+            gone.into_iter().for_each(|id| self.clear(id, Mode::Read));
             self.unheard.retain(|&writer| keep(writer));
         }
     }
 
     fn add_writer(&mut self, session: SessionId, start: Bound, end: Bound) {
+        self.written_by.entry(session).or_default().insert(start.clone());
         self.writers.insert(start, (end, session));
         self.recount(session, |count| count.writes += 1);
+    }
+
+    fn remove_writer(&mut self, session: SessionId, start: &Bound) {
+        unlist(&mut self.written_by, session, start);
+        self.writers.remove(start);
+        self.recount(session, |count| count.writes -= 1);
+    }
+
+    fn remove_reader(&mut self, session: SessionId, name: Name) {
+        unlist(&mut self.read_by, session, &name);
+        self.readers.remove(&(name, session));
+        self.recount(session, |count| count.reads -= 1);
     }
 
     fn recount(&mut self, session: SessionId, change: impl FnOnce(&mut Count)) {
@@ -230,6 +266,20 @@ mod tests {
             let name = Name::new(b"m").unwrap();
             assert_eq!(split.room(SessionId(2), &name, &range("a", "z")), range("c\0", "x"));
         }
+    }
+
+    #[test]
+    fn a_split_from_a_checkpoint_gives_up_one_sessions_names_and_no_others() {
+        let (mut split, [a, b]) = (Split::default(), [1, 2].map(SessionId));
+        for (session, written) in [(a, range("a", "b")), (b, range("b", "c"))] {
+            split.grant(session, Mode::Read, &range("m", "m\0"));
+            split.grant(session, Mode::Write, &written);
+        }
+        let mut split: Split = deputy_proto::decode(&deputy_proto::encode(&split)).unwrap();
+        split.reindex();
+        split.clear(a, Mode::Read);
+        assert!(split.iter().eq([(b, Mode::Write, range("b", "c")), (b, Mode::Read, range("m", "m\0"))]));
+        assert!(split.holders(Mode::Write).chain(split.readers_in(&Span::Whole)).eq([b, b]));
     }
 
     #[test]

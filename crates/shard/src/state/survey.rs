@@ -26,6 +26,7 @@ impl State {
             sessions: self.sessions.clone(),
             txns: self.txns.clone(),
             retired: self.retired.clone(),
+            growth: self.growth.clone(),
             residents: self.residents.clone(),
             kept_through: self.kept_through,
             kept_batches: self.kept_batches.clone(),
@@ -63,6 +64,11 @@ impl Survey {
 
     pub fn retired(&self) -> &Retired {
         self.snapshot.retired()
+    }
+
+    /// Any later shard inherits all of [`retired`](Survey::retired) before it takes a batch.
+    pub fn counted_shards(&self) -> u16 {
+        self.snapshot.0.shard_count().counted
     }
 
     /// See [`Snapshot::may_yet_claim`].

@@ -105,7 +105,7 @@ fn a_refusal_names_the_hello_that_it_turns_away() {
     let (now, conn) = (Instant::default(), ConnId(0));
     let hello = |sent| {
         let (resume, label, in_touch_for, seen) = Default::default();
-        Request::Hello { sent: Instant(sent), resume, label, in_touch_for, seen }
+        Request::Hello { sent: Instant(sent), resume, opening: None, label, in_touch_for, seen }
     };
     let say = |shard: &mut Shard, sent| {
         for request in [hello(sent), Request::Restate(Vec::new())] {
@@ -122,4 +122,23 @@ fn a_refusal_names_the_hello_that_it_turns_away() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(turned_away), [Some(Instant(1)), None, None, Some(Instant(2))]);
+}
+
+#[test]
+fn a_repeated_hello_finds_its_session_after_a_checkpoint_and_leaves_one_that_is_in_use_alone() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.leave(client);
+    let (sent, resume, label, in_touch_for, seen) = Default::default();
+    let hello =
+        Request::Hello { sent, resume, opening: Some(deputy_proto::Opening(7)), label, in_touch_for, seen };
+    let greet = |rig: &mut Rig| match rig.send(client, hello.clone()) {
+        Some(Reply::Welcome { session, .. }) => Some(session),
+        _ => None,
+    };
+    let first = greet(&mut rig);
+    rig.restart(config(5 * SECOND));
+    assert!(first.is_some() && greet(&mut rig) == first);
+    rig.take_root(client);
+    assert_eq!((greet(&mut rig), rig.shard.sessions().len()), (None, 1));
 }

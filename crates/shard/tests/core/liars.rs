@@ -439,3 +439,16 @@ fn a_participant_answers_no_ping_while_its_coordinator_is_down() {
     pair.0[1].wait(SECOND, &[]);
     assert!(!answers(&mut pair.0[1]));
 }
+
+/// After a bounce, the batches that were on their way come ahead of the one that is sent again.
+#[test]
+fn a_handback_does_not_pass_its_batch_that_waits_behind_a_later_one() {
+    let (mut pair, _, removal) = pair_and_removal();
+    let commit = [pair.parts(0, &removal), vec![Record::Commit { participants: vec![ShardId(1)] }]].concat();
+    let rig = &mut pair.0[0];
+    let resent = rig.next_batch(0);
+    rig.send(0, Request::for_batch(resent.next(), &commit));
+    rig.send(0, Request::for_batch(resent, &[]));
+    let batch = Batch { seq: Seq(1), records: encode(&Vec::<Record>::new()).into() };
+    assert_eq!(rig.send(0, Request::Handback(Handback { after: resent, batch })), None);
+}

@@ -1,7 +1,9 @@
 //! One shard core, spoken to directly: what no correct client says, and what no simulated cluster does.
 
 mod batches;
+mod beats;
 mod builds;
+mod cold_starts;
 mod expiry;
 mod liars;
 mod limits;

@@ -7,7 +7,7 @@ use deputy_proto::{
 use deputy_shard::{Repair, Shard, Snapshot};
 
 use crate::locks::query;
-use crate::rig::{Rig, SECOND, config};
+use crate::rig::{Rig, SECOND, config, create, place};
 
 #[test]
 fn nothing_that_the_lost_entries_issued_is_issued_again() {
@@ -74,7 +74,10 @@ fn is_revived(is_loss_known: bool) -> bool {
         rig.shard.on_setback();
     }
     let (sent, label, in_touch_for, seen) = Default::default();
-    let reply = rig.send(client, Request::Hello { sent, resume: Some(session), label, in_touch_for, seen });
+    let reply = rig.send(
+        client,
+        Request::Hello { sent, resume: Some(session), opening: None, label, in_touch_for, seen },
+    );
     assert_eq!(matches!(reply, Some(Reply::Ended { .. })), rig.shard.sessions().is_empty());
     !rig.shard.sessions().is_empty()
 }
@@ -112,7 +115,7 @@ fn a_clients_word_of_lost_entries_ends_no_other_clients_session() {
 
         let (sent, label, in_touch_for) = Default::default();
         let (resume, seen) = (Some(rig.session(witness)), Seen { answered, ..Seen::default() });
-        rig.send(witness, Request::Hello { sent, resume, label, in_touch_for, seen });
+        rig.send(witness, Request::Hello { sent, resume, opening: None, label, in_touch_for, seen });
         let is_live = |client| rig.shard.sessions().iter().any(|it| it.id == rig.session(client));
         assert_eq!([holder, bystander, newcomer].map(is_live), [true; 3]);
     }
@@ -139,7 +142,7 @@ fn a_client_that_has_seen_more_than_the_shard_is_told_so() {
         rig.shard = Shard::restore(config(5 * SECOND), old);
         rig.shard.lead(Instant::default(), 1);
         let (sent, label, in_touch_for) = Default::default();
-        rig.send(client, Request::Hello { sent, resume, label, in_touch_for, seen });
+        rig.send(client, Request::Hello { sent, resume, opening: None, label, in_touch_for, seen });
         let has = |is_it: fn(&Reply) -> bool| rig.replies(client).iter().any(is_it);
         let told =
             (has(|it| matches!(it, Reply::GivenUp { .. })), has(|it| matches!(it, Reply::Welcome { .. })));
@@ -174,7 +177,10 @@ fn a_client_is_told_if_the_shard_has_lost_a_batch_that_it_had_prepared() {
         rig.shard.lead(Instant::default(), 1);
         let (sent, label, in_touch_for) = Default::default();
         let seen = Seen { prepared: Some((txn.session, at)), ..Seen::default() };
-        rig.send(client, Request::Hello { sent, resume: Some(txn.session), label, in_touch_for, seen });
+        rig.send(
+            client,
+            Request::Hello { sent, resume: Some(txn.session), opening: None, label, in_touch_for, seen },
+        );
         let replies = rig.replies(client);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::GivenUp { .. })), is_lost);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::Welcome { era: 1, .. })), !is_lost);
@@ -235,7 +241,10 @@ fn a_client_is_told_of_work_that_was_given_up_though_its_tombstone_has_been_crow
     rig.shard.on_setback();
     let (session, (sent, label, in_touch_for)) = (SessionId(1), Default::default());
     let seen = Seen { work: Some((session, Seq(1))), ..Seen::default() };
-    rig.send(client, Request::Hello { sent, resume: Some(session), label, in_touch_for, seen });
+    rig.send(
+        client,
+        Request::Hello { sent, resume: Some(session), opening: None, label, in_touch_for, seen },
+    );
     let has = |is_it: fn(&Reply) -> bool| rig.replies(client).iter().any(is_it);
     assert!(has(|it| matches!(it, Reply::Ended { saved: None, .. })), "it has a tombstone");
     assert!(has(|it| matches!(it, Reply::GivenUp { .. })));
@@ -258,4 +267,23 @@ fn an_override_keeps_no_pack_that_a_surviving_session_saves_afterwards() {
     let (stored, perhaps_given_up) =
         (Snapshot::from_chunks(rig.shard.snapshot().chunks()).unwrap(), next(&rig));
     assert_eq!([old, new, perhaps_given_up].map(|it| stored.keeps_for_override(it)), [true, false, true]);
+}
+
+#[test]
+fn a_repair_changes_a_directory_only_once_its_holder_has_lost_it() {
+    let mut rig = Rig::new();
+    let (holder, other) = (rig.join(), rig.join());
+    rig.take_root(holder);
+    let dir = rig.numbers(holder).start;
+    rig.stream(
+        holder,
+        vec![create(place(Ino::ROOT, "dir"), deputy_proto::Target { ino: dir, kind: Kind::Dir })],
+    );
+    let parent = |rig: &Rig| rig.shard.namespace().get(dir).unwrap().dir().unwrap().parent;
+    rig.shard.repair(Repair::Parent { dir, from: Ino::ROOT, to: Ino(99) });
+    rig.commit();
+    assert!(matches!(rig.replies(holder).last(), Some(Reply::Recall(recall)) if recall.ino == dir));
+    assert_eq!(parent(&rig), Ino::ROOT);
+    rig.wait(6 * SECOND, &[other]);
+    assert_eq!(parent(&rig), Ino(99));
 }

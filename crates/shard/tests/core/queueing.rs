@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, Distance, Instant, Note, Principal, Progress, Reply, Request, Seq, ServerId, ShardId,
+    Answer, Batch, Distance, Ino, Instant, Intent, Note, Principal, Progress, Reply, Request, Seq, ServerId,
+    ShardId,
 };
 use deputy_shard::ConnId;
 
@@ -298,4 +299,24 @@ fn a_hidden_leader_that_is_a_little_busy_evicts_nobody() {
         !is_evicted_before_the_handover(4 * TICK),
         "known issue: a busy leader evicts those that can't reach it"
     );
+}
+
+/// Each would otherwise get it in turn, and lose it to the next by a recall.
+#[test]
+fn writers_that_wait_for_names_with_one_prefix_are_all_served_at_once() {
+    let mut rig = Rig::new();
+    let holder = rig.join();
+    rig.take_root(holder);
+    let writers = ["tmp.a", "tmp.b", "tmp.c"].map(|name| {
+        let (writer, name) = (rig.join(), deputy_proto::Name::new(name.as_bytes()).unwrap());
+        let range = deputy_proto::NameRange::sharing_prefix(&name, "tmp.".len());
+        rig.ask(writer, Ino::ROOT, Intent::Change { name, range });
+        writer
+    });
+    rig.create(holder, "first");
+    rig.leave(holder);
+    for writer in writers {
+        let last = rig.replies(writer).last();
+        assert!(matches!(last, Some(Reply::Answer { answer: Answer::Granted(_), .. })), "{last:?}");
+    }
 }

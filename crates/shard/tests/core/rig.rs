@@ -58,8 +58,8 @@ pub(crate) struct Rig {
     pub(crate) entries_at_a_time: usize,
     /// What the index has asked for.
     pub(crate) jobs: Vec<IndexJob>,
-    /// While this is `None`, each finds its chunks sound at once.
-    pub(crate) inspections: Option<Vec<deputy_proto::Inspection>>,
+    /// While this is `None`, each finds its packs unchanged at once.
+    pub(crate) roll_calls: Option<Vec<deputy_proto::RollCall>>,
     pub(crate) checkups: Vec<Checkup>,
     pub(crate) to_shelve: Vec<(PackId, bool)>,
     pub(crate) now: Instant,
@@ -93,7 +93,7 @@ impl Rig {
             store_tests: Vec::new(),
             entries_at_a_time: usize::MAX,
             jobs: Vec::new(),
-            inspections: None,
+            roll_calls: None,
             checkups: Vec::new(),
             to_shelve: Vec::new(),
             now: Instant::default(),
@@ -130,6 +130,7 @@ impl Rig {
             Request::Hello {
                 sent: self.now,
                 resume,
+                opening: None,
                 label: String::new(),
                 seen: Default::default(),
                 in_touch_for: Default::default(),
@@ -297,10 +298,13 @@ impl Rig {
                     self.checkups.push(checkup);
                     continue;
                 }
-                Output::Inspect(inspection) => {
-                    match &mut self.inspections {
-                        Some(held) => held.push(inspection),
-                        None => self.shard.on_inspected(inspection.number, deputy_proto::Health::Sound),
+                Output::RollCall(call) => {
+                    match &mut self.roll_calls {
+                        Some(held) => held.push(call),
+                        None => self.shard.on_called(
+                            call.number,
+                            Some(vec![Some(deputy_proto::PackStamp(0)); call.packs.len()]),
+                        ),
                     }
                     continue;
                 }

@@ -1,8 +1,8 @@
 //! The index of hashes, and what may point into a shared pack.
 
 use deputy_proto::{
-    Batch, Chunk, ChunkHash, Edit, Extent, Handback, Health, Ino, PackId, Record, Refusal, Reply, Request,
-    Retired, Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
+    Batch, Chunk, ChunkHash, Edit, Extent, Handback, Health, Ino, PackId, PackStamp, Record, Refusal, Reply,
+    Request, Retired, Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
 };
 use deputy_shard::IndexJob;
 
@@ -29,11 +29,12 @@ fn offer(rig: &mut Rig, pack: PackId, numbers: &[u8]) {
 
 /// Ends the one job under way, which must be to copy `original`.
 fn copy(rig: &mut Rig, original: PackId, works: bool) -> PackId {
-    let Ok([IndexJob::Copy { from, to, chunks }]) = <[_; 1]>::try_from(std::mem::take(&mut rig.jobs)) else {
+    let Ok([IndexJob::Copy { from, to }]) = <[_; 1]>::try_from(std::mem::take(&mut rig.jobs)) else {
         panic!("there should be one copy")
     };
+    let [(from, chunks)] = <[_; 1]>::try_from(from).unwrap();
     assert_eq!(from, original);
-    rig.shard.on_listed(to, works.then_some(chunks));
+    rig.shard.on_listed(to, works.then_some(chunks), works.then_some(PackStamp(0)));
     rig.commit();
     to
 }
@@ -121,7 +122,7 @@ fn a_new_leader_calls_nothing_new_until_it_has_read_the_lists_or_given_up() {
         assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unread);
         assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
         if can_read {
-            rig.shard.on_listed(pack, Some(vec![chunk(0)]));
+            rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
             assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
         } else {
             rig.wait(11 * SECOND, &[0]);
@@ -144,7 +145,7 @@ fn no_leader_sends_anybody_to_a_shared_pack_whose_write_was_not_confirmed() {
         }
         take_stock(&mut rig, pack, true);
         assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
-        rig.shard.on_listed(pack, Some(vec![chunk(0)]));
+        rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
         assert!(matches!(find(&mut rig, private(2), 0), Whereabouts::Unknown | Whereabouts::Wanted));
     }
 }
@@ -155,7 +156,7 @@ fn a_new_leader_reads_the_lists_and_uses_names_of_its_own() {
     rig.restart(config(5 * SECOND));
     take_stock(&mut rig, pack, false);
     assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
-    rig.shard.on_listed(pack, Some(vec![chunk(0)]));
+    rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
     offer(&mut rig, private(3), &[7]);
     find(&mut rig, private(4), 7);
@@ -189,31 +190,72 @@ fn nobody_is_sent_to_a_pack_that_the_store_has_lost() {
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Wanted);
 }
 
-#[test]
-fn nobody_is_sent_to_a_chunk_unless_a_read_that_began_after_the_question_has_found_it() {
-    let (mut rig, pack) = rig_with_shared_pack();
-    rig.inspections = Some(Vec::new());
-    for asker in 3..23 {
-        let hashes = vec![chunk(asker as u8 % 2).hash];
-        assert_eq!(rig.send(0, Request::Find { pack: private(asker), hashes }), None);
-    }
-    let mut end = |index: usize, health| {
-        let (number, before) = (rig.inspections.as_ref().unwrap()[index].number, rig.replies(0).len());
-        rig.shard.on_inspected(number, health);
-        rig.commit();
-        rig.replies(0)[before..].to_vec()
+/// Asks for chunk 0, and gets no answer yet.
+fn ask(rig: &mut Rig, asker: u32) {
+    rig.roll_calls.get_or_insert_default();
+    assert_eq!(rig.send(0, Request::Find { pack: private(asker), hashes: vec![chunk(0).hash] }), None);
+}
+
+/// Ends the `index`th roll call, and returns who is answered what.
+fn call_roll(rig: &mut Rig, index: usize, stamp: Option<Option<PackStamp>>) -> Vec<(u32, Whereabouts)> {
+    let (number, before) = (rig.roll_calls.as_ref().unwrap()[index].number, rig.replies(0).len());
+    rig.shard.on_called(number, stamp.map(|it| vec![it]));
+    rig.commit();
+    let answer = |reply: &Reply| match reply {
+        Reply::Found { pack, whereabouts } => (pack.session.0, whereabouts[0]),
+        other => panic!("{other:?}"),
     };
-    let found = |asker, answer| Reply::Found { pack: private(asker), whereabouts: vec![answer] };
-    assert_eq!(end(0, Health::Sound), [found(3, Whereabouts::Shared { pack, offset: 100 })]);
-    assert_eq!(end(0, Health::Sound), []);
-    assert_eq!(end(1, Health::Unknown), [found(4, Whereabouts::Unknown)]);
-    // Those that had to wait for a turn have shared one.
-    assert_eq!(
-        end(16, Health::Damaged(Vec::new())),
-        [19, 20, 21, 22].map(|it| found(it, Whereabouts::Wanted))
-    );
-    assert_eq!(rig.inspections.take().unwrap()[16].chunks, [0, 1].map(chunk));
-    assert_eq!(find(&mut rig, private(30), 2), Whereabouts::Wanted);
+    rig.replies(0)[before..].iter().map(answer).collect()
+}
+
+#[test]
+fn nobody_is_sent_to_a_pack_unless_a_listing_that_began_after_the_question_shows_it_unchanged() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    let (shared, unchanged) = (Whereabouts::Shared { pack, offset: 0 }, Some(Some(PackStamp(0))));
+    (3..23).for_each(|asker| ask(&mut rig, asker));
+    assert_eq!(call_roll(&mut rig, 0, unchanged), [(3, shared)]);
+    assert_eq!(call_roll(&mut rig, 0, unchanged), []);
+    assert_eq!(call_roll(&mut rig, 1, None), [(4, Whereabouts::Unread)]);
+    // One that overtakes others answers for them.
+    assert_eq!(call_roll(&mut rig, 15, unchanged), Vec::from_iter((5..19).map(|it| (it, shared))));
+    assert!(rig.checkups.is_empty(), "nothing has been read");
+    // Those that had to wait for a turn have shared one. It misses the pack, and one of them is to upload.
+    let others = [20, 21, 22].map(|it| (it, Whereabouts::Coming));
+    assert_eq!(call_roll(&mut rig, 16, Some(None)), [&[(19, Whereabouts::Wanted)], &others[..]].concat());
+    take_stock(&mut rig, pack, false);
+    assert!(is_retired(&rig, pack));
+}
+
+#[test]
+fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_under_a_new_leader() {
+    for (has_new_leader, is_sound) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut rig, pack) = rig_with_shared_pack();
+        let list = Vec::from([0, 1, 2, 3].map(chunk));
+        let restart = |rig: &mut Rig| {
+            rig.restart(config(5 * SECOND));
+            rig.greet(0);
+            rig.shard.on_shared_packs(vec![pack]);
+            rig.shard.on_listed(pack, Some(list.clone()), None);
+        };
+        if has_new_leader {
+            restart(&mut rig);
+        }
+        ask(&mut rig, 3);
+        assert_eq!(call_roll(&mut rig, 0, Some(Some(PackStamp(1)))), [(3, Whereabouts::Coming)]);
+        assert_eq!(rig.checkups.pop().unwrap().pack, pack);
+        rig.shard.on_checked(pack, if is_sound { Health::Sound } else { Health::Damaged(list.clone()) });
+        rig.commit();
+        if is_sound {
+            restart(&mut rig);
+            ask(&mut rig, 3);
+            assert_eq!(
+                call_roll(&mut rig, 1, Some(Some(PackStamp(1)))),
+                [(3, Whereabouts::Shared { pack, offset: 0 })]
+            );
+        } else {
+            assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Wanted);
+        }
+    }
 }
 
 #[test]
@@ -305,4 +347,82 @@ fn a_batch_may_point_into_no_private_pack_but_its_own_remainder() {
     assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Saved { .. })));
     assert!(!rig.shard.snapshot().may_yet_claim(own));
     assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Refused(Refusal::Overstepped(_)))));
+}
+
+#[test]
+fn a_batch_may_point_into_its_own_advances_and_no_others() {
+    let mut rig = rig();
+    rig.take_root(0);
+    let ino = rig.create(0, "file");
+    let own =
+        PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(2) }.advance(PackId::MAX_ADVANCES - 1);
+    assert!(rig.shard.snapshot().may_yet_claim(own));
+    assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Saved { .. })));
+    assert!(!rig.shard.snapshot().may_yet_claim(own));
+    assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Refused(Refusal::Overstepped(_)))));
+}
+
+/// Otherwise all who have those bytes would upload them one after another.
+#[test]
+fn nobody_waits_for_a_chunk_whose_copies_keep_failing() {
+    let mut rig = rig();
+    offer(&mut rig, private(1), &[0]);
+    for next in 2..5 {
+        assert_eq!(find(&mut rig, private(next), 0), Whereabouts::Coming);
+        copy(&mut rig, private(next - 1), false);
+        assert_eq!(find(&mut rig, private(next), 0), Whereabouts::Wanted);
+        offer(&mut rig, private(next), &[0]);
+    }
+    assert_eq!([5, 6].map(|asker| find(&mut rig, private(asker), 0)), [Whereabouts::Wanted; 2]);
+}
+
+#[test]
+fn packs_in_use_are_scrubbed_in_turn_and_at_a_bounded_rate() {
+    let mut rig = rig();
+    let packs = Vec::from_iter((0..20).map(|number| {
+        offer(&mut rig, private(number.into()), &[number]);
+        find(&mut rig, private(99), number);
+        let pack = copy(&mut rig, private(number.into()), true);
+        find(&mut rig, private(99), number);
+        pack
+    }));
+    rig.wait(59 * SECOND, &[0]);
+    let mut scrubbed = Vec::new();
+    for tenth in 0..300 {
+        rig.wait(SECOND / 10, &[0]);
+        if let Some(checkup) = rig.checkups.pop() {
+            scrubbed.push(checkup.pack);
+            rig.shard.on_checked(checkup.pack, Health::Sound);
+        }
+        assert!(scrubbed.len() <= 1 + tenth / 10);
+    }
+    assert_eq!(scrubbed, packs);
+}
+
+#[test]
+fn two_starts_from_one_backup_give_no_shared_pack_the_same_name() {
+    let [lost, new] = [0, 1].map(|second| {
+        let (mut rig, mut config) = (rig(), config(5 * SECOND));
+        config.policy.started = Timestamp((1_800_000_000 + second) * 1_000_000_000);
+        rig.restart(config);
+        rig.shard.lead(rig.now, 1);
+        rig.commit();
+        rig.greet(0);
+        rig.wait(11 * SECOND, &[0]);
+        offer(&mut rig, private(1), &[0]);
+        find(&mut rig, private(2), 0);
+        copy(&mut rig, private(1), true)
+    });
+    assert!(new.session == lost.session && new.batch.0.abs_diff(lost.batch.0) >= 1_000_000);
+}
+
+#[test]
+fn a_full_copy_begins_without_waiting_for_more_offers() {
+    let mut rig = rig();
+    for number in 0..=32 {
+        assert_eq!(rig.jobs.len(), usize::from(number > 0));
+        offer(&mut rig, private(100 + u32::from(number)), &[number]);
+        find(&mut rig, private(1), number);
+    }
+    assert_eq!(rig.jobs.len(), 2);
 }

@@ -65,3 +65,9 @@ fn patience_begins_when_the_backlog_on_a_route_has_been_carried() {
 fn a_backlog_that_never_ends_keeps_a_holder_for_six_timeouts() {
     assert_eq!(lasts_with(Shard::on_backlog, Duration::ZERO, &Vec::from_iter(0..400)), 301 * STEP);
 }
+
+#[test]
+fn a_leader_that_is_found_slow_spares_a_holder_until_it_has_been_silent_for_nearly_a_recall_timeout() {
+    let lasts = |silence| lasts_with(|shard, _| shard.on_relieved(), silence, &[13]);
+    assert_eq!([Duration::ZERO, SECOND, 3 * SECOND].map(lasts), [46 * STEP, 36 * STEP, 16 * STEP]);
+}

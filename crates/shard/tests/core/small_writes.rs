@@ -1,12 +1,12 @@
 //! What a shard accepts as resident bytes.
 
 use deputy_proto::{
-    Edit, Extent, Ino, MAX_RESIDENT_BYTES, PackId, Record, Refusal, Reply, Request, Resident, Seq, SessionId,
-    Settings, ShardId, Timestamp,
+    Batch, Change, ConnId, Edit, Extent, Ino, Kind, MAX_RESIDENT_BYTES, PackId, Principal, Record, Refusal,
+    Reply, Request, Resident, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::Headroom;
 
-use crate::rig::{Rig, SECOND, config};
+use crate::rig::{Rig, SECOND, config, create, place};
 
 pub(crate) fn pack(session: u32, batch: u64) -> PackId {
     PackId { shard: ShardId(0), session: SessionId(session), batch: Seq(batch) }.resident()
@@ -126,4 +126,27 @@ fn resident_bytes_for_a_place_past_the_end_of_any_file_stop_no_shard() {
     edits[0] = Edit::Point(Extent { offset: u64::MAX - 1, len: 10, pack: pack(1, 2), pack_offset: 10 });
     assert!(matches!(rig.stream(0, records), Some(Reply::Refused(Refusal::Overstepped(_)))));
     rig.wait(400 * SECOND, &[]);
+}
+
+/// A welcome has made the client repeat the first form, just before it heard that this had bounced.
+#[test]
+fn a_repeated_bounce_drops_nothing_that_the_client_has_sent_since_the_first() {
+    let (mut rig, ino) = rig(1000);
+    let (first, number) = (rig.next_batch(0), rig.numbers(0).start);
+    let [a, b] = [number, number.next()].map(|ino| Target { ino, kind: Kind::Dir });
+    let plain = vec![create(place(Ino::ROOT, "a"), a), create(place(Ino::ROOT, "b"), b)];
+    let (from, to, time) = (place(Ino::ROOT, "b"), place(a.ino, "b"), Timestamp::default());
+    let to_vet = vec![Record::Change(Change::Rename { from, to, target: b, replaced: None, time })];
+    let batch = |seq, records: &Vec<Record>| Batch { seq, records: encode(records).into() };
+    let too_large = Request::Batch(batch(first, &write(ino, pack(1, 2), 10, 2000)));
+    assert_eq!(rig.send(0, too_large.clone()), Some(Reply::Bounced { batch: first }));
+    for request in [too_large, Request::Batch(batch(first, &plain))] {
+        rig.shard.on_request(rig.now(), ConnId(0), Principal(0), request);
+    }
+    rig.send(0, Request::BatchToVet(batch(first.next(), &to_vet)));
+    assert!(
+        rig.replies(0)
+            .iter()
+            .any(|it| matches!(*it, Reply::Saved { through, .. } if through == first.next()))
+    );
 }

@@ -48,7 +48,6 @@ pub(crate) struct Pending<T>(mpsc::Receiver<T>);
 impl Executor {
     /// Starts a thread for each pool.
     pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Executor> {
-        let spawn = |pool| thread::spawn(pool).context("cannot start a load thread");
         let threads = pools.into_iter().map(spawn).collect::<Result<_, _>>()?;
         Ok(Executor { threads, workers: Vec::new(), cpu: Cell::default() })
     }
@@ -58,10 +57,16 @@ impl Executor {
         &mut self,
         configs: impl IntoIterator<Item = Config>,
     ) -> anyhow::Result<Vec<Worker>> {
-        let added = self.add_idle_workers(configs);
-        let greetings = added.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
-        wait_for_all(greetings)?.into_iter().collect::<Result<(), Fault>>()?;
-        Ok(added)
+        greet_shards(self.add_idle_workers(configs))
+    }
+
+    /// The same for one with a thread of its own. No others may be added after it.
+    pub(crate) fn add_last_worker(&mut self, pool: Pool, config: Config) -> anyhow::Result<Worker> {
+        let worker = Worker { mailbox: spawn(pool)?, client: ClientKey(0) };
+        worker.mailbox.send(Command::AddClient(config));
+        self.threads.push(worker.mailbox.clone());
+        self.workers.push(worker.clone());
+        Ok(greet_shards(vec![worker])?.remove(0))
     }
 
     /// Adds workers, dealt out to the threads in turn. Each opens a session when it first needs that shard.
@@ -118,6 +123,16 @@ impl Executor {
             Pending(receiver)
         }))
     }
+}
+
+fn spawn(pool: Pool) -> anyhow::Result<Mailbox> {
+    thread::spawn(pool).context("cannot start a load thread")
+}
+
+fn greet_shards(workers: Vec<Worker>) -> anyhow::Result<Vec<Worker>> {
+    let greetings = workers.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
+    wait_for_all(greetings)?.into_iter().collect::<Result<(), Fault>>()?;
+    Ok(workers)
 }
 
 fn process_cpu() -> Duration {

@@ -47,6 +47,8 @@ pub(super) struct ClientState {
 #[derive(Clone, Copy, Default)]
 struct Totals {
     committed_changes: u64,
+    sealed_bytes: u64,
+    resident_bytes: u64,
     blocking_round_trips: u64,
     wire_bytes: u64,
     packets: u64,
@@ -162,12 +164,16 @@ impl Scheduler {
         for client in (0..self.clients.len() as u32).map(ClientKey) {
             let counters = self.pool.core(client).counters();
             totals.committed_changes += counters.saved_changes;
+            totals.sealed_bytes += counters.sealed_bytes;
+            totals.resident_bytes += counters.resident_bytes;
             totals.blocking_round_trips += counters.blocking_round_trips;
         }
         let (then, before) = mem::replace(&mut self.sampled, (self.pool.now().instant, totals));
         let second = self.tally.second(then.since(self.start));
         second.committed_changes += totals.committed_changes - before.committed_changes;
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
+        self.tally.sealed_bytes += totals.sealed_bytes - before.sealed_bytes;
+        self.tally.resident_bytes += totals.resident_bytes - before.resident_bytes;
         self.tally.wire_bytes += totals.wire_bytes - before.wire_bytes;
         self.tally.packets += totals.packets - before.packets;
     }

@@ -177,6 +177,7 @@ impl Builder {
             for file in dir.files.clone() {
                 let (name, contents) = (&source.files[file].name, tree.checkout.contents(file));
                 tree.files.push(self.session.extract(tree.dirs[index], name, contents, SOURCE_MTIME).await?);
+                self.counts.unpacked.note(tree.checkout, file);
                 self.changed(1, Some(&mut tree.imports)).await?;
             }
         }

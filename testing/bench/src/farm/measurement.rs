@@ -9,19 +9,22 @@ use deputy_packs::Counters;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
+use super::projects::Unpacked;
 use super::storage::Reading;
+use crate::contents::Seed;
 use crate::report::{self, Throughput};
 use crate::rounding::ratio;
 use crate::servers::Work;
 use crate::tally::{Mishaps, Tally};
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Counts {
     pub(super) jobs: u64,
     pub(super) samples: u64,
     pub(super) private_changes: u64,
     pub(super) scratch_changes: u64,
     pub(super) imports: u64,
+    pub(super) unpacked: Unpacked,
 }
 
 impl Counts {
@@ -31,6 +34,7 @@ impl Counts {
         self.private_changes += other.private_changes;
         self.scratch_changes += other.scratch_changes;
         self.imports += other.imports;
+        self.unpacked.merge(&other.unpacked);
     }
 }
 
@@ -39,9 +43,14 @@ pub(super) struct Measurement {
     sessions: usize,
     elapsed: Duration,
     tally: Tally,
+    /// The seed of their shapes, and the files in each.
+    pub(super) projects: (u64, usize),
+    store_requests: u64,
     uploads: u64,
     uploaded_bytes: u64,
     fetched_bytes: u64,
+    /// Of those, by the one worker that has its caches to itself.
+    separately_fetched_bytes: Option<u64>,
     /// The load generator's, at its highest.
     resident_bytes: u64,
     /// Of several processes, only the first reads the store's size.
@@ -64,8 +73,16 @@ struct Figures<'a> {
     written_bytes: u64,
     /// By their clients. What servers copy within the store is not counted.
     uploaded_bytes: u64,
+    /// The distinct contents of all batches.
+    new_bytes: u64,
+    /// What clients uploaded or sent to shards, over that.
+    sent_over_new_bytes: f64,
+    /// By clients and servers.
+    store_requests_per_1000_changes: Option<f64>,
     uploads: u64,
     fetched_bytes: u64,
+    /// If all were like the one that has a machine's caches to itself.
+    separate_workers_would_fetch_bytes: Option<u64>,
     /// The store's size at the end and at its highest, garbage included.
     stored_bytes: Option<u64>,
     most_stored_bytes: Option<u64>,
@@ -81,7 +98,7 @@ impl Measurement {
         let Counters { uploads, uploaded_bytes, fetched_bytes, .. } = packs;
         let status = Process::myself().and_then(|process| process.status());
         let resident_bytes = status.ok().and_then(|status| status.vmhwm).unwrap_or(0) * 1024;
-        let rest = Measurement::default();
+        let rest = Measurement { store_requests: deputy_packs::requests_made(), ..Measurement::default() };
         Measurement {
             sessions,
             elapsed,
@@ -94,8 +111,18 @@ impl Measurement {
         }
     }
 
+    pub(super) fn add_separate_worker(&mut self, packs: Counters) {
+        self.uploads += packs.uploads;
+        self.uploaded_bytes += packs.uploaded_bytes;
+        self.fetched_bytes += packs.fetched_bytes;
+        self.separately_fetched_bytes = Some(packs.fetched_bytes);
+    }
+
     pub(super) fn print(&self, is_part: bool, json: bool) -> anyhow::Result<()> {
-        let Counts { jobs, samples, private_changes, scratch_changes, imports } = self.counts;
+        let Counts { jobs, samples, private_changes, scratch_changes, imports, ref unpacked } = self.counts;
+        let repeated_bytes = unpacked.repeated_bytes(Seed(self.projects.0), self.projects.1);
+        let new_bytes = self.tally.sealed_bytes.saturating_sub(repeated_bytes);
+        let store_requests = self.work.as_ref().map(|work| work.store_requests + self.store_requests);
         let changes = (private_changes + scratch_changes) as f64;
         let figures = Figures {
             sessions: self.sessions,
@@ -106,8 +133,18 @@ impl Measurement {
             scratch_rename_share: ratio(imports as f64, changes),
             written_bytes: self.tally.written_bytes,
             uploaded_bytes: self.uploaded_bytes,
+            new_bytes,
+            sent_over_new_bytes: ratio(
+                (self.uploaded_bytes + self.tally.resident_bytes) as f64,
+                new_bytes as f64,
+            ),
+            store_requests_per_1000_changes: store_requests
+                .map(|it| ratio(1e3 * it as f64, self.tally.saved_changes as f64)),
             uploads: self.uploads,
             fetched_bytes: self.fetched_bytes,
+            separate_workers_would_fetch_bytes: self
+                .separately_fetched_bytes
+                .map(|bytes| bytes * self.sessions as u64),
             stored_bytes: self.store.last().map(|reading| reading.bytes),
             most_stored_bytes: self.store.iter().map(|reading| reading.bytes).max(),
             stored_objects: self.store.last().map(|reading| reading.objects),
@@ -135,9 +172,12 @@ impl Measurement {
         self.sessions += other.sessions;
         self.elapsed = self.elapsed.max(other.elapsed);
         self.tally.merge(&other.tally);
+        self.projects = other.projects;
+        self.store_requests += other.store_requests;
         self.uploads += other.uploads;
         self.uploaded_bytes += other.uploaded_bytes;
         self.fetched_bytes += other.fetched_bytes;
+        self.separately_fetched_bytes = self.separately_fetched_bytes.or(other.separately_fetched_bytes);
         self.resident_bytes += other.resident_bytes;
         self.store.extend(other.store);
         self.counts.merge(&other.counts);

@@ -5,6 +5,7 @@ mod job;
 mod measurement;
 mod projects;
 mod scratch;
+mod separate;
 mod storage;
 mod zipf;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use async_channel::{Receiver, Sender};
 use deputy_driver::now;
-use deputy_packs::{DEFAULT_CACHE_BYTES, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
 use deputy_proto::{Ino, Instant, Name};
 
 use self::inspect::Sample;
@@ -25,6 +26,7 @@ use self::measurement::Measurement;
 pub(crate) use self::measurement::{MergeArgs, merge};
 use self::projects::{Filling, Projects};
 use self::scratch::ScratchDirs;
+use self::separate::Separate;
 use self::storage::Gauge;
 use crate::contents::Seed;
 use crate::executor::{Pending, Session, name, wait_for_all};
@@ -55,12 +57,12 @@ pub(crate) struct Args {
     /// Leave every file empty
     #[arg(long)]
     empty: bool,
-    // Gains the worst case for storing contents once: 89,000 to 94,000 changes a second (docs/PERFORMANCE.md). Off
+    // Gains the worst case for storing contents once: 89,000 to 94,000 changes a second (journal/figures-of-earlier-builds.md). Off
     // since the farm's jobs share their sources. Turn it on to measure uploads. See journal/farm-contents.md.
     /// Give every job sources that no other job has
     #[arg(long, conflicts_with = "empty")]
     no_repeats: bool,
-    // Gains a test of spreading, and no speed: 729,000 changes a second with empty files (docs/PERFORMANCE.md). Off
+    // Gains a test of spreading, and no speed: 729,000 changes a second with empty files (journal/figures-of-earlier-builds.md). Off
     // since the farm's workers make their own directories. Turn it on after a change to placement. See
     // journal/spreading-over-shards.md.
     /// Have one session make every job's directory
@@ -106,7 +108,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let sessions = args.sessions.get() as usize;
     let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
     let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
-    let packs = testbed.packs(DEFAULT_CACHE_BYTES * sessions.min(MAX_CACHE_SHARES));
+    let packs =
+        Packs::keeping_all(testbed.store.clone(), DEFAULT_CACHE_BYTES * sessions.min(MAX_CACHE_SHARES));
     // One mount's share of uploads at a time would be a limit that no real farm has.
     let sibling = || Ok(packs.sibling(Store::open_as(&testbed.cluster, &testbed.credentials)?));
     let mut executor = testbed.executor_with(sessions + inspector_count, sibling)?;
@@ -129,7 +132,13 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let seed = args.options.seed;
     let run = args.start_at.map_or_else(Seed::fresh, |time| Seed(time.as_secs()));
     let projects = Projects::new(Seed(seed), run, args.files as usize, filling);
-    let workers = executor.add_workers(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
+    let mut configs = ids.clone().map(|id| testbed.config(format_args!("worker {id}")));
+    let has_separate = args.first_session == 0 && !args.empty;
+    let separate = has_separate.then(|| Separate::new(testbed.store.clone())).transpose()?;
+    let mut workers = executor.add_workers(configs.by_ref().take(sessions - usize::from(has_separate)))?;
+    if let Some((separate, config)) = separate.as_ref().zip(configs.next()) {
+        workers.push(executor.add_last_worker(testbed.pool(separate.packs.clone())?, config)?);
+    }
     let inspectors = inspectorate.add_idle_workers((0..inspector_count).map(|_| testbed.config("inspector")));
 
     let (samples, sampled) = async_channel::bounded(inspector_count);
@@ -151,7 +160,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     });
     executor.begin(start)?;
     let gauge =
-        (args.first_session == 0).then(|| Gauge::start(testbed.store.clone(), testbed.cluster.shards, start));
+        (args.first_session == 0).then(|| Gauge::start(testbed.store.clone(), &testbed.cluster, start));
     let scheduling =
         is_keeper_needed.then(|| workspace.owner.start(move |session| schedule(session, jobs, ordered)));
     let inspecting = inspectors.iter().map(|inspector| {
@@ -169,6 +178,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let elapsed = now().instant.since(start);
 
     let mut measurement = Measurement::new(sessions, elapsed, executor.tally()?, packs.counters());
+    separate.iter().for_each(|separate| measurement.add_separate_worker(separate.packs.counters()));
+    measurement.projects = (seed, args.files as usize);
     measurement.store = gauge.map(Gauge::finish).unwrap_or_default();
     worker_results.iter().for_each(|worker_result| measurement.counts.merge(&worker_result.counts));
     wait_for_all(inspecting)?;

@@ -3,9 +3,11 @@
 //! A project keeps its names and sizes. Each of its files gets new bytes once in a hundred revisions, at a turn
 //! of its own, so a revision differs from the one before in 1% of the files, and nothing need be remembered.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::zipf::Zipf;
 use crate::contents::{Contents, Seed};
@@ -40,6 +42,7 @@ pub(super) struct Projects {
 }
 
 struct Project {
+    number: u64,
     source: Source,
     seed: Seed,
     /// For each file, how many revisions before the first it was last edited.
@@ -55,6 +58,56 @@ pub(super) struct Checkout<'a> {
     outputs: Seed,
 }
 
+/// Which sources have been written, in a form that adds up across processes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Unpacked {
+    bytes: u64,
+    /// For each revision of each project, the most files that any job got to.
+    files: BTreeMap<u64, BTreeMap<u64, usize>>,
+}
+
+impl Unpacked {
+    pub(super) fn note(&mut self, checkout: Checkout, file: usize) {
+        if checkout.sources == checkout.project.seed && checkout.len(file) > 0 {
+            self.bytes += checkout.len(file) as u64;
+            self.reach(checkout.project.number, checkout.revision, file + 1);
+        }
+    }
+
+    fn reach(&mut self, project: u64, revision: u64, files: usize) {
+        let most = self.files.entry(project).or_default().entry(revision).or_default();
+        *most = files.max(*most);
+    }
+
+    pub(super) fn merge(&mut self, other: &Unpacked) {
+        self.bytes += other.bytes;
+        for (&project, revisions) in &other.files {
+            revisions.iter().for_each(|(&revision, &files)| self.reach(project, revision, files));
+        }
+    }
+
+    /// The bytes of all but the first copy of each source, in projects with those `shapes` and so many `files`.
+    pub(super) fn repeated_bytes(&self, shapes: Seed, files: usize) -> u64 {
+        let (projects, mut distinct) = (Projects::new(shapes, shapes, files, Filling::Revisions), 0);
+        for (&number, revisions) in &self.files {
+            let project = &projects.projects.items()[number as usize];
+            for (file, source) in project.source.files.iter().enumerate() {
+                let with_it = revisions.iter().filter(|&(_, &reached)| file < reached);
+                let mut edits = Vec::from_iter(with_it.map(|(&revision, _)| project.edits(revision, file)));
+                edits.dedup();
+                distinct += (edits.len() * source.contents.len()) as u64;
+            }
+        }
+        self.bytes - distinct
+    }
+}
+
+impl Project {
+    fn edits(&self, revision: u64, file: usize) -> u64 {
+        (revision + u64::from(self.ages[file])) / REVISIONS_PER_EDIT
+    }
+}
+
 impl Projects {
     /// `shapes` decides names and sizes. `run` decides the bytes, so that no run finds them left by an earlier one.
     pub(super) fn new(shapes: Seed, run: Seed, files: usize, filling: Filling) -> Projects {
@@ -63,6 +116,7 @@ impl Projects {
             let mut ages: Vec<_> = (0..REVISIONS_PER_EDIT as u8).cycle().take(files).collect();
             Rng::with_seed(shape).shuffle(&mut ages);
             Project {
+                number,
                 source: Source::new(shape, files, filling != Filling::Empty),
                 seed: run.part(number),
                 ages,
@@ -86,7 +140,7 @@ impl<'a> Checkout<'a> {
     }
 
     pub(super) fn contents(self, file: usize) -> Contents {
-        let edits = (self.revision + u64::from(self.project.ages[file])) / REVISIONS_PER_EDIT;
+        let edits = self.project.edits(self.revision, file);
         Contents::new(self.sources.part(file as u64).part(edits), self.len(file))
     }
 
@@ -128,6 +182,22 @@ mod tests {
         assert_eq!(first.len(), FILES, "two files are alike");
         let new = |seconds| sources(at(&projects, seconds)).difference(&first).count();
         assert_eq!([new(9), new(10), new(50)], [0, FILES / 100, FILES / 20]);
+    }
+
+    #[test]
+    fn the_repeated_bytes_are_all_but_those_of_one_copy_of_each_source() {
+        let projects = Projects::new(Seed(1), Seed(2), FILES, Filling::Revisions);
+        let (mut unpacked, mut seen, mut repeated) = (Unpacked::default(), HashSet::new(), 0);
+        for (seconds, files) in [(0, FILES / 2), (0, FILES / 4), (70, FILES)] {
+            let (checkout, mut own) = (at(&projects, seconds), Unpacked::default());
+            for file in 0..files {
+                own.note(checkout, file);
+                repeated +=
+                    if seen.insert(checkout.contents(file).to_vec()) { 0 } else { checkout.len(file) as u64 };
+            }
+            unpacked.merge(&own);
+        }
+        assert_eq!(unpacked.repeated_bytes(Seed(1), FILES), repeated);
     }
 
     #[test]

@@ -17,6 +17,10 @@ impl<T> Zipf<T> {
         Zipf { popularity: popularity.collect(), items }
     }
 
+    pub(super) fn items(&self) -> &[T] {
+        &self.items
+    }
+
     pub(super) fn choose(&self, rng: &mut Rng) -> &T {
         let point = rng.f64() * self.popularity[self.items.len() - 1];
         &self.items[self.popularity.partition_point(|&sum| sum < point)]

@@ -18,6 +18,8 @@ const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(6);
 const HARMLESS_DELAY_MS: u32 = 50;
 /// A mount whose round trip is no longer than this has not failed.
 const LONGEST_ROUND_TRIP_MS: u32 = 1500;
+/// No more are added to so many.
+const MAX_SHARDS: usize = 32;
 
 /// A fault that has not been healed.
 struct Wound {
@@ -164,6 +166,7 @@ impl Injector {
             }
             Action::FailStore(outage) => rig.store.fail(first.mount(), outage)?,
             Action::JumpClock { seconds } => rig.clocks.set(first, seconds)?,
+            Action::AddShard => rig.operator.begin_to_add_a_shard(),
             Action::Override => rig.operator.override_without(first)?,
         }
         self.wounds.push(Wound {
@@ -209,6 +212,7 @@ impl Injector {
         match action {
             // With a disk that has yet to be made good, it could lose saved work.
             Action::Override => rig.pid(node).is_none() && self.lookout.was_healthy_since(self.disk_lost_at),
+            Action::AddShard => self.lookout.shards() < MAX_SHARDS,
             Action::FailStore(_) => !rig.store.is_out(node.mount()),
             Action::Impair { .. } => links(rig, action, node).next().is_some(),
             Action::Pause => rig.pid(node).is_some() && !self.wounds.iter().any(is_paused),
@@ -230,7 +234,7 @@ impl Injector {
                     rig.restart(node)?;
                 }
                 Action::Pause if rig.pid(node) == pid => rig.signal(node, Signal::CONT),
-                Action::Pause | Action::Override => {}
+                Action::Pause | Action::Override | Action::AddShard => {}
                 Action::Impair { how, .. } => {
                     links(rig, action, node).for_each(|(from, to)| rig.network.repair(from, to, how))
                 }
@@ -278,7 +282,8 @@ fn links(rig: &Rig, action: Action, node: Node) -> impl Iterator<Item = (Node, N
 fn harm(action: Action, node: Node) -> (Harm, Option<Worker>) {
     match (action, node) {
         (Action::FailStore(_), Node::Server(_)) => (Harm::Store, None),
-        (Action::JumpClock { .. }, _) => (Harm::Nothing, None),
+        (Action::FailStore(_), Node::Mount(number)) => (Harm::MountWithoutStore, Some(Worker(number))),
+        (Action::JumpClock { .. } | Action::AddShard, _) => (Harm::Nothing, None),
         (_, Node::Server(_)) => (Harm::Servers, None),
         (Action::Impair { how: Impairment::Delay { milliseconds: ..=HARMLESS_DELAY_MS }, .. }, _) => {
             (Harm::Nothing, None)
@@ -305,6 +310,7 @@ fn describe(blow: &Blow, nodes: &[Node]) -> String {
         Action::EmptyDisk => format!("empty disk on {who}"),
         Action::OldDisk => format!("old disk on {who}"),
         Action::Override => format!("override without {who}"),
+        Action::AddShard => "add a shard".to_owned(),
         Action::Pause => format!("pause {who}"),
         Action::Impair { how, peers, sending, receiving } => {
             let arrow = format!("{}-{}", if receiving { "<" } else { "" }, if sending { ">" } else { "" });

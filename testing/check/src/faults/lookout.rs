@@ -38,6 +38,10 @@ impl Lookout {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub(super) fn shards(&self) -> usize {
+        self.seen().status.shards.len()
+    }
+
     pub(super) fn leader(&self, shard: u16) -> Option<u16> {
         self.seen().status.shards.get(usize::from(shard))?.leader
     }

@@ -36,6 +36,7 @@ pub(super) enum Action {
     },
     /// The operator has the shards go on without this server, which is dead.
     Override,
+    AddShard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,7 +84,7 @@ pub(crate) enum Kind {
     Store,
     /// The servers are well, and the store fails for longer than a reader may wait.
     StoreAlone,
-    /// One mount can't reach the store.
+    /// One mount can't reach the store, and has servers relay its packs.
     MountWithoutStore,
     /// 2% of the store's calls take 6 s.
     LongTail,
@@ -105,6 +106,10 @@ pub(crate) enum Kind {
     SecondRestart,
     /// One server is dead, the others restart, and the operator overrides.
     Override,
+    /// A leader's server runs for a fifth of the time, for 15 s. This comes only if asked for.
+    SlowServer,
+    /// A shard is added while servers are hit. This comes only if asked for: no probe covers it, so waits are not judged.
+    Growth,
     /// Longer than the short reconnect window.
     Marathon,
 }
@@ -227,6 +232,15 @@ impl Storms {
             Kind::Elections => self.elections(),
             Kind::SecondRestart => self.second_restart(),
             Kind::Override => self.overriding(),
+            Kind::Growth => {
+                let addition = self.blow(Action::AddShard, Target::AllServers, 3000..5000);
+                vec![addition, self.on_server(), self.on_mount(), self.on_server()]
+            }
+            Kind::SlowServer => {
+                let server = Node::Server(self.rng.u16(..self.size.servers.min(self.size.shards)));
+                let pause = self.blow(Action::Pause, Target::Node(server), 200..201);
+                vec![Blow { after: Duration::from_millis(250), ..pause }; 60]
+            }
             Kind::Marathon => {
                 let long = if self.rng.bool() {
                     self.on_mount()

@@ -86,10 +86,15 @@ impl Acting {
                     Role::Onlooker => self.look_on(&base),
                     _ => self.job(),
                 };
-                if outcome.is_err() {
+                let nap_end = self.plan.nap_end(self.actor.worker, self.calls.clock.now());
+                if outcome.is_err() || nap_end.is_some() {
                     self.recover();
                 }
-                self.pace();
+                nap_end.into_iter().for_each(|end| self.sleep_until(end));
+                // An onlooker has not paced its calls, of which it makes more the more shards there are.
+                if self.is_on() {
+                    self.pace();
+                }
             }
         }
         self.recover();

@@ -8,6 +8,7 @@ use anyhow::Context;
 use crate::record::{Clock, Role, SECOND, Time, Worker};
 
 pub(crate) const ROUND: i64 = 15 * SECOND;
+const NAP: i64 = 10 * SECOND;
 
 /// What all workers of one run must agree on.
 #[derive(Clone, clap::Args)]
@@ -54,6 +55,14 @@ impl Plan {
             true => &[Builder, Sharer, Visitor, Prober, Onlooker],
             false => &[Builder, Sharer, Visitor],
         }
+    }
+
+    /// If `worker` is to be idle now, until when. The last of five or more is, at the end of every other round. Those of its sessions
+    /// that hold nothing then go quiet, while faults and other mounts go on.
+    pub(super) fn nap_end(&self, worker: Worker, now: Time) -> Option<Time> {
+        let left = 2 * ROUND - (now - self.start()) % (2 * ROUND);
+        let is_napper = self.workers >= 5 && worker.0 % self.workers == self.workers - 1;
+        (is_napper && left <= NAP).then(|| self.end().min(now + left))
     }
 
     pub(super) fn base(&self, dir: &Path) -> PathBuf {

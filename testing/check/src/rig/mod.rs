@@ -240,12 +240,16 @@ impl Rig {
                 command.args(["server", "--id", &number.to_string(), "--data"]);
                 command.arg(self.disks[usize::from(number)].data());
                 command.args(["--checkpoint-bytes", &CHECKPOINT_BYTES.to_string()]);
+                command.args(["--test-eager-balancer", "--replace-after", "20"]);
                 command.args(is_first.then_some("--form"));
                 command.arg("--cluster").arg(&self.operator.description);
             }
             Node::Mount(number) => {
                 fs::create_dir_all(self.mountpoint(number))?;
                 command.args(["mount", "--label", &node.to_string()]).arg(self.mountpoint(number));
+                // Every second mount shares a small cache. The others see only what the store has.
+                command.arg("--cache-dir").arg(self.dir.join("cache"));
+                command.args(["--cache-size", if number % 2 == 1 { "16M" } else { "0" }]);
                 command.args((self.size.mounts - number <= self.size.sync_mounts).then_some("--sync"));
                 command.arg("--cluster").arg(description_for(&self.dir, Some(number)));
             }

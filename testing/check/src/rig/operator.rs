@@ -55,6 +55,17 @@ impl Operator {
         Ok(())
     }
 
+    /// The command may be refused. It is killed after 3 s, so the cluster often has to finish by itself.
+    pub(crate) fn begin_to_add_a_shard(&self) {
+        let mut command = network::enter(&self.namespace);
+        command
+            .args(["timeout", "3"])
+            .arg(&self.deputy)
+            .args(["add-shards", "1", "--cluster"])
+            .arg(&self.description);
+        std::thread::spawn(move || command.output());
+    }
+
     /// Returns whether it found the cluster sound, and what it said.
     pub(crate) fn fsck(&self) -> std::io::Result<(bool, String)> {
         self.run(&["fsck"]).map(|output| (output.status.success(), text(&output)))

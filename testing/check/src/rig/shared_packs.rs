@@ -1,11 +1,18 @@
 //! What has become of the shared packs, as seen in the store. It shows whether a run has put them to the test.
+//!
+//! Some are made to look replaced, with their bytes as they were, so that the servers must verify them again under faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::{fmt, fs};
 
 /// Each shard's census has a name that begins so.
 const CENSUS_PREFIX: &str = "0-";
+
+/// Every so many packs, one is made to look replaced.
+const REPLACED: usize = 3;
+/// The leader in a pack's name is this many times its partition of the index, and a little more.
+const LEADERS_PER_PARTITION: u32 = 100_000_000;
 
 #[derive(Default)]
 pub(crate) struct SharedPacks(BTreeMap<String, Sizes>);
@@ -22,6 +29,10 @@ impl SharedPacks {
         self.0.values_mut().for_each(|sizes| sizes.latest = None);
         for object in entries(store).flat_map(|cluster| entries(&cluster.path().join("shared"))) {
             let name = object.file_name().to_string_lossy().into_owned();
+            if !self.0.contains_key(&name) && self.0.len().is_multiple_of(REPLACED) {
+                // That changes its ctime. It may just have been deleted.
+                _ = object.metadata().and_then(|it| fs::set_permissions(object.path(), it.permissions()));
+            }
             let (pack, tries) = match name.strip_suffix(".tries") {
                 Some(pack) => (pack, entries(&object.path()).collect()),
                 None => (&name[..], vec![object]),
@@ -44,9 +55,11 @@ impl fmt::Display for SharedPacks {
         let count = |is: fn(&&Sizes) -> bool| self.0.values().filter(is).count();
         let compacted = count(|sizes| sizes.latest.is_some_and(|latest| latest < sizes.first));
         let deleted = count(|sizes| sizes.latest.is_none());
+        let leaders = self.0.keys().filter_map(|name| name.split_once('-')?.0.parse::<u32>().ok());
+        let partitions = BTreeSet::from_iter(leaders.map(|leader| leader / LEADERS_PER_PARTITION)).len();
         write!(
             f,
-            "Saw {} shared packs, of which {compacted} were compacted and {deleted} deleted.",
+            "Saw {} shared packs, of which {compacted} were compacted and {deleted} deleted. They came from {partitions} of the index's partitions.",
             self.0.len()
         )
     }

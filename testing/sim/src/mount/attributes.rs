@@ -4,7 +4,7 @@ use deputy_client::{Handle, SetAttr};
 use deputy_filesystem::{AttrReply, Result};
 use deputy_proto::{Attr, Kind, probe};
 
-use super::inode::Inode;
+use super::inode::{Attributes, Inode};
 use super::thread::Thread;
 use crate::oracle::Sighting;
 
@@ -23,8 +23,17 @@ impl Thread {
         Ok(())
     }
 
-    /// `fuse_do_getattr`. Returns the reply, filed or not.
+    /// `fuse_update_get_attr`. It takes no lock.
     pub(super) async fn refresh(&mut self, inode: &Inode, handle: Option<Handle>) -> Result<Attr> {
+        let Attributes { attr, has_timeout, is_invalid, overwritten, .. } = *inode.attributes.borrow();
+        match overwritten.or((has_timeout && !is_invalid).then_some(attr)) {
+            Some(kept) => Ok(kept),
+            None => self.ask(inode, handle).await,
+        }
+    }
+
+    /// `fuse_do_getattr`. Returns the reply, filed or not.
+    pub(super) async fn ask(&mut self, inode: &Inode, handle: Option<Handle>) -> Result<Attr> {
         let sent = self.machine.vfs.attr_version();
         let reply = self.fuse_getattr(inode.node, handle).await?;
         self.file_attributes(inode, &reply, Some(sent)).await;
@@ -37,11 +46,19 @@ impl Thread {
         if reply.attr.size > inode.attr().size && self.machine.linux.drops_last_page_before_growing() {
             self.drop_page(inode).await;
         }
+        // It takes the lock under which others store theirs.
+        inode.attributes.borrow_mut().overwritten = None;
         if self.is_overtaken(inode, sent) || inode.attributes.borrow().is_size_unstable {
             self.trace(|| format!("discards the attributes of {:?}", inode.node));
             return probe::reached("mount: the kernel discarded a reply");
         }
+        let seems_valid = reply.is_lasting || inode.attributes.borrow().has_timeout;
         let old = self.store_attributes(inode, reply);
+        if seems_valid {
+            inode.attributes.borrow_mut().overwritten = Some(old);
+            self.may_preempt().await;
+            inode.attributes.borrow_mut().overwritten = None;
+        }
         if old.kind == Kind::File && old.size != reply.attr.size {
             self.cut_page(inode, reply.attr.size).await;
         }
@@ -57,7 +74,9 @@ impl Thread {
     /// `fuse_change_attributes_common`. Returns the old ones.
     pub(super) fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
         let old = inode.attr();
-        self.machine.vfs.modify(inode, |cached| cached.attr = reply.attr);
+        self.machine.vfs.modify(inode, |cached| {
+            (cached.attr, cached.has_timeout, cached.is_invalid) = (reply.attr, reply.is_lasting, false)
+        });
         old
     }
 

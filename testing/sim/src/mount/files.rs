@@ -144,11 +144,19 @@ impl Thread {
             let cached =
                 inode.page.bytes.borrow().clone().inspect(|_| probe::reached("mount: read a cached page"));
             bytes = if let Some(page) = cached { page } else { self.fault(file).await? };
-            if inode.page.dirtier.get().is_some() || inode.page.has_lost_stores() {
-                // It may have stores, which the oracle has yet to hear of.
+            if inode.page.dirtier.get().is_some()
+                || !inode.page.ahead.borrow().is_empty()
+                || inode.page.has_lost_stores()
+            {
+                // It may have stores or a write, which the oracle has yet to hear of.
                 return Ok(());
             }
+            let writes = inode.page.writes.get();
             self.may_preempt().await;
+            if inode.page.writes.get() != writes {
+                // The page that it holds has more than its copy.
+                return Ok(());
+            }
             bytes.resize(inode.attr().size as usize, 0);
         }
         let write_ends = inode.writes.borrow().0[returned..].to_vec();
@@ -171,17 +179,23 @@ impl Thread {
         Ok(())
     }
 
-    /// `fuse_direct_write_iter`
+    /// `fuse_direct_write_iter` or `fuse_perform_write`
     pub(super) async fn write(&mut self, file: &File, offset: u64, data: Bytes) -> Result<()> {
         let (machine, inode) = (Rc::clone(&self.machine), file.inode());
         let _lock = self.lock(&inode.lock).await;
         let appends = file.flags.0 & libc::O_APPEND != 0;
-        let offset = if appends { inode.attr().size } else { offset };
-        let (end, drops_page) = (offset + data.len() as u64, machine.linux.drops_pages_at_direct_write());
+        let size = inode.attr().size;
+        let offset = if appends { size } else { offset };
+        let (end, drops_page) =
+            (offset + data.len() as u64, file.open.is_direct && machine.linux.drops_pages_at_direct_write());
         inode.page.begin_change(offset..end);
         inode.writes.borrow_mut().0.push(end);
+        inode.attributes.borrow_mut().is_size_unstable = !file.open.is_direct && end > size;
         if drops_page {
             self.drop_page(inode).await;
+        }
+        if !file.open.is_direct && offset > size {
+            self.cut_page(inode, size).await;
         }
         let first = if appends && self.happens(4) { 1 } else { data.len() };
         let result = self.write_part(file, offset, data.slice(..first)).await;
@@ -200,6 +214,7 @@ impl Thread {
         // `fuse_write_update_attr`
         machine.vfs.modify(inode, |cached| {
             cached.attr.size = cached.attr.size.max(if result.is_ok() { reached } else { 0 });
+            cached.is_size_unstable = false;
         });
         let mut writes = inode.writes.borrow_mut();
         writes.0.last_mut().into_iter().for_each(|end| *end = reached);
@@ -208,14 +223,30 @@ impl Thread {
         result
     }
 
-    /// One request of `fuse_direct_io`.
+    /// One request of either. A page that has not been read stays locked meanwhile.
     async fn write_part(&mut self, file: &File, offset: u64, data: Bytes) -> Result<()> {
+        let mut page_lock = if file.open.is_direct { None } else { Some(self.lock_page(file.inode()).await) };
+        if let Some(bytes) = &mut *file.inode().page.bytes.borrow_mut()
+            && page_lock.take().is_some()
+        {
+            let range = offset as usize..offset as usize + data.len();
+            bytes.resize(bytes.len().max(range.end), 0);
+            bytes[range].copy_from_slice(&data);
+            file.inode().page.writes.update(|count| count + 1);
+            file.inode().page.ahead.replace(offset..offset + data.len() as u64);
+        }
         let (ino, handle, flags) = (file.inode().ino, file.handle(), file.flags);
         let write =
             WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
         self.set(|status| status.appends_at = (flags.0 & libc::O_APPEND != 0).then_some((ino, offset)));
         let result = self.fuse_write(write).await;
         self.set(|status| status.appends_at = None);
+        if !file.inode().page.ahead.take().is_empty()
+            && result.is_err()
+            && file.inode().page.dirtier.get().is_none()
+        {
+            file.inode().page.bytes.take();
+        }
         result
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_filesystem::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
-    Runtime, Splitting,
+    AppendFlag, Cached, Callers, ClientCore, DirectRead, Errno, FromEnd, Job, KeptPage, Kernel, MappedBuffer,
+    Mounted, Pieces, Progress, Result, Runtime, Splitting,
 };
-use deputy_kernel_cache::{Essentials, NodeId, Tid};
+use deputy_kernel_cache::{Dentry, Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use futures_channel::oneshot;
 use rustc_hash::FxHashSet;
@@ -19,6 +19,7 @@ use rustc_hash::FxHashSet;
 use super::machine::{Daemon, Output};
 use super::scheduler::Side;
 use super::thread::{Odds, Thread};
+use super::walk::Path;
 use crate::process::{FsResult, Signal};
 
 impl Runtime for Daemon {
@@ -49,7 +50,7 @@ impl ClientCore for Daemon {
             std::mem::take(&mut request.stall)
         });
         match stall.filter(|stall| !stall.is_zero()) {
-            Some(stall) => machine.scheduler.sleep(stall).await,
+            Some(stall) => machine.starve(stall).await,
             None => machine.may_preempt().await,
         }
         result
@@ -175,8 +176,13 @@ impl Kernel for Daemon {
         None
     }
 
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+    async fn drop_page(&self, node: NodeId, offset: u64, _: Arc<OnceLock<Tid>>) {
+        self.drop_pages(node, offset..offset + 1).await;
+    }
+
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64, raiser: Arc<OnceLock<Tid>>) {
         self.in_kernel(async move |thread| {
+            raiser.get_or_init(|| thread.id);
             let Some(inode) = thread.machine.vfs.inode(node).filter(|it| it.attr().size < size.get()) else {
                 return;
             };
@@ -189,12 +195,57 @@ impl Kernel for Daemon {
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.in_kernel(async move |thread| {
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
-            thread.refresh(&inode, None).await?;
+            thread.ask(&inode, None).await?;
             thread.may_preempt().await;
             let attr = inode.attr();
             Ok(Cached { essentials: Essentials::from(&attr), links: attr.nlink })
         })
         .await
+    }
+
+    async fn own_lookup(&self, Dentry { parent, name }: Dentry) -> Result<()> {
+        self.in_kernel(async move |thread| {
+            let vfs = &thread.machine.vfs;
+            let start = if parent == vfs.root.inode().node {
+                Some(Rc::clone(&vfs.root))
+            } else {
+                vfs.dentry_of_dir(parent)
+            };
+            let path = Path { start: start.ok_or(Errno::STALE)?, dirs: Vec::new(), name };
+            thread.set(|status| status.is_own = false);
+            thread.machine.output(Output::Enter(thread.id));
+            let outcome = match thread.resolve(&path).await {
+                Ok(found) => thread.refresh(found.inode(), None).await.map(drop),
+                Err(errno) => Err(errno),
+            };
+            thread.machine.output(Output::Leave(thread.id));
+            outcome
+        })
+        .await
+    }
+
+    fn is_claimed(&self) -> bool {
+        self.1.is_claimed()
+    }
+
+    /// The model runs no bulk command in a claim, and elsewhere it asks about every name anyway.
+    async fn forget_name(&self, _: NodeId, _: deputy_proto::Name) {}
+
+    fn cached_progress(&self, node: NodeId) -> Result<Progress> {
+        Ok(Progress::of(&self.machine().vfs.inode(node).ok_or(Errno::STALE)?.attr()))
+    }
+
+    /// The model has no mounts.
+    async fn mounted_at(&self, _: Name) -> Mounted {
+        Mounted::Nowhere
+    }
+
+    async fn keep_pages(&self, _: NodeId, _: Range<u64>) -> Result<Vec<Arc<dyn KeptPage>>> {
+        Err(Errno::OPNOTSUPP)
+    }
+
+    async fn read_kept(&self, _: Vec<Arc<dyn KeptPage>>) -> Result<Vec<bytes::Bytes>> {
+        unreachable!("the model has no direct reads into mappings")
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {
@@ -244,7 +295,11 @@ impl Callers for Daemon {
     }
 
     async fn has_pass_to_spare(&self, thread: Tid) -> bool {
-        self.machine().threads.borrow().get(&thread).is_some_and(|it| !it.is_making_name && !it.hides_call)
+        self.machine()
+            .threads
+            .borrow()
+            .get(&thread)
+            .is_some_and(|it| !it.is_making_name && !it.is_removing_dir && !it.hides_call)
     }
 
     async fn is_revalidating(&self, thread: Tid) -> bool {
@@ -329,7 +384,48 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_own)
     }
 
-    fn run_time(&self, thread: Tid) -> Result<Option<Duration>> {
-        Ok(self.machine().threads.borrow().get(&thread).filter(|it| !it.is_asleep).map(|it| it.run_time))
+<<<<<<< main
+    async fn is_exchanging(&self, thread: Tid) -> Result<Option<Duration>> {
+||||||| base
+    async fn is_exchanging(&self, thread: Tid) -> Option<Duration> {
+=======
+    async fn is_exchanging(&self, thread: Tid) -> Option<bool> {
+>>>>>>> shelf
+        Ok(self.machine()
+            .threads
+            .borrow()
+            .get(&thread)
+            .filter(|it| !(it.is_exchanging && it.hides_call))
+            .map(|it| it.is_exchanging))
+    }
+
+    async fn may_be_renaming(&self, thread: Tid) -> bool {
+        !self.has_pass_to_spare(thread).await
+    }
+
+    async fn longer_append(&self, _: Tid, _: u64, _: bytes::Bytes, _: bool) -> Option<bytes::Bytes> {
+        None
+    }
+
+    async fn may_have_descriptor(&self, _: Ino) -> bool {
+        true
+    }
+
+    async fn direct_read_into(&self, _: Ino, _: Range<u64>) -> DirectRead {
+        DirectRead::NoSign
+    }
+
+    fn is_daemons(&self, _: Tid) -> bool {
+        unreachable!("the model mounts nothing on a claimed directory")
+    }
+
+    fn run_time(&self, thread: Tid) -> Option<Duration> {
+        let machine = self.machine();
+        let threads = machine.threads.borrow();
+        let status = threads.get(&thread).filter(|it| !it.is_asleep)?;
+        Some(
+            status.run_time
+                + status.computes_since.map_or(Duration::ZERO, |since| machine.scheduler.now() - since),
+        )
     }
 }

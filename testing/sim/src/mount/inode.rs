@@ -36,6 +36,12 @@ pub(super) struct Attributes {
     pub is_size_unstable: bool,
     /// A reply to a request that was sent before this is discarded.
     pub version: u64,
+    /// `i_time`
+    pub has_timeout: bool,
+    /// `inval_mask`
+    pub is_invalid: bool,
+    /// The old ones, from when a reply has marked them as valid until it has stored the new.
+    pub overwritten: Option<Attr>,
 }
 
 /// Why the size of an inode may be wrong, until the kernel has been seen to have a right one.
@@ -55,7 +61,9 @@ impl Drop for Inode {
 
 impl Inode {
     pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Rc<Forgets>) -> Inode {
-        let attributes = Attributes { attr, is_size_unstable: false, version: 0 }.into();
+        let (is_size_unstable, version, has_timeout, is_invalid, overwritten) = Default::default();
+        let attributes =
+            Attributes { attr, is_size_unstable, version, has_timeout, is_invalid, overwritten }.into();
         let (lock, page, is_dead, writes, size_excuse, lookups) = Default::default();
         Inode { node, ino, lock, attributes, page, is_dead, writes, size_excuse, lookups, forgets }
     }

@@ -6,16 +6,23 @@ pub(super) enum Linux {
     V7,
     /// With a mount that `syncfs` does not reach.
     V7WithoutSyncfs,
+    /// With a connection that shows only a tree which its client has claimed.
+    V7Claimed,
 }
 
 impl Linux {
+    /// Names have endless timeouts then, and attributes may.
+    pub(super) fn is_claimed(self) -> bool {
+        self == Linux::V7Claimed
+    }
+
     /// Whether the mount must spare the dentries that race a rename. The model drops them on both, and has no mounts to lose.
     pub(super) fn drops_names_at_once(self) -> bool {
         self == Linux::V6_1
     }
 
     pub(super) fn allows_stores(self) -> bool {
-        self == Linux::V7
+        matches!(self, Linux::V7 | Linux::V7Claimed)
     }
 
     /// It has `FUSE_AUTO_INVAL_DATA` then.

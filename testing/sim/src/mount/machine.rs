@@ -41,8 +41,10 @@ pub(super) struct Machine {
     pub threads: RefCell<BTreeMap<Tid, ThreadStatus>>,
     /// The purges that have yet to drop their pages, and whether the client core has stopped waiting for each.
     pub purges: RefCell<Vec<(Purge, bool)>>,
-    /// Those that have not been answered, and when each came.
-    pub resizes: RefCell<Vec<(Resize, Time)>>,
+    /// Those that have not been answered.
+    pub resizes: RefCell<Vec<Resize>>,
+    /// When the last of the threads that get no processor will have one.
+    pub starved_until: Cell<Time>,
     last_number: Cell<u32>,
     outputs: RefCell<Vec<Output>>,
 }
@@ -52,6 +54,8 @@ pub(super) struct Machine {
 pub(super) struct ThreadStatus {
     pub is_own: bool,
     pub is_making_name: bool,
+    pub is_removing_dir: bool,
+    pub is_exchanging: bool,
     pub is_revalidating: bool,
     /// Its system call can't be read, as with io_uring.
     pub hides_call: bool,
@@ -68,6 +72,8 @@ pub(super) struct ThreadStatus {
     pub is_cutting: bool,
     /// The kernel's work is too quick to count.
     pub run_time: Duration,
+    /// The time since then has yet to be added.
+    pub computes_since: Option<Time>,
 }
 
 pub(super) struct Request {
@@ -80,12 +86,12 @@ pub(super) struct Request {
     pub last_stall: Duration,
 }
 
-/// The server's host.
+/// The file system's host.
 pub(super) struct Daemon(Weak<Machine>, pub(super) Linux);
 
 impl Daemon {
     pub(super) fn machine(&self) -> Rc<Machine> {
-        self.0.upgrade().expect("the machine owns the server")
+        self.0.upgrade().expect("the machine owns the file system")
     }
 }
 
@@ -106,10 +112,11 @@ pub(crate) enum Output {
 }
 
 impl Mount {
-    pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
+    pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool, is_claimed: bool) -> Mount {
         let (scheduler, programs, requests, calls, threads) = Default::default();
         let (purges, resizes, last_number, outputs) = Default::default();
         let linux = match rng.u8(..4) {
+            _ if is_claimed => Linux::V7Claimed,
             0 => Linux::V6_1,
             1 => Linux::V7WithoutSyncfs,
             _ => Linux::V7,
@@ -128,6 +135,7 @@ impl Mount {
             threads,
             purges,
             resizes,
+            starved_until: Cell::default(),
             last_number,
             outputs,
         }))
@@ -159,6 +167,16 @@ impl Mount {
         self.0.fs.begin_purge(purge);
     }
 
+    /// The files whose purges may be waiting for a page that a starved thread has locked.
+    pub(crate) fn purges_behind_a_starved_thread(&self, now: Time) -> Vec<Ino> {
+        let is_locked = |ino| {
+            self.0.vfs.inode(deputy_kernel_cache::NodeId::of(ino)).is_some_and(|it| !it.page.lock.is_free())
+        };
+        let purges = self.0.purges.borrow();
+        let awaited = purges.iter().filter(|(_, is_late)| !is_late).map(|(it, _)| it.ino);
+        awaited.filter(|&ino| now <= self.0.starved_until.get() && is_locked(ino)).collect()
+    }
+
     pub(crate) fn end_purge(&self, ino: Ino) {
         self.0.trace(|| format!("ends the purge of {ino}"));
         for (_, is_late) in self.0.purges.borrow_mut().iter_mut().filter(|(purge, _)| purge.ino == ino) {
@@ -168,9 +186,9 @@ impl Mount {
         self.0.fs.end_purge(ino);
     }
 
-    pub(crate) fn begin_resize(&self, now: Time, resize: Box<Resize>) {
+    pub(crate) fn begin_resize(&self, resize: Box<Resize>) {
         self.0.trace(|| format!("begins {resize:?}"));
-        self.0.resizes.borrow_mut().push((*resize, now));
+        self.0.resizes.borrow_mut().push(*resize);
         self.0.fs.begin_resize(resize);
     }
 
@@ -219,6 +237,12 @@ impl Machine {
             any_span(rng, most)
         };
         self.scheduler.sleep(delay).await;
+    }
+
+    /// Keeps the calling thread from a processor.
+    pub(super) async fn starve(&self, span: Duration) {
+        self.starved_until.update(|until| until.max(self.scheduler.now() + span));
+        self.scheduler.sleep(span).await;
     }
 
     /// Between two steps of one of the daemon's tasks.

@@ -85,8 +85,12 @@ impl Thread {
         let inode = file.inode();
         while inode.attr().size > 0 {
             self.fault(file).await?;
-            let _lock = self.lock_page(inode).await;
-            if let Some(bytes) = &mut *inode.page.bytes.borrow_mut() {
+            let lock = self.lock_page(inode).await;
+            if inode.page.ahead.borrow().contains(&at) {
+                // The page would have the store, and the file either.
+                drop(lock);
+                self.preempt().await;
+            } else if let Some(bytes) = &mut *inode.page.bytes.borrow_mut() {
                 bytes.resize(bytes.len().max(at as usize + 1), 0);
                 bytes[at as usize] = byte;
                 inode.page.dirtier.set(Some(file.handle()));

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use deputy_client::Handle;
 use deputy_filesystem::{Errno, Result};
 use deputy_proto::Place;
 
@@ -16,23 +17,28 @@ impl Thread {
     /// From `opendir` to `closedir`.
     pub(super) async fn list(&mut self, dir: &Inode) -> Result<()> {
         self.check_permission(dir).await?;
-        let (handle, mut entries) = (self.fuse_opendir(dir.node).await?, Vec::new());
+        let opened =
+            if self.machine.linux.is_claimed() { None } else { Some(self.fuse_opendir(dir.node).await?) };
+        let (handle, mut entries) = (opened.unwrap_or(Handle(0)), Vec::new());
         let result: Result<()> = async {
+            let mut offset = 0;
             loop {
                 let _lock = self.lock_shared(&dir.lock).await;
                 self.check_alive(dir)?;
-                let more = self.fuse_readdir(dir.node, handle, entries.len() as u64).await?;
-                if more.is_empty() {
-                    return Ok(());
-                }
-                entries.extend(more);
+                let more = self.fuse_readdir(dir.node, handle, offset).await?;
+                let Some(&(.., next)) = more.last() else { return Ok(()) };
+                offset = next;
+                entries.extend(more.into_iter().map(|(name, target, _)| (name, target)));
             }
         }
         .await;
         if result.is_ok() {
+            if opened.is_none() {
+                entries[2..].sort_by(|a, b| a.0.cmp(&b.0));
+            }
             self.relies_on(Sighting::Listing(dir.ino, entries.split_off(2)));
         }
-        self.fuse_releasedir(handle);
+        opened.into_iter().for_each(|handle| self.fuse_releasedir(handle));
         result
     }
 
@@ -88,7 +94,8 @@ impl Thread {
         Ok(())
     }
 
-    pub(super) async fn rename(&mut self, from: &Path, to: &Path) -> Result<()> {
+    pub(super) async fn rename(&mut self, from: &Path, to: &Path, exchanges: bool) -> Result<()> {
+        self.set(|status| status.is_exchanging = exchanges);
         let (machine, old_dir, new_dir) =
             (Rc::clone(&self.machine), self.walk(from).await?, self.walk(to).await?);
         let (is_move, mut locks) = (!Rc::ptr_eq(&old_dir, &new_dir), Vec::new());
@@ -103,9 +110,13 @@ impl Thread {
         let source = self.find(&old_dir, &from.name, Lookup::Locked).await?;
         self.may_preempt().await;
         let target = self.lookup_dentry(&new_dir, &to.name, Lookup::Locked).await?;
-        // From a free name the kernel concludes nothing. It asks the daemon.
-        if target.inode.is_some() {
+        // From a free name the kernel concludes nothing. It asks the daemon. For an exchange it is the other way round.
+        if target.inode.is_some() && !exchanges {
             self.relies_on_entry(&new_dir, &to.name, &target);
+        } else if target.inode.is_none() && exchanges {
+            let places = [(&old_dir, from), (&new_dir, to)]
+                .map(|(dir, path)| Place { dir: dir.inode().ino, name: path.name.clone() });
+            return Err(self.refuse(Errno::NOENT, Sighting::EitherFree(places)));
         }
         for (dir, above, errno) in [(&new_dir, &source, Errno::INVAL), (&old_dir, &target, Errno::NOTEMPTY)] {
             if dir.is_within(above) {
@@ -129,7 +140,7 @@ impl Thread {
                 self.relies_on(both);
                 return Ok(());
             }
-            if victim.is_dir() != source.inode().is_dir() {
+            if victim.is_dir() != source.inode().is_dir() && !exchanges {
                 return Err(self.refuse(if victim.is_dir() { Errno::ISDIR } else { Errno::NOTDIR }, both));
             }
         }
@@ -138,17 +149,27 @@ impl Thread {
         if source.inode().is_dir() && is_move {
             self.check_permission(source.inode()).await?;
         }
+        if exchanges && target.inode().is_dir() && is_move {
+            self.check_permission(target.inode()).await?;
+        }
         let locks_source = is_move || !source.inode().is_dir();
         let mut children = Vec::from_iter(source.inode.iter().filter(|_| locks_source).chain(&target.inode));
         children.sort_by_key(|inode| (!inode.is_dir()).then_some(inode.node));
         for inode in children {
             locks.push(self.lock(&inode.lock).await);
         }
-        let result = self.fuse_rename(old_dir.child_key(&from.name), new_dir.child_key(&to.name)).await;
+        let (old, new) = (old_dir.child_key(&from.name), new_dir.child_key(&to.name));
+        let result =
+            if exchanges { self.fuse_exchange(old, new).await } else { self.fuse_rename(old, new).await };
         self.drop_if_in_doubt(result, &[&source, &target])?;
-        self.removed(&target);
+        if !exchanges {
+            self.removed(&target);
+        }
         self.may_preempt().await;
         machine.vfs.link(&source, &new_dir, &to.name);
+        if exchanges {
+            machine.vfs.link(&target, &old_dir, &from.name);
+        }
         Ok(())
     }
 
@@ -169,6 +190,7 @@ impl Thread {
         let is_dir = inode.is_dir();
         self.machine.vfs.modify(inode, |cached| {
             cached.attr.nlink = if is_dir { 0 } else { cached.attr.nlink.saturating_sub(1) };
+            cached.is_invalid = true;
         });
         inode.is_dead.set(is_dir);
         self.machine.vfs.invalidate(victim);

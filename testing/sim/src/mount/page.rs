@@ -18,6 +18,10 @@ pub(super) struct Page {
     pub dirtier: Cell<Option<Handle>>,
     /// Where it has taken stores since it was filled: the last byte, and how many of the file's writes had returned by then.
     pub stores: RefCell<BTreeMap<u64, (u8, usize)>>,
+    /// The bytes of a write that it has taken, and that has not been answered.
+    pub ahead: RefCell<Range<u64>>,
+    /// How many writes it has taken.
+    pub writes: Cell<u32>,
     /// A truncation has this to itself: `fuse_set_nowrite`.
     pub write_backs: Lock,
     pub failed_write_backs: Cell<u32>,

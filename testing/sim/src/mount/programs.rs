@@ -92,6 +92,8 @@ pub(crate) struct Mix {
     dirs: usize,
     files: usize,
     odds: Odds,
+    /// Half of the renames are exchanges.
+    exchanges: bool,
     /// How a program that writes opens its file.
     write_flags: &'static [i32],
 }
@@ -125,6 +127,8 @@ impl Mix {
             dirs: rng.usize(2..=3),
             files: if changes.contains(&Link) { 3 } else { rng.usize(1..=depth + 1) },
             odds,
+            // It takes no draw, so that the other runs stay as they were.
+            exchanges: rng.clone().u8(..4) == 0,
             write_flags,
         }
     }
@@ -136,6 +140,7 @@ struct Program {
     cwd: Rc<Dentry>,
     held: Option<Rc<Dentry>>,
     files: Vec<File>,
+    is_exchanging: bool,
 }
 
 impl Mount {
@@ -145,8 +150,14 @@ impl Mount {
         let mut thread = Thread::new(Rc::clone(&machine), mix.odds);
         // Only some run at a low priority.
         thread.odds.starved *= u32::from(thread.rng.bool());
-        let program =
-            Program { thread, mix, cwd: Rc::clone(&machine.vfs.root), held: None, files: Vec::new() };
+        let program = Program {
+            thread,
+            mix,
+            cwd: Rc::clone(&machine.vfs.root),
+            held: None,
+            files: Vec::new(),
+            is_exchanging: false,
+        };
         machine.programs.update(|count| count + 1);
         self.0.scheduler.spawn(Side::Kernel, async move {
             program.run(budget, rest, stop).await;
@@ -181,8 +192,10 @@ impl Program {
         if self.thread.rng.bool() {
             return self.thread.asleep(self.thread.machine.scheduler.sleep(span)).await;
         }
+        let now = self.thread.machine.scheduler.now();
+        self.thread.set(|status| status.computes_since = Some(now));
         self.thread.machine.scheduler.sleep(span).await;
-        self.thread.set(|status| status.run_time += span);
+        self.thread.set(|status| (status.run_time, status.computes_since) = (status.run_time + span, None));
     }
 
     async fn system_call(&mut self, step: Step) {
@@ -214,6 +227,8 @@ impl Program {
         });
 
         self.thread.set(|status| status.is_making_name = matches!(step, Rename | MoveDir | Mkdir | Link));
+        self.is_exchanging = self.mix.exchanges && matches!(step, Rename | MoveDir) && self.thread.rng.bool();
+        self.thread.set(|status| status.is_removing_dir = step == Rmdir);
         self.thread.can_start_over = true;
         self.thread.found.clear();
         self.thread.machine.output(Output::Enter(self.thread.id));
@@ -308,7 +323,7 @@ impl Program {
             Mkdir => thread.mkdir(path).await?,
             Link => thread.link(path, other).await?,
             Unlink | Rmdir => thread.remove(path).await?,
-            Rename | MoveDir => thread.rename(path, other).await?,
+            Rename | MoveDir => thread.rename(path, other, self.is_exchanging).await?,
             Truncate | SetTimeBack | Chmod | Chown | ChmodDir => {
                 let (dentry, set) = (thread.resolve(path).await?, any_change(step, &mut thread.rng));
                 if step == Truncate {

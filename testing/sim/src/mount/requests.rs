@@ -88,6 +88,10 @@ impl Thread {
         self.request(async |fs, origin| cacheable(fs.rename(origin, from, to, true).await)).await
     }
 
+    pub(super) async fn fuse_exchange(&mut self, one: Dentry, other: Dentry) -> Result<()> {
+        self.request(async |fs, origin| cacheable(fs.exchange(origin, one, other).await)).await
+    }
+
     pub(super) async fn fuse_open(&mut self, ino: Ino, flags: Opening) -> Result<OpenReply> {
         self.request(async move |fs, origin| cacheable(fs.open(origin, ino, flags).await)).await
     }
@@ -109,7 +113,7 @@ impl Thread {
     }
 
     pub(super) async fn fuse_write(&mut self, write: WriteRequest) -> Result<()> {
-        self.request(async |fs, origin| cacheable(fs.write(origin, write).await)).await
+        self.request(async |fs, origin| cacheable(fs.write(origin, write).await)).await.map(drop)
     }
 
     pub(super) async fn fuse_flush(&mut self, handle: Handle) -> Result<()> {
@@ -118,8 +122,8 @@ impl Thread {
     }
 
     pub(super) async fn fuse_release(&mut self, ino: Ino, handle: Handle, flags: Opening) {
-        let release = async move |fs: &Filesystem<Daemon>, _| {
-            fs.release(ino, handle, flags).await;
+        let release = async move |fs: &Filesystem<Daemon>, origin| {
+            fs.release(origin, ino, handle, flags).await;
             plain(Ok(()))
         };
         self.request(release).await.expect("it cannot fail");
@@ -134,12 +138,12 @@ impl Thread {
         dir: NodeId,
         handle: Handle,
         offset: u64,
-    ) -> Result<Vec<(Name, Target)>> {
+    ) -> Result<Vec<(Name, Target, u64)>> {
         self.request(async move |fs, origin| {
             let mut entries = Vec::new();
-            let add = |DirEntry { name, target, .. }: DirEntry<'_>| {
+            let add = |DirEntry { name, target, next }: DirEntry<'_>| {
                 let fits = entries.len() < ENTRIES_PER_READDIR;
-                entries.extend(Name::new(name).filter(|_| fits).map(|name| (name, target)));
+                entries.extend(Name::new(name).filter(|_| fits).map(|name| (name, target, next)));
                 fits
             };
             let outcome = fs.readdir(origin, dir, handle, offset, add).await;
@@ -169,7 +173,7 @@ impl Thread {
         self.machine.spawn_daemon(async move |machine| {
             let (reply, receipt, unsent) = serve(&machine.fs, machine.fs.origin(id, CALLER, thread)).await;
             let stall = machine.requests.borrow()[&id].last_stall;
-            machine.scheduler.sleep(stall).await;
+            machine.starve(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));
             machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_asleep = false);
             drop(sender.send((reply, machine.requests.borrow_mut().remove(&id))));

@@ -46,6 +46,9 @@ pub(super) struct Scheduler {
     tasks: RefCell<BTreeMap<TaskId, Task>>,
     spawned: Cell<u64>,
     running: Cell<Option<TaskId>>,
+    running_waker: RefCell<Option<Waker>>,
+    /// Parts of tasks that have wakers of their own, and until when each sleeps.
+    sleepers: RefCell<Vec<(TaskId, Time, Waker)>>,
     now: Cell<Time>,
     due: Due,
 }
@@ -67,6 +70,8 @@ impl Scheduler {
         let Some(mut task) = self.tasks.borrow_mut().remove(&id) else { return };
         self.now.set(now);
         self.running.set(Some(id));
+        self.running_waker.replace(Some(task.waker.clone()));
+        self.sleepers.borrow_mut().extract_if(.., |it| it.0 == id && it.1 <= now).for_each(|it| it.2.wake());
         if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_pending() {
             self.tasks.borrow_mut().insert(id, task);
         }
@@ -79,11 +84,12 @@ impl Scheduler {
 
     /// In true time.
     pub(super) async fn sleep(&self, span: Duration) {
-        let end = self.now() + span;
-        self.due
-            .lock()
-            .expect("it has one thread")
-            .push((self.running.get().expect("only tasks sleep"), span));
+        let (end, task) = (self.now() + span, self.running.get().expect("only tasks sleep"));
+        self.due.lock().expect("it has one thread").push((task, span));
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        if self.running_waker.borrow().as_ref().is_some_and(|it| it.data() != waker.data()) {
+            self.sleepers.borrow_mut().push((task, end, waker));
+        }
         let mut has_yielded = false;
         poll_fn(|_| match std::mem::replace(&mut has_yielded, true) && self.now() >= end {
             true => Poll::Ready(()),

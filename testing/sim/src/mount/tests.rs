@@ -117,7 +117,12 @@ fn rename_around(
     set_up: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
     change: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
 ) -> (Result<()>, Vec<String>) {
-    race(set_up, async |thread, root| thread.rename(&path(&root, "a"), &path(&root, "b")).await, "a", change)
+    race(
+        set_up,
+        async |thread, root| thread.rename(&path(&root, "a"), &path(&root, "b"), false).await,
+        "a",
+        change,
+    )
 }
 
 async fn file(fs: Fs) -> FsResult<()> {
@@ -130,6 +135,30 @@ async fn dir(fs: Fs) -> FsResult<()> {
 
 async fn same_rename(fs: Fs) -> FsResult<()> {
     fs.rename("a", "b").await
+}
+
+/// Programs drawn at random in a claimed tree, whose kernel keeps names, attributes and pages.
+fn run_job(seed: u64) {
+    let mut world = World::new(seed, Settings::default());
+    let (job, reader) = (world.add_connection(true, |_| ()), world.add_client());
+    let claim = deputy_client::op::Claim { dir: Ino::ROOT, token: seed, label: "job".into(), expiry: None };
+    assert_eq!(world.run(job, async |fs| fs.call(claim).await), Ok(None));
+    let mix = super::Mix::draw(&mut fastrand::Rng::with_seed(seed));
+    for _ in 0..3 {
+        world.drive_mount(job, |mount| mount.start_program(mix, 200, millis(100), Rc::default()));
+    }
+    world.spawn(reader, async |fs| {
+        for path in ["f", "g", "d/f"].repeat(10) {
+            let _ = fs.cat(path).await;
+            fs.sleep(millis(300)).await;
+        }
+    });
+    world.audit();
+}
+
+#[test]
+fn a_jobs_kernel_keeps_nothing_stale() {
+    (0..100).chain([247, 253]).for_each(run_job);
 }
 
 #[test]
@@ -174,8 +203,9 @@ fn a_file_that_is_moved_off_a_name_as_that_is_removed_keeps_its_link_in_the_kern
         let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
             let (a, b, machine) = (path(&root, "a"), path(&root, "b"), Rc::clone(&thread.machine));
             let mut looked_up = None;
-            let mut removal =
-                pin!(async { if is_rename { thread.rename(&a, &b).await } else { thread.remove(&b).await } });
+            let mut removal = pin!(async {
+                if is_rename { thread.rename(&a, &b, false).await } else { thread.remove(&b).await }
+            });
             poll_fn(|context| {
                 looked_up = looked_up.take().or(machine.vfs.dentry(&root.child_key(&b.name)));
                 removal.as_mut().poll(context)
@@ -202,11 +232,11 @@ fn rename_around_a_replaced_directory(cue: &'static str, stall: Duration) -> Res
     let starts_over = Rc::clone(&is_starting_over);
     let mut race = Race::new(set_up, async move |thread, root| {
         let (from, to) = (path(&root, "a"), Path { dirs: vec![name("p")], ..path(&root, "b") });
-        match thread.rename(&from, &to).await {
+        match thread.rename(&from, &to, false).await {
             Err(Errno::STALE) => starts_over.set(true),
             renamed => return renamed,
         }
-        thread.rename(&from, &to).await
+        thread.rename(&from, &to, false).await
     });
     race.change_at(cue, async move |fs| {
         fs.rename("q", cue).await?;
@@ -324,7 +354,7 @@ async fn starved<T>(machine: &Machine, call: impl Future<Output = T>, is_cue: im
         if is_cue() { Poll::Ready(()) } else { Poll::Pending }
     })
     .await;
-    machine.scheduler.sleep(secs(5)).await;
+    machine.starve(secs(5)).await;
     call.await
 }
 
@@ -349,7 +379,7 @@ fn rename_beside(
     Rc::clone(&machine).scheduler.spawn(Side::Kernel, async move {
         machine.scheduler.sleep(at - machine.scheduler.now()).await;
         next_call(&mut thread);
-        let rename = thread.rename(&from, &to);
+        let rename = thread.rename(&from, &to, false);
         let renamed = match starve_at {
             Some(source) => starved(&machine, rename, || !source.inode().lock.is_free()).await,
             None => rename.await,
@@ -614,7 +644,7 @@ fn look_for_a_claimed_directory(route: &'static [&'static str]) {
         thread.mkdir(&at(route[0])).await?;
         for step in route.windows(2) {
             next_call(thread);
-            thread.rename(&at(step[0]), &at(step[1])).await?;
+            thread.rename(&at(step[0]), &at(step[1]), false).await?;
         }
         next_call(thread);
         thread.mkdir(&path(&root, "cue")).await?;
@@ -655,7 +685,7 @@ fn a_rename_from_another_pid_namespace_is_refused() {
         thread.machine.output(Output::Leave(thread.id));
         thread.id = Tid(0);
         next_call(thread);
-        thread.rename(&path(&root, "a"), &path(&root, "c")).await
+        thread.rename(&path(&root, "a"), &path(&root, "c"), false).await
     };
     let set_up = async |fs: Fs| fs.touch("a").await.and(fs.mkdir("b").await).map(drop);
     let outcome = race(set_up, program, "b", async |fs| fs.rename("a", "c").await);
@@ -782,4 +812,179 @@ fn change_the_mode_beside_appends(seed: u64) {
 #[test]
 fn a_chmod_that_brings_a_larger_size_puts_no_zeros_into_a_page() {
     (0..60).for_each(change_the_mode_beside_appends);
+}
+
+/// The reply to a `chmod` would put the old size back, so the kernel gets no new one until that is filed.
+#[test]
+fn a_writer_waits_for_a_kernel_whose_thread_is_starved_for_longer_than_a_lease() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let file = thread.open(&path(&root, "f"), Opening(libc::O_RDONLY)).await?;
+        next_call(thread);
+        let chmod = thread.set_attr(file.inode(), None, SetAttr { perm: Some(0o666), ..SetAttr::default() });
+        starved(&machine, chmod, || !machine.requests.borrow().is_empty()).await
+    };
+    let mut race = Race::new(async |fs| fs.put("f", "0;").await, program);
+    race.world.run_for(millis(500));
+    let append = async |fs: Fs| fs.append(fs.open(fs.stat("f").await?.ino).await?, "B;").await;
+    race.world.run(race.other, append).unwrap();
+    let vfs = &race.machine.vfs;
+    assert_eq!(vfs.dentry(&vfs.root.child_key(&name("f"))).unwrap().inode().attr().size, 4);
+    assert_eq!(race.end().0, Ok(()));
+}
+
+/// Its thread is starved once it has its offset. Meanwhile another client appends, and a page's fill brings that size.
+#[test]
+fn an_append_is_not_taken_for_a_later_part_because_a_fill_has_raised_the_size() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let page = thread.open(&path(&root, "f"), Opening(libc::O_RDONLY)).await?;
+        next_call(thread);
+        let log = thread.open(&path(&root, "f"), Opening(libc::O_WRONLY | libc::O_APPEND)).await?;
+        let mut reader = Thread::new(Rc::clone(&machine), Odds::default());
+        machine.scheduler.spawn(Side::Kernel, async move {
+            reader.machine.scheduler.sleep(secs(2)).await;
+            next_call(&mut reader);
+            _ = reader.splice(&page).await;
+            reader.machine.output(Output::Leave(reader.id));
+        });
+        next_call(thread);
+        thread.write(&log, 0, "A;".into()).await?;
+        next_call(thread);
+        starved(&machine, thread.write(&log, 0, "C;".into()), || !log.inode().lock.is_free()).await
+    };
+    for seed in 0..20 {
+        let mut race = Race::with_seed(seed, async |fs| fs.put("f", "0;").await, program);
+        race.world.run_for(millis(1000));
+        let append = async |fs: Fs| fs.append(fs.open(fs.stat("f").await?.ino).await?, "B;").await;
+        race.world.run(race.other, append).unwrap();
+        assert_eq!(race.end().0, Ok(()), "seed {seed}");
+    }
+}
+
+/// Its thread is starved once it has its offset, and another client cuts off as much as it adds. A `stat` comes while it syncs.
+#[test]
+fn an_append_that_ends_where_the_kernel_took_it_to_begin_leaves_the_true_size() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let flags = Opening(libc::O_RDWR | libc::O_APPEND | libc::O_SYNC);
+        let log = Rc::new(thread.open(&path(&root, "f"), flags).await?);
+        let (mut other, file) = (Thread::new(Rc::clone(&machine), Odds::default()), Rc::clone(&log));
+        machine.scheduler.spawn(Side::Kernel, async move {
+            let machine = Rc::clone(&other.machine);
+            machine.scheduler.sleep(millis(4900)).await;
+            next_call(&mut other);
+            _ = other.splice(&file).await;
+            next_call(&mut other);
+            _ = other.stat(file.inode()).await;
+            while machine.calls.borrow().is_empty() {
+                other.asleep(machine.scheduler.sleep(Duration::from_micros(50))).await;
+            }
+            while !file.inode().lock.is_free() && file.inode().attr().size < 2 {
+                next_call(&mut other);
+                _ = other.stat(file.inode()).await;
+                machine.preempt().await;
+            }
+            machine.output(Output::Leave(other.id));
+        });
+        next_call(thread);
+        starved(&machine, thread.write(&log, 0, "A".into()), || !log.inode().lock.is_free()).await?;
+        thread.asleep(machine.scheduler.sleep(secs(1))).await;
+        // It is 1 if the request was sent before the cut.
+        assert!(log.inode().attr().size <= 2, "the kernel has a size that the file never had");
+        Ok(())
+    };
+    for seed in 0..100 {
+        let mut race = Race::with_seed(seed, async |fs| fs.put("f", "0;").await, program);
+        race.world.run_for(millis(1000));
+        race.world.run(race.other, async |fs| cut(fs, 1).await).unwrap();
+        assert_eq!(race.end().0, Ok(()), "seed {seed}");
+    }
+}
+
+/// The cut has not returned yet, since the kernel is still being given its size.
+#[test]
+fn a_write_behind_another_clients_cut_does_not_leave_the_size_from_before_both() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let file = thread.open(&path(&root, "f"), Opening(libc::O_RDWR)).await?;
+        while machine.resizes.borrow().is_empty() && file.inode().attr().size > 0 {
+            thread.asleep(machine.scheduler.sleep(Duration::from_micros(200))).await;
+        }
+        next_call(thread);
+        thread.write(&file, 0, "Z".into()).await?;
+        assert_eq!(file.inode().attr().size, 1);
+        Ok(())
+    };
+    for seed in 0..100 {
+        let mut race = Race::with_seed(seed, async |fs| fs.put("f", "01234").await, program);
+        race.world.run_for(millis(1000));
+        race.world.run(race.other, async |fs| cut(fs, 0).await).unwrap();
+        assert_eq!(race.end().0, Ok(()), "seed {seed}");
+    }
+}
+
+async fn cut(fs: Fs, size: u64) -> FsResult<()> {
+    let (ino, set) = (fs.stat("f").await?.ino, SetAttr { size: Some(size), ..SetAttr::default() });
+    fs.call(deputy_client::op::SetAttr { ino, handle: None, set }).await.map(drop)
+}
+
+/// That is longer than any other holder is waited for.
+#[test]
+fn another_clients_write_waits_for_a_thread_that_keeps_the_page_locked() {
+    let inode = Rc::new(Cell::new(None));
+    let found = Rc::clone(&inode);
+    let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
+        let file = thread.map(&path(&root, "f")).await?;
+        found.set(Some(Rc::clone(file.inode())));
+        let _lock = thread.lock_page(file.inode()).await;
+        thread.machine.starve(secs(12)).await;
+        Ok(())
+    };
+    let mut race = Race::new(async |fs| fs.put("f", "old").await, program);
+    race.world.run_for(secs(2));
+    let write = async |fs: Fs| {
+        let file = fs.open(fs.stat("f").await?.ino).await?;
+        let position = deputy_client::Position::At(0);
+        fs.call(deputy_client::op::Write { handle: file, position, data: "new".into() })
+            .await
+            .and(fs.close(file).await)
+    };
+    race.world.run(race.other, write).unwrap();
+    assert_eq!(*inode.take().unwrap().page.bytes.borrow(), None);
+    assert_eq!(race.end().0, Ok(()));
+}
+
+/// The oracle judges each of the daemon's calls, and what the kernel shows afterwards.
+#[test]
+fn the_kernel_shows_a_clone_and_a_removal_that_the_daemon_made_beside_another_clients_reads() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let (machine, original) = (Rc::clone(&thread.machine), thread.resolve(&path(&root, "d")).await?);
+        machine.output(Output::Leave(thread.id));
+        let credentials = deputy_client::Credentials::root().into();
+        let who = deputy_filesystem::Commander { uid: 0, gid: 0, umask: 0, credentials, process: thread.id };
+        let bulk = machine.fs.bulk(who, &|path, errno| panic!("{}: {errno}", path.escape_ascii()));
+        let [old, new] = ["d", "e"].map(|it| deputy_proto::Place { dir: Ino::ROOT, name: name(it) });
+        bulk.clone_tree(original.inode().ino, new).await;
+        bulk.remove(old, false).await;
+        next_call(thread);
+        assert_eq!(thread.resolve(&path(&root, "d")).await.err(), Some(Errno::NOENT));
+        next_call(thread);
+        thread.resolve(&path(&root, "e")).await.map(drop)
+    };
+    let set_up = async |fs: Fs| {
+        fs.mkdir("d").await.and(fs.mkdir("d/c").await)?;
+        fs.put("d/c/f", "data").await.and(fs.link("d/c/f", "d/g").await)
+    };
+    for seed in 0..20 {
+        let mut race = Race::with_seed(seed, set_up, program);
+        let watch = async |fs: Fs| {
+            while fs.ls("d").await.is_ok() {
+                _ = (fs.cat("e/g").await, fs.sleep(millis(1)).await);
+            }
+            fs.cat("e/c/f").await
+        };
+        assert_eq!(race.world.run(race.other, watch).unwrap(), "data");
+        assert_eq!(race.end(), (Ok(()), vec!["e".into()]));
+    }
 }

@@ -88,6 +88,7 @@ impl Vfs {
     /// Changes an inode's attributes in such a way that the replies on their way are discarded.
     pub(super) fn modify(&self, inode: &Inode, change: impl FnOnce(&mut Attributes)) {
         let cached = &mut *inode.attributes.borrow_mut();
+        cached.overwritten = None;
         change(cached);
         self.attr_version.update(|version| version + 1);
         cached.version = self.attr_version();
@@ -95,7 +96,7 @@ impl Vfs {
 
     /// `FUSE_NOTIFY_INVAL_INODE`, pages aside. It misses an inode that a reply has yet to make.
     pub(super) fn invalidate_attributes(&self, node: NodeId) -> Option<Rc<Inode>> {
-        self.inode(node).inspect(|inode| self.modify(inode, |_| ()))
+        self.inode(node).inspect(|inode| self.modify(inode, |cached| cached.is_invalid = true))
     }
 
     pub(super) fn inode(&self, node: NodeId) -> Option<Rc<Inode>> {

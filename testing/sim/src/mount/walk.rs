@@ -130,8 +130,11 @@ impl Thread {
         dentry
     }
 
-    /// `fuse_dentry_revalidate`. With no timeout, it always asks.
+    /// `fuse_dentry_revalidate`. Outside a claim, it always asks.
     async fn revalidate(&mut self, dir: &Dentry, name: &Name, dentry: &Dentry) -> Result<bool> {
+        if self.machine.linux.is_claimed() {
+            return Ok(true);
+        }
         let (vfs, Some(inode)) = (&Rc::clone(&self.machine).vfs, &dentry.inode) else { return Ok(false) };
         let sent = vfs.attr_version();
         self.set(|status| status.is_revalidating = true);

@@ -10,6 +10,7 @@ use deputy_proto::{Attr, Ino, Name, Target, Timestamp};
 use deputy_shard::Policy;
 use rpds::RedBlackTreeMap;
 
+use super::history::Stamp;
 use super::tree::{Node, Tree};
 use crate::network::ClientId;
 
@@ -19,6 +20,8 @@ pub(crate) struct DirTimes {
     shown: BTreeMap<(Ino, Timestamp), Vec<RedBlackTreeMap<Name, Target>>>,
     /// The latest time that each client has shown as the present.
     present: BTreeMap<ClientId, Timestamp>,
+    /// What each client last showed of a directory beside a transaction that it had lost, and when.
+    pub(super) beside_loss: BTreeMap<(ClientId, Ino), (Attr, Stamp)>,
     /// The most entries that each directory has had.
     sizes: BTreeMap<Ino, usize>,
     /// Some replica's policy has granted only parts of a directory with more entries than this, even to its only user.

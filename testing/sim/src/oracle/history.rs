@@ -57,6 +57,8 @@ pub(crate) struct History {
     pub saved: Tree,
     /// Neither saved nor lost, oldest first.
     pub unsaved: Vec<Change>,
+    /// The moments that ended with nothing unsaved.
+    settled: BTreeSet<Moment>,
     numbers: BTreeSet<Ino>,
     applied: BTreeSet<PackId>,
     ended: BTreeSet<(ShardId, SessionId)>,
@@ -64,9 +66,9 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new() -> History {
-        let (unsaved, applied, ended) = Default::default();
+        let (unsaved, settled, applied, ended) = Default::default();
         let numbers = BTreeSet::from([Ino::ROOT]);
-        History { moments: vec![Tree::new()], saved: Tree::new(), unsaved, numbers, applied, ended }
+        History { moments: vec![Tree::new()], saved: Tree::new(), unsaved, settled, numbers, applied, ended }
     }
 
     pub(crate) fn moment(&self) -> Moment {
@@ -80,6 +82,11 @@ impl History {
     /// The states from `moment` on, newest first.
     pub(crate) fn since(&self, moment: Moment) -> impl Iterator<Item = &Tree> {
         self.moments[moment.0..].iter().rev()
+    }
+
+    /// The last before `moment` at which every shard had all the changes so far.
+    pub(crate) fn settled_before(&self, moment: Moment) -> Moment {
+        self.settled.range(..moment).next_back().copied().unwrap_or_default()
     }
 
     /// Each moment from `moment` back, with the state just before it.
@@ -113,6 +120,7 @@ impl History {
             Ok(print) => change.print = print,
             Err(why) => broken!(Fresh, "{change:?} was carried out, but {why}"),
         }
+        self.settled.extend(self.unsaved.is_empty().then(|| self.moment()));
         self.unsaved.push(change.clone());
         self.moments.push(tree);
         change
@@ -151,6 +159,13 @@ impl History {
         self.ended.insert((shard, session))
     }
 
+    /// The state that [`lose`](History::lose) would lead to, unless no change `is_lost`.
+    pub(crate) fn without(&self, is_lost: impl Fn(&Change) -> bool) -> Option<Tree> {
+        let mut tree = self.unsaved.iter().any(&is_lost).then(|| self.saved.clone())?;
+        self.unsaved.iter().filter(|it| !is_lost(it)).for_each(|change| _ = replay(&mut tree, change));
+        Some(tree)
+    }
+
     /// Takes back each change that `is_lost`, and those that rest on them. They must be in batches that `may_fall`.
     pub(crate) fn lose(
         &mut self,
@@ -178,6 +193,10 @@ impl History {
 
 /// Repeats `change` without the unsaved changes that went before it, unless it rests on them.
 fn replay(tree: &mut Tree, change: &Change) -> Result<(), String> {
+    if let (Some(ino), Some(file)) = (change.made, &change.print.nameless) {
+        tree.insert_nameless(ino, file);
+        return Ok(());
+    }
     let mut after = tree.clone();
     let outcome = after.apply(&change.op, change.made, change.wall);
     if outcome.as_ref() != Ok(&change.print) {

@@ -37,7 +37,9 @@ pub(super) fn handle_of(call: &Call) -> Option<Handle> {
 /// Whether a sync of `ino`, or of everything, speaks for `change`.
 fn covers(ino: Option<Ino>, change: &Change) -> bool {
     let print = &change.print;
-    ino.is_none_or(|ino| print.dirs.contains(&ino) || [print.subject, print.home].contains(&Some(ino)))
+    ino.is_none_or(|ino| {
+        print.dirs.contains(&ino) || [print.subject, print.exchanged, print.home].contains(&Some(ino))
+    })
 }
 
 /// Every change and every sync is. So is accepting less than all.
@@ -81,6 +83,13 @@ impl Oracle {
         if is_slow && self.health.is_calm(pending.began) {
             probe::reached("sim: a call took over a second with no fault");
         }
+        // No program hears how a move has ended.
+        if matches!(pending.op.call, Call::Relocate { .. })
+            || self.judge_claims(&pending, result)
+            || self.judge_quotas(&pending, result)
+        {
+            return;
+        }
         let done = match result {
             Ok(done) => done,
             Err(FsError::Interrupted) if pending.signal == Some(Signal::Kill) => {
@@ -117,6 +126,7 @@ impl Oracle {
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
+            is_makers: pending.recorded.is_some_and(|(_, made)| made == Some(ino)),
             opened: stamp,
             unpinned,
             doomed: None,
@@ -167,7 +177,13 @@ impl Oracle {
                 let counts = |tree: &Tree| {
                     self.open_modes.written_back(*client, tree, op.inos()[0], offset, data).is_some()
                 };
+<<<<<<< main
                 pending.was_covered || !self.history.since(pending.moment).all(counts)
+||||||| base
+                !self.history.since(pending.moment).all(counts)
+=======
+                pending.was_void || !self.history.since(pending.moment).all(counts)
+>>>>>>> shelf
             }
             // What comes of it is judged as a sighting.
             (Call::Departed { .. }, Done::Departed(_)) => true,
@@ -183,8 +199,15 @@ impl Oracle {
 
     fn judge_attributes(&mut self, now: Time, clock: &Clock, pending: &Pending, done: &Done) {
         let Some(stat) = stat_in(done) else { return };
-        let nodes: Vec<_> =
-            self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
+        // A client may already show a directory as it will be when its sessions with a lost transaction have ended.
+        let cuts = self.cuts();
+        let after_loss = self.history.without(|it| {
+            stat.attr.kind == Kind::Dir
+                && it.client == pending.client
+                && it.batches().any(|batch| cuts.drop_batch(batch))
+        });
+        let trees = self.history.since(pending.moment).chain(&after_loss);
+        let nodes: Vec<_> = trees.filter_map(|tree| tree.get(stat.ino)).collect();
         let may_be_split = self.accounts.len() > 1 || self.dir_times.has_been_large(stat.ino);
         let fits = match stat.attr.kind {
             Kind::Dir if may_be_split && shows_the_present(stat, clock.wall(now)) => {
@@ -194,7 +217,9 @@ impl Oracle {
             Kind::Dir => self.dir_times.fits(stat.ino, &stat.attr, &nodes),
             _ => nodes.iter().any(|node| node.has(&stat.attr)),
         };
-        if !fits {
+        let birth = nodes.first().and_then(|node| node.birth);
+        let must_have_birth = birth.is_some() && matches!(pending.op.call, Call::GetAttr { .. });
+        if !fits || must_have_birth && stat.birth.time() != birth {
             let Pending { client, op, .. } = pending;
             broken!(Fresh, "{client:?} {op:?} answered {stat:?}, but {}", self.describe(&[stat.ino]));
         }
@@ -205,6 +230,10 @@ impl Oracle {
                 stat.version,
                 &contents,
             );
+        }
+        if after_loss.is_some() {
+            let stamp = self.next_stamp();
+            self.dir_times.beside_loss.insert((pending.client, stat.ino), (stat.attr, stamp));
         }
     }
 
@@ -328,14 +357,14 @@ impl Oracle {
         let Pending { client, op, .. } = pending;
         self.account(*client);
         let account = &self.accounts[client];
+        let pins = |open: &Descriptor, ino| open.ino == ino && open.opened < pending.stamp && !open.unpinned;
         let is_pinned = |ino| {
-            let pins = |open: &Descriptor| open.ino == ino && open.opened < pending.stamp && !open.unpinned;
             // Nor may another client's removal come between a lookup and the open that follows it.
             let lingers = account.found.get(&ino).is_some_and(|&found| now < found + LINGER)
                 && matches!(op.call, Call::Open { .. } | Call::GetAttr { .. } | Call::ReadLink { .. })
                 && self.removers.get(&ino).is_some_and(|remover| remover != client)
                 && self.history.current().get(ino).is_some_and(|node| node.kind != Kind::Dir);
-            lingers || account.descriptors.values().any(|open| !open.is_dir && pins(open))
+            lingers || account.descriptors.values().any(|open| !open.is_dir && pins(open, ino))
         };
         let fits = match (error, &op.call) {
             (FsError::Lost, call) => {
@@ -377,6 +406,13 @@ impl Oracle {
                 self.locks.may_be_at_limit(*client)
             }
             (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
+            // A nameless file can be linked only by its maker, and until that closes it.
+            (FsError::NotFound, &Call::Link { ino, .. })
+                if !account.descriptors.values().any(|open| open.is_makers && pins(open, ino))
+                    && self.history.since(pending.moment).any(|tree| tree.is_removed(ino)) =>
+            {
+                true
+            }
             _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),
         };
         if !fits {

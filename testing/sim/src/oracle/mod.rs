@@ -5,6 +5,7 @@
 //! an eviction takes back a suffix of one stream and of those that share a transaction with it, which must then be reported and never be seen.
 
 mod answers;
+mod claims;
 mod dir_times;
 mod file_times;
 mod finished;
@@ -15,6 +16,7 @@ mod locks;
 mod losses;
 mod open_modes;
 mod order;
+mod quotas;
 mod sightings;
 mod sizes;
 mod tree;
@@ -24,6 +26,7 @@ mod versions;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Handle, Position};
 use deputy_proto::probe::{self, Witness};
@@ -32,6 +35,7 @@ use deputy_shard::Shard;
 
 pub(crate) use answers::lists;
 pub(crate) use health::{PATROL, RECALL_TIMEOUT};
+pub(crate) use quotas::{inodes_below, use_below};
 pub(crate) use sightings::{Read, Sighting};
 pub(crate) use tree::Tree;
 pub use turns::OpenMiss;
@@ -85,10 +89,16 @@ struct Pending {
     began: Time,
     /// How much of the recall timeout it has used, and on whom.
     turns: Turns,
+    /// For how long a starved thread has kept a kernel from the size that it has made, or from dropping its file's pages.
+    behind_starved: Duration,
+    /// That is so at this patrol.
+    is_behind_starved: bool,
     stamp: Stamp,
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
     recorded: Option<(PackId, Option<Ino>)>,
+    /// It is a write-back, and at some moment of the call all its bytes had been written past the pages.
+    was_void: bool,
     /// The batches with the other parts of the change that it is about to record.
     spans: Vec<PackId>,
     signal: Option<Signal>,
@@ -99,6 +109,8 @@ struct Pending {
 struct Descriptor {
     ino: Ino,
     is_dir: bool,
+    /// Whether the call that opened it made the file.
+    is_makers: bool,
     opened: Stamp,
     /// Whether a session has ended since, and may have taken a removed file with it.
     unpinned: bool,
@@ -146,6 +158,10 @@ pub(crate) struct Oracle {
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
+    claims: Vec<claims::Claim>,
+    /// The clients that have begun a claim, and not given it up.
+    claimants: BTreeSet<ClientId>,
+    pub quotas: quotas::Quotas,
     open_modes: OpenModes,
     order: Order,
     txns: Txns,
@@ -161,6 +177,9 @@ impl Oracle {
     pub(crate) fn new() -> Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
+            claims: Vec::new(),
+            claimants: BTreeSet::new(),
+            quotas: Default::default(),
             open_misses: BTreeMap::new(),
             stamp,
             history: History::new(),
@@ -232,9 +251,12 @@ impl Oracle {
                 op,
                 began: now,
                 turns: Turns::default(),
+                behind_starved: Duration::ZERO,
+                is_behind_starved: false,
                 stamp,
                 moment,
                 recorded: None,
+                was_void: false,
                 spans: Vec::new(),
                 signal: None,
                 was_covered: false,
@@ -335,13 +357,27 @@ impl Oracle {
                 };
                 let ino = op.inos()[0];
                 let data = self.history.current().get(ino).map(|it| it.data.clone()).unwrap_or_default();
+<<<<<<< main
                 self.prepare_for_fill(client, ino);
+||||||| base
+=======
+                for other in
+                    self.calls.values_mut().filter(|it| it.client == client && it.op.open == Some(ino))
+                {
+                    if let Call::Write { position: Position::Mapped(at), data, .. } = &other.op.call {
+                        other.was_void |= self
+                            .open_modes
+                            .written_back(client, self.history.current(), ino, *at, data)
+                            .is_none();
+                    }
+                }
+>>>>>>> shelf
                 self.open_modes.fill(
-                    client,
-                    (ino, handle),
-                    offset as usize..offset as usize + len as usize,
-                    &data,
-                );
+                client,
+                (ino, handle),
+                offset as usize..offset as usize + len as usize,
+                &data,
+            );
             }
             Witness::Spans { call, batch, other } => {
                 self.txns.join([batch, other]);
@@ -451,6 +487,7 @@ impl Oracle {
         }
         let guards = self.locks.guards(client);
         let before = self.history.current().clone();
+        claims::as_rename(&mut op.call, &before);
         if let (Call::Write { position: Position::Mapped(offset), data, .. }, Some(ino)) =
             (&mut op.call, op.open)
         {
@@ -474,6 +511,7 @@ impl Oracle {
         });
         pending.recorded = Some((batch, change.print.subject));
         self.order.record(&change, pending.stamp, stamp, &before);
+        self.hold_to_quotas(&before, &change);
         self.system_calls.note_change(call, self.history.moment());
         self.sizes.record(&before, &change, &self.history);
         let at = self.next_stamp();

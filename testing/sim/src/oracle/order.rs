@@ -47,20 +47,25 @@ impl Order {
             Some(modified) => before.dirs_naming(modified).chain([modified]).collect(),
             None => BTreeSet::from_iter(change.print.dirs.iter().copied()),
         };
-        let renamed = if let Call::Rename { from, .. } = &change.op.call { before.entry(from) } else { None };
+        let renamed =
+            Vec::from_iter(change.print.subjects().filter(|_| matches!(change.op.call, Call::Rename { .. })));
         let subject = change.print.subject;
         let modified = subject.filter(|_| change.print.dirs.is_empty());
-        self.crossed
-            .extend(subject.filter(|ino| !change.others.is_empty() || ino.origin() != change.batch.shard));
+        self.crossed.extend(
+            change
+                .print
+                .subjects()
+                .filter(|ino| !change.others.is_empty() || ino.origin() != change.batch.shard),
+        );
         let is_dir = |ino| before.get(ino).is_some_and(|node| node.kind == Kind::Dir);
         let is_remote = modified.is_some_and(|ino| is_dir(ino) || self.crossed.contains(&ino));
         let is_followed = |earlier: &&Made| {
             let bears_on_it =
-                |&dir: &Ino| dirs.contains(&dir) || renamed.is_some_and(|top| before.is_within(dir, top.ino));
+                |&dir: &Ino| dirs.contains(&dir) || renamed.iter().any(|&top| before.is_within(dir, top));
             earlier.at < began && earlier.dirs.iter().any(bears_on_it)
         };
         let is_in_doubt =
-            |earlier: &&Made| is_remote || earlier.is_remote || renamed.is_some_and(|top| is_dir(top.ino));
+            |earlier: &&Made| is_remote || earlier.is_remote || renamed.iter().any(|&top| is_dir(top));
         // Within a stream, the history checks the order of all changes.
         let elsewhere = self.open.iter().filter(|it| {
             it.change.client == change.client && stream_of(it.change.batch) != stream_of(change.batch)

@@ -26,6 +26,8 @@ pub(crate) enum Sighting {
     Entry(Place, Option<Ino>),
     /// `rename` has come to its result by itself, from what it found under its two names. They must have been so at one moment.
     Together([(Place, Ino); 2]),
+    /// One of the names of an exchange had nothing.
+    EitherFree([Place; 2]),
     Listing(Ino, Vec<(Name, Target)>),
     Permissions(Ino, Attr),
     Stat(Ino, Attr),
@@ -92,10 +94,6 @@ struct SystemCall {
 }
 
 impl SystemCalls {
-    pub(super) fn has_made(&self, call: CallId) -> bool {
-        self.0.values().any(|it| it.calls.contains(&call))
-    }
-
     /// `call` has led to the state at `moment`.
     pub(super) fn note_change(&mut self, call: CallId, moment: Moment) {
         self.0.values_mut().filter(|it| it.calls.contains(&call)).for_each(|it| it.changes.push(moment));
@@ -183,6 +181,7 @@ impl Oracle {
             |ino| call.views(history, |tree| tree.get(ino).map(|node| &node.data)).into_iter().flatten();
         match *sighting {
             Sighting::Entry(ref place, ino) => entries(place).contains(&ino),
+            Sighting::EitherFree(ref places) => places.iter().any(|it| entries(it).contains(&None)),
             Sighting::Together(ref both) => {
                 let look = |tree: &Tree| both.each_ref().map(|(place, _)| tree.entry(place).map(|it| it.ino));
                 call.views(history, look).contains(&both.each_ref().map(|&(_, ino)| Some(ino)))
@@ -199,7 +198,9 @@ impl Oracle {
                 states(ino).iter().any(|state| state.has_settings(&attr))
             }
             Sighting::Stat(ino, attr) if attr.kind == Kind::Dir => {
-                self.dir_times.fits(ino, &attr, &states(ino))
+                let judged = self.dir_times.beside_loss.get(&(caller.0, ino));
+                judged.is_some_and(|&(shown, at)| shown == attr && at > call.stamp)
+                    || self.dir_times.fits(ino, &attr, &states(ino))
             }
             Sighting::Stat(ino, attr) => self.file_times.fits(ino, &attr, &states(ino)),
             Sighting::Size(ino, size) => contents(ino).any(|data| data.len() as u64 == size),

@@ -64,9 +64,12 @@ pub(crate) struct Node {
     /// `None` where POSIX or the semantics document leaves room.
     pub atime: Option<Timestamp>,
     pub mtime: Option<Timestamp>,
+    pub birth: Option<Timestamp>,
     /// A file's contents or a symlink's target.
     pub data: Bytes,
     pub device: u64,
+    /// It was made without a name, and may be given its first.
+    pub is_linkable: bool,
     pub parent: Ino,
     /// The directory in which a file was made, for as long as its one name stays there.
     pub home: Option<Ino>,
@@ -89,8 +92,10 @@ impl Node {
             nlink,
             atime: time,
             mtime: time,
+            birth: time,
             data,
             device: 0,
+            is_linkable: false,
             parent,
             home,
             entries,
@@ -184,12 +189,22 @@ pub(crate) struct Footprint {
     pub dirs: Vec<Ino>,
     /// The inode that was made, changed, or given a name.
     pub subject: Option<Ino>,
+    /// The second inode of an exchange.
+    pub exchanged: Option<Ino>,
     /// The inode that lost a name for good.
     pub unlinked: Option<Ino>,
     /// The directory of a file that was changed in place, unless it has had several.
     pub home: Option<Ino>,
+    /// A file that was made without a name. Its directory may have changed or gone by the time that it is saved.
+    pub nameless: Option<Box<Node>>,
     /// Where an append went.
     pub offset: u64,
+}
+
+impl Footprint {
+    pub(crate) fn subjects(&self) -> impl Iterator<Item = Ino> + use<> {
+        self.subject.into_iter().chain(self.exchanged)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -247,7 +262,10 @@ impl Tree {
                 object(dir.is_sticky() && is_a_strangers, Stale);
             }
             Call::Link { ino, place } => {
-                object(self.is_removed(place.dir) || self.is_removed(*ino), NotFound);
+                object(
+                    self.is_removed(place.dir) || self.is_removed(*ino) && !self.0[ino].is_linkable,
+                    NotFound,
+                );
                 object(kind(*ino) == Kind::Dir, NotPermitted);
                 object(self.entry(place).is_some(), Exists);
             }
@@ -260,6 +278,15 @@ impl Tree {
                 object(self.entry(place).is_none(), NotFound);
                 object(is_other(self.entry(place)), NotDir);
                 object(is_full(self.entry(place)), NotEmpty);
+            }
+            Call::Rename { from, to, victim: Victim::Exchanged } => {
+                for (here, there) in [(from, to), (to, from)] {
+                    object(self.entry(here).is_none(), NotFound);
+                    object(
+                        self.entry(here).is_some_and(|moved| self.is_within(there.dir, moved.ino)),
+                        Invalid,
+                    );
+                }
             }
             Call::Rename { from, to, victim } => {
                 let (moved, old) = (self.entry(from), self.entry(to));
@@ -325,6 +352,12 @@ impl Tree {
                 self.0.insert_mut(ino, Node { data, device, ..node.inheriting_from(&self.0[&place.dir]) });
                 self.enter(place, Target { ino, kind }, &mut print);
             }
+            (Call::Create { place, perm, exclusive, .. }, Some(ino)) if place.is_nameless() => {
+                let node = Node::new(Kind::File, *perm, &op.caller, place.dir, Some(time));
+                let node = Node { nlink: 0, home: None, is_linkable: !exclusive, ..node };
+                self.0.insert_mut(ino, node.inheriting_from(&self.0[&place.dir]));
+                (print.subject, print.nameless) = (Some(ino), Some(self.0[&ino].clone().into()));
+            }
             (Call::Create { place, perm, .. }, Some(ino)) if self.entry(place).is_none() => {
                 let node = Node::new(Kind::File, *perm, &op.caller, place.dir, Some(time));
                 self.0.insert_mut(ino, node.inheriting_from(&self.0[&place.dir]));
@@ -336,9 +369,21 @@ impl Tree {
             }
             (Call::Link { ino, place }, None) => {
                 self.node(*ino).nlink += 1;
+                self.node(*ino).is_linkable = false;
                 self.enter(place, Target { ino: *ino, kind: self.0[ino].kind }, &mut print);
             }
             (Call::Unlink { place } | Call::Rmdir { place, .. }, None) => self.unlink(place, &mut print),
+            (Call::Rename { from, to, victim: Victim::Exchanged }, None)
+                if self.entry(from) != self.entry(to) =>
+            {
+                let [first, second] =
+                    [from, to].map(|it| self.withdraw(it, &mut print).expect("there was no objection"));
+                for (moved, place) in [(second, from), (first, to)] {
+                    self.node(moved.ino).parent = place.dir;
+                    self.enter(place, moved, &mut print);
+                }
+                print.exchanged = Some(second.ino);
+            }
             (Call::Rename { from, to, .. }, None) if self.entry(from) != self.entry(to) => {
                 self.unlink(to, &mut print);
                 let moved = self.withdraw(from, &mut print).expect("there was no objection");
@@ -380,6 +425,10 @@ impl Tree {
             _ => return Err("it should have changed nothing, or something else".into()),
         }
         Ok(print)
+    }
+
+    pub(crate) fn insert_nameless(&mut self, ino: Ino, file: &Node) {
+        self.0.insert_mut(ino, file.clone());
     }
 
     pub(crate) fn is_within(&self, dir: Ino, ancestor: Ino) -> bool {

@@ -50,7 +50,7 @@ impl Txns {
         self.relocations.iter().any(|&(dir, from, to)| {
             is_lost(from)
                 && change.batches().any(|it| stream_of(it) == stream_of(to) && it > to)
-                && (change.print.dirs.contains(&dir) || change.print.subject == Some(dir))
+                && (change.print.dirs.contains(&dir) || change.print.subjects().any(|it| it == dir))
         })
     }
 

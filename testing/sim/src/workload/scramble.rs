@@ -114,12 +114,13 @@ impl Worker {
             }
             18 => Call::Make { place, perm: 0o777, inode: NewInode::Symlink(self.data().slice(..1)) },
             19..23 => Call::Create {
-                place,
+                place: if self.one_in(6) { Place::nameless(place.dir) } else { place },
                 perm,
                 exclusive: self.one_in(2),
                 truncate: self.one_in(3),
                 mode: self.any_open_mode(),
             },
+            23 if let Some((_, ino)) = self.pick(&memory.open) => Call::Link { ino, place },
             23..25 => {
                 Call::Link { ino: self.pick(&memory.files).filter(|_| !self.one_in(4)).unwrap_or(ino), place }
             }
@@ -128,7 +129,11 @@ impl Worker {
             30..35 => Call::Rename {
                 from: place,
                 to: self.any_place(memory, names),
-                victim: if self.one_in(5) { Victim::None } else { Victim::Any },
+                victim: match self.rng.u8(..6) {
+                    0 => Victim::None,
+                    1 | 2 => Victim::Exchanged,
+                    _ => Victim::Any,
+                },
             },
             35 | 40..43 => Call::Open { ino: self.pick(&memory.files)?, mode: self.any_open_mode() },
             43 | 44 => Call::GetXattrs { ino },

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_namespace::Inode;
-use deputy_proto::{Body, Ino, Kind, ServerId, ShardId, Span};
+use deputy_proto::{Amount, Body, Ino, Kind, ServerId, ShardId, Span};
 use deputy_shard::{Leftovers, Shard};
 
 use super::{Event, World};
-use crate::oracle::{broken, lists};
+use crate::oracle::{broken, inodes_below, lists, use_below};
 use crate::time::{any_span, millis, secs};
 use crate::workload::read_tree;
 
@@ -28,9 +28,11 @@ impl World {
             broken!(Progress, "the healed tree could not be read: {error:?}");
         }
         self.clients().into_iter().for_each(|client| self.unmount(client));
+        self.await_that("all shards were open", World::are_all_shards_open);
         self.await_quiet();
         self.check_store();
         self.check_tree();
+        self.check_accounts();
         let snapshots = Vec::from_iter(self.shards().map(|shard| self.shard(shard).snapshot()));
         if let Some(violation) = deputy_fsck::check(&snapshots).first() {
             broken!(Tidy, "fsck finds that {violation}");
@@ -108,13 +110,37 @@ impl World {
                 Body::Symlink(target) => node.data == target,
                 Body::Special => node.kind != Kind::File,
             };
-            let xattrs = self.shard(home).namespace().xattrs(ino);
+            let xattrs = self.shard(home).namespace().xattrs(ino).without_hidden();
             if !has_contents || !node.has(&inode.attr) || !node.has_xattrs(&xattrs) {
                 broken!(Saved, "inode {ino} should be {node}, and is {inode:?} with {xattrs:?}");
             }
         }
         if !inodes.is_empty() {
             broken!(Tidy, "these should not exist: {inodes:?}");
+        }
+    }
+
+    fn check_accounts(&self) {
+        for (top, quota) in self.oracle.quotas.all() {
+            let parts = Vec::from_iter(self.shards().map(|shard| self.shard(shard).namespace().account(top)));
+            let found =
+                (parts.iter().map(|it| it.used).sum::<Amount>(), parts.iter().find_map(|it| it.quota));
+            let tree = self.oracle.settled();
+            let expected = (use_below(tree, top), Some(quota).filter(|_| !tree.is_removed(top)));
+            if found != expected {
+                broken!(Tidy, "the accounts of {top} come to {found:?}, and not to {expected:?}");
+            }
+            let inodes = inodes_below(tree, top);
+            for shard in self.shards() {
+                let part = self.shard(shard).namespace();
+                let dirs = inodes.keys().chain([&top]).filter_map(|&ino| part.get(ino)?.dir());
+                let origins = dirs.flat_map(|dir| dir.entries.iter()).map(|(_, target)| target.ino.origin());
+                let homes = inodes.keys().filter_map(|&ino| part.forward(ino));
+                let exits = BTreeSet::from_iter(origins.chain(homes).filter(|&it| it != shard));
+                if exits != part.exits(top).collect() {
+                    broken!(Tidy, "the exits of {top} from shard {shard} are not counted as {exits:?}");
+                }
+            }
         }
     }
 
@@ -142,7 +168,7 @@ impl World {
     /// Lets the collector loose on any replica's view, however far behind it is.
     pub(super) fn collect_somewhere(&mut self) {
         let server = ServerId(self.rng.u32(..self.settings.servers));
-        let shard = ShardId(self.rng.u16(..self.settings.shards));
+        let shard = ShardId(self.rng.u16(..self.shards().len() as u16));
         if let Some(snapshot) = self.replica(server, shard).map(|replica| replica.machine().snapshot()) {
             self.store.collect(shard, &snapshot);
             self.compare_replica(server, shard);

@@ -81,6 +81,8 @@ impl World {
             Config::new(self.settings.shards, self.settings.server_ids(), format!("client-{}", id.0));
         config.max_resident_bytes = self.settings.max_resident_bytes;
         config.retries_at_renewals = self.retries_at_renewals;
+        config.quota_margin = self.settings.quota_margin.map(Box::new);
+        self.oracle.quotas.margin = self.settings.quota_margin;
         adjust(&mut config);
         trace!(self, "{config:?}");
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
@@ -101,9 +103,10 @@ impl World {
         id
     }
 
-    /// The clients that are alive.
+    /// The clients that are alive, other than the servers' own.
     pub fn clients(&self) -> Vec<ClientId> {
-        (0..self.clients.len()).filter(|&index| self.clients[index].is_some()).map(ClientId).collect()
+        let alive = (0..self.clients.len()).filter(|&index| self.clients[index].is_some()).map(ClientId);
+        alive.filter(|client| !self.movers.contains_key(client)).collect()
     }
 
     /// How many messages a live client has sent.
@@ -190,6 +193,7 @@ impl World {
 
     pub(super) fn bury_client(&mut self, client: ClientId) {
         self.clients[client.0] = None;
+        self.movers.remove(&client);
         self.network.bury(self.now(), client.into());
         self.oracle.crash(client);
     }
@@ -200,10 +204,21 @@ impl World {
 
     pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
         if let ClientEvent::Uploaded(key) = event {
+<<<<<<< main
             if self.store.is_stalled
                 || self.store.cut_off.contains(&client)
-                || self.store.unanswered.contains(&client)
-            {
+                || self.store.unanswered.contains(&client) {
+||||||| base
+            if self.store.is_stalled || self.store.cut_off.contains(&client) {
+=======
+            if self.store.is_stalled
+                || self.store.cut_off.contains(&client)
+                || self.store.stuck.contains(&client) {
+>>>>>>> shelf
+                // It may hang or refuse.
+                if self.clients[client.0].is_some() && self.rng.u8(..16) == 0 {
+                    self.drive(client, |core, now| core.on_upload_refused(now, key.pack));
+                }
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
             if !self.store.end_upload(key) {
@@ -417,7 +432,7 @@ impl World {
                 deputy_client::Event::Upload { pack, parts, was_stored } => {
                     self.store.begin_upload(*pack, parts, *was_stored)
                 }
-                deputy_client::Event::UploadAgain { pack } => self.store.repeat_upload(*pack),
+                deputy_client::Event::CancelUpload { pack } => self.store.cancel_upload(*pack),
                 _ => {}
             }
         }
@@ -428,7 +443,8 @@ impl World {
         use deputy_client::Event::*;
         match event {
             Done { id, result } => self.finish(client, id, result),
-            Expedite { .. } => {}
+            Keep { pack, offset, parts } => self.store.check_kept(client, pack, offset, &parts.concat()),
+            Expedite { .. } | CancelUpload { .. } | EndRelaying | Era { .. } => {}
             Relay { pack } => {
                 if self.clients[client.0].is_some()
                     && !self.store.cut_off.contains(&client)
@@ -437,7 +453,7 @@ impl World {
                     self.drive(client, |core, _| core.relay(part));
                 }
             }
-            Send { server, shard, request } => {
+            Send { server, shard, request } | Relay { server, shard, request } => {
                 if let Some(cue) = self.cue.and_then(|_| Cue::of(&request)) {
                     self.give_cue(client, cue);
                 }
@@ -454,7 +470,7 @@ impl World {
                 let delay = any_span(&mut self.rng, self.settings.hashing);
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Hashed(job.run())));
             }
-            Upload { pack, .. } | UploadAgain { pack } => {
+            Upload { pack, .. } => {
                 trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
                 let key = self.store.next_to_time(pack);
@@ -469,10 +485,7 @@ impl World {
             Resize(resize) if self.machine(client).mount.is_none() => {
                 self.agenda.at(self.now(), Event::Client(client, ClientEvent::Resized(resize)));
             }
-            Resize(resize) => {
-                let now = self.now();
-                self.drive_mount(client, |mount| mount.begin_resize(now, resize));
-            }
+            Resize(resize) => self.drive_mount(client, |mount| mount.begin_resize(resize)),
             CheckLock(_) => unreachable!("no simulated client closes late"),
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),

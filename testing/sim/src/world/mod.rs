@@ -4,10 +4,14 @@
 //! inject faults serve both scripted scenarios and the random schedules of [`crate::run_seed`].
 
 mod audit;
+mod balancing;
+mod beat;
 mod clients;
 mod faults;
+mod growth;
 mod mounts;
 mod overrides;
+mod relaying;
 mod servers;
 mod sharing;
 mod sweep;
@@ -18,8 +22,9 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, Purge, Resize};
 use deputy_net::redial_interval;
-use deputy_proto::{Checkup, Inspection, Note, PackId, Resident, ServerId, ShardId};
-use deputy_shard::{IndexJob, StoreTest};
+use deputy_packs::relay;
+use deputy_proto::{Checkup, Note, PackId, Resident, RollCall, ServerId, ShardId};
+use deputy_shard::IndexJob;
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
@@ -65,6 +70,8 @@ enum Event {
     },
     Patrol,
     Collect,
+    Balance,
+    Grow,
     Sharing(Step),
 }
 
@@ -83,12 +90,18 @@ enum ReplicaEvent {
     Work,
     Logged,
     Finished,
-    StoreTested(StoreTest),
+    Relay(RelayStep),
     Index(IndexJob),
     ListSharedPacks,
     Check(Checkup),
-    Inspect(Inspection),
+    RollCall(RollCall),
+    Timed(u64),
     Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },
+}
+
+enum RelayStep {
+    Tested { test: relay::Test, gives_up: Option<Time> },
+    Written { ticket: relay::Ticket, write: crate::store::Write },
 }
 
 macro_rules! trace {
@@ -115,6 +128,14 @@ pub struct World {
     /// Odd seeds leave the store without that evidence, so that the servers' own rule is judged too.
     writes_marks: bool,
     servers: Vec<Server>,
+    /// The first members of each added shard, once any has been asked for.
+    founders: Option<Vec<Vec<ServerId>>>,
+    /// With the server that runs it.
+    balancer: Option<(ServerId, deputy_balance::Balancer)>,
+    speeds: BTreeMap<ServerId, u8>,
+    moves_ordered: usize,
+    /// The servers' own clients, each of which moves one directory.
+    movers: BTreeMap<ClientId, balancing::Mover>,
     /// `None` once crashed or shut down.
     clients: Vec<Option<Machine>>,
     /// What is waiting for each paused node.
@@ -149,6 +170,11 @@ impl World {
             marks: BTreeMap::new(),
             writes_marks: seed.is_multiple_of(2),
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
+            founders: None,
+            balancer: None,
+            speeds: BTreeMap::new(),
+            moves_ordered: 0,
+            movers: BTreeMap::new(),
             clients: Vec::new(),
             paused: BTreeMap::new(),
             oracle: Oracle::new(),
@@ -169,6 +195,7 @@ impl World {
         world.settings.server_ids().into_iter().for_each(|server| world.restart(server));
         world.agenda.after(PATROL, Event::Patrol);
         world.agenda.after(secs(1), Event::Collect);
+        world.balance();
         world.agenda.after(secs(1), Event::Sharing(Step::Round));
         world
     }
@@ -181,8 +208,8 @@ impl World {
         &self.settings
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.settings.shards).map(ShardId)
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        (0..self.settings.shards + self.founders.as_ref().map_or(0, Vec::len) as u16).map(ShardId)
     }
 
     /// How many packs the object store holds.
@@ -190,7 +217,7 @@ impl World {
         self.store.packs().len()
     }
 
-    /// How often a pack has been sent again beside an earlier write.
+    /// How often a server has written a pack beside its client's own try.
     pub fn repeated_uploads(&self) -> usize {
         self.store.repeats
     }
@@ -217,6 +244,7 @@ impl World {
             }
             let Some(event) = self.agenda.next(limit) else { return false };
             self.handle(event);
+            self.dismiss_movers();
         }
         true
     }
@@ -253,6 +281,8 @@ impl World {
             Event::Replica { server, .. } => server.into(),
             Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
+            Event::Balance => return self.balance(),
+            Event::Grow => return self.grow(),
             Event::Collect => return self.collect_somewhere(),
             Event::Sharing(step) => return self.on_step(step),
         };
@@ -267,7 +297,12 @@ impl World {
             Event::Replica { server, life, shard, event } => {
                 self.on_replica_event(server, life, shard, event)
             }
-            Event::Kernel(..) | Event::Patrol | Event::Collect | Event::Sharing(_) => {
+            Event::Kernel(..)
+            | Event::Patrol
+            | Event::Collect
+            | Event::Balance
+            | Event::Grow
+            | Event::Sharing(_) => {
                 unreachable!("those belong to no node")
             }
         }
@@ -318,6 +353,8 @@ impl World {
     fn patrol(&mut self) {
         self.events_since_patrol = 0;
         self.note_troubles();
+        self.note_starved_watchers();
+        self.note_starved_purges();
         let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
         let led = Vec::from_iter(self.shards().filter_map(|shard| Some((self.leader(shard)?, shard))));
         let leaders = led.into_iter().filter_map(|(id, shard)| self.servers[id.0 as usize].replica(shard));

@@ -4,27 +4,37 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_packs::Tally;
+use deputy_packs::relay::Relay;
 use deputy_proto::{
     Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
 use deputy_replica::{
-    Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, PeerMessage, Replica, Role, ShardInput,
-    initial_placement,
+    Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
+    ShardInput, initial_placement,
 };
 use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Policy, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::beat::Gathered;
 use super::{Event, ReplicaEvent, World, trace};
 use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::broken;
 use crate::settings::{Settings, cramp_residents, draw_policy};
+<<<<<<< main
 use crate::time::{Clock, Time, millis, secs};
 
 /// From this round trip on, TCP's timeout shows a server that a route is long.
 const LONG_ROUTE: Duration = millis(600);
+||||||| base
+use crate::time::{Clock, Time, millis, secs};
+=======
+use crate::time::{Clock, Time, secs};
+>>>>>>> shelf
 
 const REPLICAS: usize = 3;
+/// Room for four small packs, so that the bound is often met.
+const RELAY_BYTES: usize = 4 << 20;
 
 /// What may have happened to a disk while its server was down.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +59,7 @@ pub(super) struct Server {
     life: u32,
     /// Empty while it is down.
     hosted: Vec<Hosted>,
+    relay: Relay,
     has_power: bool,
 }
 
@@ -56,6 +67,8 @@ struct Hosted {
     replica: Replica<Shard>,
     /// Its collector's.
     tally: Tally,
+    gathered: Gathered,
+    note_routes: NoteRoutes,
     /// The first of each is under way.
     writes: VecDeque<LogWrite>,
     jobs: VecDeque<Job<Shard>>,
@@ -82,12 +95,17 @@ impl Server {
             clock,
             life: 0,
             hosted: Vec::new(),
+            relay: Relay::default(),
             has_power: true,
         }
     }
 
     pub(super) fn replica(&self, shard: ShardId) -> Option<&Replica<Shard>> {
         self.hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
+    }
+
+    pub(super) fn relay(&mut self, time: Time) -> (&mut Relay, Instant) {
+        (&mut self.relay, self.clock.instant(time))
     }
 
     pub(super) fn is_well(&self) -> bool {
@@ -120,6 +138,7 @@ impl World {
         trace!(self, "FAULT crash {server:?}");
         self.server(server).hosted.clear();
         self.server(server).has_power = false;
+        self.crash_movers_of(server);
         self.resume(server);
         self.note_troubles();
     }
@@ -135,6 +154,7 @@ impl World {
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
+<<<<<<< main
         for shard in self.shards() {
             let Settings { shards, recall_timeout, reconnect_window, .. } = self.settings;
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
@@ -161,7 +181,94 @@ impl World {
             let (writes, jobs, alarm) = Default::default();
             self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
             self.wake(id, shard);
+||||||| base
+        for shard in self.shards() {
+            let Settings { shards, recall_timeout, reconnect_window, build, .. } = self.settings;
+            let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
+            let policy =
+                if self.settings.varies_policy { draw_policy(&mut self.rng) } else { self.settings.policy };
+            let Settings { shared_pack_grace, shelve_after, .. } = self.settings;
+            let mut policy = Policy {
+                shared_pack_grace,
+                shelve_after,
+                part_bytes: self.settings.policy.part_bytes,
+                unread_bytes: self.settings.policy.unread_bytes,
+                ..policy
+            };
+            if self.settings.cramps_residents {
+                cramp_residents(&mut self.rng, &mut policy.limits);
+            }
+            self.oracle.dir_times.note_policy(&policy);
+            let replica = Replica::start(
+                clock.instant(self.now()),
+                deputy_replica::Config { shard, server: id, servers, seed, limits },
+                deputy_shard::Config { id: shard, shards, build, recall_timeout, reconnect_window, policy },
+                self.server(id).disks[usize::from(shard.0)].load(),
+            );
+            let (writes, jobs, alarm) = Default::default();
+            self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
+            self.wake(id, shard);
+=======
+        server.relay = Relay::new(RELAY_BYTES);
+        self.shards().for_each(|shard| self.start_replica(id, shard));
+    }
+
+    /// Its backup is from before the shard was added.
+    pub(super) fn add_replica(&mut self, id: ServerId, shard: ShardId) {
+        let server = self.server(id);
+        server.disks.push(MemoryDisk::blank());
+        server.backup.push(MemoryDisk::blank());
+        if !server.hosted.is_empty() {
+            self.start_replica(id, shard);
+>>>>>>> shelf
         }
+<<<<<<< main
+||||||| base
+    }
+
+    /// Takes effect on each server when it next starts.
+    pub fn set_build(&mut self, build: Build) {
+        self.settings.build = build;
+=======
+    }
+
+    fn start_replica(&mut self, id: ServerId, shard: ShardId) {
+        let clock = self.server(id).clock;
+        let Settings { shards, recall_timeout, reconnect_window, .. } = self.settings;
+        let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
+        let policy =
+            if self.settings.varies_policy { draw_policy(&mut self.rng) } else { self.settings.policy };
+        let Settings { shared_pack_grace, shelve_after, .. } = self.settings;
+        let mut policy = Policy {
+            shared_pack_grace,
+            shelve_after,
+            part_bytes: self.settings.policy.part_bytes,
+            unread_bytes: self.settings.policy.unread_bytes,
+            crowd: self.settings.policy.crowd,
+            ..policy
+        };
+        if self.settings.cramps_residents {
+            cramp_residents(&mut self.rng, &mut policy.limits);
+        }
+        self.oracle.dir_times.note_policy(&policy);
+        let replica = Replica::start(
+            clock.instant(self.now()),
+            deputy_replica::Config { shard, server: id, servers, seed, limits },
+            deputy_shard::Config { id: shard, shards, recall_timeout, reconnect_window, policy },
+            self.server(id).disks[usize::from(shard.0)].load(),
+        );
+        let (tally, gathered, writes, jobs, alarm) = Default::default();
+        self.server(id).hosted.push(Hosted {
+            replica,
+            tally,
+            gathered,
+            note_routes: NoteRoutes::new(id),
+            writes,
+            jobs,
+            alarm,
+        });
+        self.wake(id, shard);
+>>>>>>> shelf
     }
 
     pub fn back_up_disk(&mut self, server: ServerId) {
@@ -241,6 +348,23 @@ impl World {
         self.oracle.health.note_outage(self.now());
     }
 
+    /// Asks once, as an operator. Returns whether that has taken full effect.
+    pub fn revoke(&mut self, client: ClientId, shard: ShardId) -> bool {
+        let Some(leader) = self.leader(shard) else { return false };
+        trace!(self, "FAULT revoke {client:?} on {shard:?}");
+        self.oracle.banish(client, shard);
+        self.oracle.health.note_outage(self.now());
+        self.hosted(leader, shard).replica.machine_mut().revoke(Principal(client.0 as u128))
+    }
+
+    /// Has the leader of `shard` log a later format, if there is a leader.
+    pub fn upgrade(&mut self, shard: ShardId, format: deputy_proto::Format) {
+        if let Some(leader) = self.leader(shard) {
+            trace!(self, "FAULT upgrade {shard:?} to format {format}");
+            self.hosted(leader, shard).replica.machine_mut().upgrade(format);
+        }
+    }
+
     /// Tells every replica that is running how much room there is.
     pub fn set_headroom(&mut self, headroom: Headroom) {
         trace!(self, "FAULT {headroom:?}");
@@ -276,7 +400,7 @@ impl World {
         hosted.map(|hosted| format!("\n{:?}", hosted.replica.status())).collect()
     }
 
-    fn server(&mut self, server: ServerId) -> &mut Server {
+    pub(super) fn server(&mut self, server: ServerId) -> &mut Server {
         &mut self.servers[server.0 as usize]
     }
 
@@ -314,7 +438,6 @@ impl World {
 
     pub(super) fn deliver_to_server(&mut self, pipe: PipeId, server: ServerId, packet: Packet) {
         let time = self.now();
-        let now = self.server(server).clock.instant(time);
         if self.server(server).hosted.is_empty() {
             if self.server(server).has_power {
                 self.network.close(time, pipe.reverse());
@@ -328,15 +451,18 @@ impl World {
                 if let Request::Batch(batch) | Request::BatchToVet(batch) = &request {
                     self.store.note_sent(batch);
                 }
+                if let Request::RelayPart(part) = request {
+                    return self.with_relay(server, |relay, now| relay.on_part(now, conn, part));
+                }
                 if let Request::Find { hashes, .. } = &request
                     && self.rng.u32(..100) < self.settings.lies
                 {
-                    self.lie_about(server, hashes);
+                    self.lie_about(server, shard, hashes);
                 }
-                let machine = self.hosted(server, shard).replica.machine_mut();
-                machine.on_request(now, conn, Principal(client.0 as u128), request);
-                self.wake(server, shard);
+                let who = Principal(client.0 as u128);
+                self.submit(server, shard, ShardInput::Request { conn, who, request });
             }
+<<<<<<< main
             (Node::Server(peer), Packet::Frame(frame)) => {
                 let (shard, frame) = decode(&frame).expect("peers' frames decode");
                 let replica = &mut self.hosted(server, shard).replica;
@@ -345,17 +471,33 @@ impl World {
                     PeerFrame::Note { from, note, hops } => {
                         replica.machine_mut().on_input(now, ShardInput::Note { from, note, hops })
                     }
+||||||| base
+            (Node::Server(peer), Packet::Frame(frame)) => {
+                let (shard, frame) = decode(&frame).expect("peers' frames decode");
+                let replica = &mut self.hosted(server, shard).replica;
+                match frame {
+                    PeerFrame::Replica(message) => replica.on_message(peer, message),
+                    PeerFrame::Note { from, note, may_relay } => {
+                        replica.machine_mut().on_input(now, ShardInput::Note { from, note, may_relay })
+                    }
+=======
+            (Node::Server(peer), Packet::Frame(frame)) => match decode(&frame).expect("peers' frames decode")
+            {
+                (shard, _) if !self.shards().any(|it| it == shard) => {}
+                (shard, PeerFrame::Replica(message)) => {
+                    self.with_replica(server, shard, |replica| replica.on_message(peer, message))
+>>>>>>> shelf
                 }
-                self.wake(server, shard);
-            }
+                (shard, PeerFrame::Note { from, note, may_relay }) => {
+                    self.submit(server, shard, ShardInput::Note { from, note, may_relay })
+                }
+            },
             (from, Packet::Closed) => {
                 for shard in self.shards() {
-                    let replica = &mut self.hosted(server, shard).replica;
                     match from {
-                        Node::Client(_) => replica.machine_mut().on_disconnect(conn),
-                        Node::Server(peer) => replica.on_peer_lost(peer),
+                        Node::Client(_) => self.submit(server, shard, ShardInput::Disconnect(conn)),
+                        Node::Server(peer) => self.with_replica(server, shard, |it| it.on_peer_lost(peer)),
                     }
-                    self.wake(server, shard);
                 }
             }
         }
@@ -379,12 +521,22 @@ impl World {
         }
     }
 
+    fn submit(&mut self, server: ServerId, shard: ShardId, input: ShardInput) {
+        self.hosted(server, shard).gathered.push(input);
+        self.feed_shard(server, shard);
+        self.wake(server, shard);
+    }
+
+    fn feed_shard(&mut self, server: ServerId, shard: ShardId) {
+        let time = self.now();
+        let now = self.server(server).clock.instant(time);
+        let Hosted { replica, gathered, .. } = self.hosted(server, shard);
+        let machine = replica.machine_mut();
+        gathered.take(now, machine.beat()).into_iter().for_each(|input| machine.on_input(now, input));
+    }
+
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
         let (time, is_stalled) = (self.now(), self.store.is_stalled);
-        // A store that is down may hang or refuse.
-        if matches!(event, ReplicaEvent::StoreTested(_)) && is_stalled && self.rng.u8(..4) > 0 {
-            return self.agenda.after(millis(400), Event::Replica { server: id, life, shard, event });
-        }
         let server = self.server(id);
         let Some(hosted) = server.hosted.get_mut(usize::from(shard.0)).filter(|_| server.life == life) else {
             return;
@@ -395,13 +547,11 @@ impl World {
                 return self.work(id, shard);
             }
             ReplicaEvent::Work => return,
-            ReplicaEvent::StoreTested(test) => {
-                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, !is_stalled);
-                false
-            }
+            ReplicaEvent::Relay(step) => return self.on_relay_step(id, step),
             ReplicaEvent::Index(job) => {
                 let (pack, list) = self.do_index_job(job);
-                return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list));
+                let stamp = self.store.stamp(pack);
+                return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list, stamp));
             }
             ReplicaEvent::ListSharedPacks => {
                 let packs = if is_stalled { Vec::new() } else { self.shared_packs() };
@@ -415,9 +565,13 @@ impl World {
                 let (pack, health) = (checkup.pack, self.store.check(checkup));
                 return self.with_shard(id, shard, |shard, _| shard.on_checked(pack, health));
             }
-            ReplicaEvent::Inspect(inspection) => {
-                let health = self.store.inspect(&inspection);
-                return self.with_shard(id, shard, |shard, _| shard.on_inspected(inspection.number, health));
+            ReplicaEvent::RollCall(call) => {
+                let stamps =
+                    (!is_stalled).then(|| call.packs.iter().map(|&it| self.store.stamp(it)).collect());
+                return self.with_shard(id, shard, |shard, _| shard.on_called(call.number, stamps));
+            }
+            ReplicaEvent::Timed(number) => {
+                return self.with_shard(id, shard, |shard, _| shard.on_timed(number));
             }
             ReplicaEvent::Logged => {
                 let write = hosted.writes.pop_front().expect("one was under way");
@@ -438,7 +592,7 @@ impl World {
         self.wake(id, shard);
     }
 
-    fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
+    pub(super) fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
         let life = self.server(server).life;
         self.agenda.at(due, Event::Replica { server, life, shard, event });
     }
@@ -463,6 +617,7 @@ impl World {
     }
 
     fn exchange_marks(&mut self, server: ServerId, shard: ShardId) {
+        let writes_marks = self.writes_marks || shard.0 >= self.settings.shards && !self.has_mark(shard);
         let (stored, written_at) = self.marks.get(&shard).copied().unwrap_or_default();
         let now = self.servers[server.0 as usize].clock.instant(self.now());
         let replica = &mut self.servers[server.0 as usize].hosted[usize::from(shard.0)].replica;
@@ -485,7 +640,7 @@ impl World {
                 self.marks.insert(shard, (stored.join(mark), written_at));
                 replica.on_mark(stored.join(mark));
             }
-            Some(mark) if self.writes_marks && self.agenda.now() >= written_at + secs(1) => {
+            Some(mark) if writes_marks && self.agenda.now() >= written_at + secs(1) => {
                 if stored.join(mark) != stored {
                     self.marks.insert(shard, (stored.join(mark), self.now()));
                 }
@@ -496,6 +651,7 @@ impl World {
 
     fn work(&mut self, server: ServerId, shard: ShardId) {
         self.exchange_marks(server, shard);
+        self.feed_shard(server, shard);
         let (time, clock) = (self.now(), self.server(server).clock);
         if self.hosted(server, shard).replica.work(clock.instant(time)) {
             self.wake(server, shard);
@@ -518,7 +674,8 @@ impl World {
         while let Some(output) = self.hosted(server, shard).replica.machine_mut().poll_output() {
             self.output(server, shard, output);
         }
-        let due = clock.time_of(self.hosted(server, shard).replica.deadline());
+        let Hosted { replica, gathered, .. } = self.hosted(server, shard);
+        let due = clock.time_of(gathered.due().into_iter().fold(replica.deadline(), Instant::min));
         self.set_alarm(server, shard, due.max(time));
     }
 
@@ -555,9 +712,8 @@ impl World {
                 }
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
             }
-            Output::TestStore(test) => {
-                let due = self.now() + self.store_delay();
-                self.plan(server, shard, due, ReplicaEvent::StoreTested(test));
+            Output::RelayOffer { conn, offer } => {
+                self.with_relay(server, |relay, now| relay.on_offer(now, conn, offer))
             }
             Output::Index(job) => {
                 let due = self.now() + self.about(self.settings.upload);
@@ -570,10 +726,15 @@ impl World {
                 let due = self.now() + self.store_delay();
                 self.plan(server, shard, due, ReplicaEvent::Shelve { pack, is_first, contents });
             }
-            Output::Inspect(inspection) => {
+            Output::TimeStore { number, bytes } => {
+                let due =
+                    self.now() + self.about(self.settings.upload) + self.store.queueing_of(self.now(), bytes);
+                self.plan(server, shard, due, ReplicaEvent::Timed(number));
+            }
+            Output::RollCall(call) => {
                 let scripted = self.store.script.pop_front();
                 let due = self.now() + scripted.unwrap_or_else(|| self.about(self.settings.upload));
-                self.plan(server, shard, due, ReplicaEvent::Inspect(inspection));
+                self.plan(server, shard, due, ReplicaEvent::RollCall(call));
             }
             Output::Check(checkup) => {
                 let due = self.now() + self.about(self.settings.upload);
@@ -582,8 +743,18 @@ impl World {
             Output::Note { note, .. } if self.loses_notes.as_ref().is_some_and(|is_lost| is_lost(&note)) => {}
             Output::Note { to, note } => {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
+<<<<<<< main
                 for peer in self.servers() {
                     let hops = if peer == server { 0 } else { Shard::NOTE_HOPS };
+||||||| base
+                for peer in self.servers() {
+                    let may_relay = peer != server;
+=======
+                let others = Vec::from_iter(self.servers().into_iter().filter(|&peer| peer != server));
+                let leader = self.replica(server, to).and_then(|replica| replica.status().leader);
+                for peer in self.hosted(server, shard).note_routes.choose(&note, leader, &others) {
+                    let may_relay = peer != server;
+>>>>>>> shelf
                     self.send_to_peer(
                         server,
                         peer,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_packs::{BlockSet, Census, Key};
 use deputy_proto::{
-    Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, Resident, ServerId, ShardId, probe,
+    Chunk, ChunkHash, PackId, Principal, Request, Resident, ServerId, ShardId, partition_of, probe,
 };
 use deputy_shard::{ConnId, IndexJob};
 
@@ -46,9 +46,34 @@ impl World {
         self.store.throttle = Some((bytes_per_second, self.now()));
     }
 
+    /// The same, but so few that the oracle must allow for it.
+    pub fn overload_store(&mut self, bytes_per_second: u32) {
+        self.throttle_store(bytes_per_second);
+        self.store.is_overloaded = true;
+    }
+
     /// Nobody may read it until it has been mended: this store has no checksums.
     pub fn damage(&mut self, pack: PackId) {
         self.store.damage(pack);
+    }
+
+    /// Puts another object in the place of `pack`, with the bytes that it has now.
+    pub fn replace(&mut self, pack: PackId) {
+        self.store.touch(pack);
+    }
+
+    pub fn lose(&mut self, pack: PackId) {
+        self.store.delete(&[Key::first(pack)]);
+    }
+
+    /// By all clients, without repeats.
+    pub fn uploaded_bytes(&self) -> usize {
+        self.store.uploaded_bytes
+    }
+
+    /// How often a server has read a shared pack through.
+    pub fn checkups(&self) -> usize {
+        self.store.checkups
     }
 
     /// Returns the shared pack, and its list if the job has worked.
@@ -56,8 +81,8 @@ impl World {
         trace!(self, "index job {job:?}");
         match job {
             IndexJob::ReadList(pack) => (pack, self.store.list(pack).filter(|_| !self.store.is_stalled)),
-            IndexJob::Copy { from, to, chunks } => {
-                let Some((copy, list)) = self.store.copy(from, to, &chunks) else { return (to, None) };
+            IndexJob::Copy { from, to } => {
+                let Some((copy, list)) = self.store.copy(&from, to) else { return (to, None) };
                 (to, self.write(copy).then_some(list))
             }
         }
@@ -92,11 +117,13 @@ impl World {
     }
 
     /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
-    pub(super) fn lie_about(&mut self, server: ServerId, hashes: &[ChunkHash]) {
+    pub(super) fn lie_about(&mut self, server: ServerId, partition: ShardId, hashes: &[ChunkHash]) {
         let (pack, len) = self.store.write_forgery();
+        let len =
+            (1..=len).rfind(|&it| partition_of(it, self.settings.shards) == partition).expect("it is long");
         probe::reached("sim: a client lied about a hash");
         let chunks = hashes.iter().map(|&hash| Chunk { hash, offset: 0, len }).collect();
-        self.with_shard(server, INDEX_SHARD, |shard, now| {
+        self.with_shard(server, partition, |shard, now| {
             shard.on_request(now, LIAR, Principal(u128::MAX), Request::Offer { pack, chunks })
         });
     }
@@ -105,7 +132,7 @@ impl World {
         match step {
             Step::Round => {
                 let server = ServerId(self.rng.u32(..self.settings.servers));
-                let shard = ShardId(self.rng.u16(..self.settings.shards));
+                let shard = ShardId(self.rng.u16(..self.shards().len() as u16));
                 // Any replica's view will do, but only a leader can log anything.
                 let server = self.leader(shard).filter(|_| self.rng.u8(..4) > 0).unwrap_or(server);
                 self.sweep(server, shard, true);

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use deputy_packs::{
     Census, Key, Listing, Reach, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs,
 };
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{PackId, Reference, Retired, ServerId, ShardId, Stock};
 use deputy_shard::Survey;
 
@@ -28,6 +29,12 @@ impl World {
         }
     }
 
+    /// Has the first shard's leader retire `packs`, as its index would.
+    pub fn retire(&mut self, packs: Retired) {
+        let leader = self.leader(ShardId(0)).expect("it has a leader");
+        self.with_shard(leader, ShardId(0), |shard, _| shard.retire(packs));
+    }
+
     /// It compacts every settled pack, however little that saves.
     pub(super) fn sweep(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
         if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {
@@ -36,16 +43,11 @@ impl World {
         let reach =
             if may_pause && self.now().as_millis().is_multiple_of(2) { Reach::Shrunk } else { Reach::All };
         let mut tally = std::mem::take(self.tally(server, shard));
-        let (shards, world) = (self.settings.shards, RefCell::new(self));
+        let world = RefCell::new(self);
         let collector = Collector { world: &world, server, shard, may_pause };
         let (mut store, mut source) = (collector, collector);
-        let Ok(settled) = delete_dead_packs(
-            (shard, shards),
-            &mut store,
-            (&mut source, &mut tally),
-            reach,
-            &mut Round::default(),
-        );
+        let Ok(settled) =
+            delete_dead_packs(shard, &mut store, (&mut source, &mut tally), reach, &mut Round::default());
         *world.borrow_mut().tally(server, shard) = tally;
         for (pack, settled) in settled.into_iter().flatten() {
             world.borrow_mut().rewrite(pack, &settled.live, may_pause);
@@ -88,7 +90,11 @@ impl Source for Collector<'_, '_> {
     }
 
     fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
-        Some(View(self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.survey())))
+        let mut world = self.world.borrow_mut();
+        let survey = world.with_shard(self.server, self.shard, |shard, _| shard.survey());
+        let is_forgetful = probe::planted(Bug::CollectWithoutAddedShards);
+        let shards = if is_forgetful { world.settings.shards } else { survey.counted_shards() };
+        Some(View(survey, shards))
     }
 
     /// No history is given up here, so all count as one era.
@@ -105,7 +111,8 @@ impl Source for Collector<'_, '_> {
     }
 }
 
-struct View(Survey);
+/// With how many shards count.
+struct View(Survey, u16);
 
 impl ShardSnapshot for View {
     fn term(&self) -> u64 {
@@ -118,6 +125,10 @@ impl ShardSnapshot for View {
 
     fn retired(&self) -> &Retired {
         self.0.retired()
+    }
+
+    fn shards(&self) -> u16 {
+        self.1
     }
 
     fn is_whole(&self) -> bool {

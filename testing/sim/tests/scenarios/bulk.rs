@@ -105,6 +105,23 @@ fn a_tree_that_many_have_read_is_removed_with_few_recalls_to_each() {
     assert!(recalls.iter().all(|&it| it <= 2 * FEW), "{recalls:?}");
 }
 
+#[test]
+fn a_directory_too_large_to_be_granted_whole_is_emptied_with_few_questions() {
+    for makers_cache in [10 * FILES, 10] {
+        let mut settings = Settings::default();
+        settings.policy.max_entries_unasked = 8;
+        let (mut world, _, remover) = cluster_with(settings, with_kernel);
+        let maker = world.add_client_with(|config| config.cache_items = makers_cache);
+        let files = Vec::from_iter((0..FILES).map(|file| format!("d/{file:04}")));
+        pass(&mut world, maker, files.clone(), async |fs, path| fs.touch(path).await.map(drop));
+        syncfs(&mut world, maker).unwrap();
+        world.run_for(secs(2));
+        let asked = pass(&mut world, remover, files, unlink);
+        assert!(asked <= 2 * FEW, "{asked}");
+        world.audit();
+    }
+}
+
 /// So few bytes stay with the shard, and never reach the store.
 #[test]
 fn tiny_files_are_read_in_bulk() {

@@ -80,6 +80,30 @@ fn every_client_shows_the_true_times_as_soon_as_the_writers_have_synced() {
 }
 
 #[test]
+fn only_the_sync_of_a_directorys_last_writer_asks_a_question() {
+    let (mut world, a, b) = cluster();
+    share(&mut world, [a, b]);
+    let asked = [a, b].map(|writer| {
+        let before = world.counters(writer).queries;
+        must(&mut world, writer, async |fs| fs.syncfs().await);
+        world.counters(writer).queries - before
+    });
+    assert_eq!((asked, attr(&mut world, a).nlink), ([0, 1], 8));
+}
+
+#[test]
+fn writers_that_sync_at_the_same_moment_do_not_leave_the_directory_to_each_other() {
+    let (mut world, a, b) = cluster();
+    let walker = world.add_client();
+    share(&mut world, [a, b]);
+    assert_eq!(attr(&mut world, walker).nlink, 1);
+    let syncs = [a, b].map(|writer| world.spawn(writer, async |fs| fs.syncfs().await));
+    syncs.into_iter().for_each(|sync| world.join(sync).unwrap());
+    assert_eq!(attr(&mut world, walker).nlink, 8);
+    world.audit();
+}
+
+#[test]
 fn a_watched_writer_that_has_synced_does_not_share_its_directory() {
     let (mut world, a, b) = cluster();
     world.run_for(secs(5));
@@ -372,4 +396,41 @@ fn a_narrowed_directory_shows_no_mtime_that_its_first_unsaved_name_alone_would_g
     assert_eq!((ls(&mut world, a, "d").len(), world.counters(a).queries), (3, queries));
     assert_eq!(attr(&mut world, a).nlink, 1);
     world.audit();
+}
+
+#[test]
+fn a_lookup_after_a_late_sync_takes_no_name_for_writing() {
+    let policy = deputy_shard::Policy { max_entries_unasked: 1, ..Settings::default().policy };
+    let (mut world, a, b) = cluster_with(Settings { policy, ..Settings::default() }, |_| ());
+    for (client, name) in [(b, "d/b1"), (a, "d/a1"), (b, "d/b2"), (a, "d/a2")] {
+        must(&mut world, client, async move |fs| fs.touch(name).await);
+    }
+    world.run_for(secs(9));
+    assert_eq!([a, b].map(|client| syncfs(&mut world, client)), [Ok(()); 2]);
+    assert_eq!(world.run(a, async |fs| fs.stat("d/absent").await.map(drop)), Err(FsError::NotFound));
+    assert_eq!(must(&mut world, b, async |fs| fs.stat("d").await).attr.nlink, 2);
+    world.audit();
+}
+
+/// The name's holder is paused, so the call is killed while its query waits.
+#[test]
+fn a_name_that_a_killed_call_asked_for_is_not_granted_after_the_sync() {
+    for delay in every_moment().chain([deputy_sim::millis(200)]) {
+        let (mut world, a, b) = cluster();
+        let walker = world.add_client();
+        share(&mut world, [a, b]);
+        world.pause(b);
+        let killed = world.run(a, async |fs| {
+            let call = Call::Make { place: fs.locate("d/5").await?, perm: 0o777, inode: NewInode::Dir };
+            fs.call_within(deputy_sim::millis(50), deputy_sim::Signal::Kill, call).await.map(drop)
+        });
+        assert_eq!(killed, Err(FsError::Interrupted));
+        let sync = world.spawn(a, async |fs| fs.syncfs().await);
+        world.run_for(delay);
+        world.resume(b);
+        assert_eq!((world.join(sync), syncfs(&mut world, b)), (Ok(()), Ok(())));
+        world.run_for(deputy_sim::millis(100));
+        assert_eq!(attr(&mut world, walker).nlink, 8, "{delay:?}");
+        world.audit();
+    }
 }

@@ -39,8 +39,13 @@ fn a_free_name_waits_for_no_disk_and_its_longer_names_for_nothing() {
 
 /// `a` makes a name, and is cut off for a second, in which all servers restart and `b` tries to make it too.
 fn race_across_an_election() {
-    let (mut world, a, b) = sharing();
-    must(&mut world, a, async |fs| claim(&fs, "d/x2").await);
+    race_for_x2_after_making(&["d/x2"], sharing());
+}
+
+fn race_for_x2_after_making(paths: &[&'static str], (mut world, a, b): (World, ClientId, ClientId)) {
+    for &path in paths {
+        must(&mut world, a, async move |fs| claim(&fs, path).await);
+    }
     world.isolate(a);
     restart_servers(&mut world);
     world.await_that("there was a leader", |world| world.leader(SHARD).is_some());
@@ -110,4 +115,42 @@ fn a_deposed_leader_that_goes_on_granting_gives_no_name_twice() {
         assert_eq!((ls(&mut world, a, "d").len(), evictions(&mut world)), (45, 0));
         world.audit();
     }
+}
+
+#[test]
+fn a_writer_that_was_silent_before_an_election_holds_up_no_free_name_and_keeps_its_own() {
+    let (mut world, a, b) = sharing();
+    must(&mut world, a, async |fs| claim(&fs, "d/x2").await);
+    world.isolate(a);
+    world.run_for(secs(2));
+    restart_servers(&mut world);
+    world.await_that("there was a leader", |world| world.leader(SHARD).is_some());
+    let began = world.now();
+    must(&mut world, b, async |fs| claim(&fs, "d/f5").await);
+    assert!(world.now() - began < secs(1));
+    readmit(&mut world, a);
+    assert_eq!(world.run(b, async |fs| claim(&fs, "d/x2").await), Err(FsError::Exists));
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
+fn a_writer_that_has_been_away_is_waited_for_again_once_it_has_made_names() {
+    for names in [&["d/x2"][..], &["d/f5", "d/x2"]] {
+        let (mut world, a, b) = sharing();
+        world.pause(a);
+        world.run_for(millis(1400));
+        world.resume(a);
+        race_for_x2_after_making(names, (world, a, b));
+    }
+}
+
+#[test]
+fn a_writer_that_one_leader_has_never_heard_is_waited_for_by_the_next() {
+    let (mut world, a, b) = sharing();
+    must(&mut world, a, async |fs| claim(&fs, "d/x2").await);
+    world.isolate(a);
+    restart_servers(&mut world);
+    world.run_for(secs(5));
+    race_for_x2_after_making(&[], (world, a, b));
 }

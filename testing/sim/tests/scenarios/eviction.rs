@@ -221,3 +221,38 @@ fn so_does_one_that_is_removed_long_before_its_evicted_mount_is_back() {
     assert_ne!(read, Err(FsError::Stale), "known issue: a removed file does not wait for an evicted mount");
     assert_eq!(read.unwrap(), "old");
 }
+
+#[test]
+fn a_servers_own_mover_or_remover_is_no_witness_against_mounts_that_are_all_cut_off() {
+    for (label, evicted) in [("server-0:move", 0), ("server-0:expiry", 0), ("another mount", 1)] {
+        let (mut world, a, b) = cluster();
+        [a, b].into_iter().for_each(|mount| world.isolate(mount));
+        must(&mut world, a, async |fs| fs.touch("d/unsaved").await);
+        let asker = world.add_client_with(|config| config.label = label.into());
+        let listing = world.spawn(asker, async |fs| fs.ls("d").await);
+        world.run_for(secs(4));
+        [a, b].into_iter().for_each(|mount| readmit(&mut world, mount));
+        world.join(listing).unwrap();
+        assert_eq!(evictions(&mut world), evicted, "{label}");
+    }
+}
+
+#[test]
+fn a_holder_that_seeks_many_shards_after_a_power_cut_is_back_in_time_for_its_open_recall() {
+    for step in 0..4 {
+        let (mut world, a, b) = cluster_with(Settings { servers: 9, ..sharded(48) }, |_| ());
+        for mount in [a, b] {
+            must(&mut world, mount, async |fs| fs.call(Call::StatFs).await);
+        }
+        must(&mut world, a, async |fs| fs.touch("d/unsaved").await);
+        world.isolate(a);
+        let listing = world.spawn(b, async |fs| fs.ls("d").await);
+        world.run_for(millis(500));
+        world.servers().into_iter().for_each(|server| world.cut_power(server));
+        world.run_for(secs(5) + millis(200) * step);
+        world.servers().into_iter().for_each(|server| world.restart(server));
+        [a, b].into_iter().for_each(|mount| readmit(&mut world, mount));
+        assert!(world.run_until(secs(5), |_| listing.is_done()));
+        assert_eq!((world.join(listing).unwrap().len(), evictions(&mut world)), (2, 0));
+    }
+}

@@ -83,6 +83,7 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
     send(Request::Hello {
         sent: now,
         resume: None,
+        opening: None,
         label: String::new(),
         seen: Default::default(),
         in_touch_for: Default::default(),

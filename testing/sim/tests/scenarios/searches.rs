@@ -1,12 +1,14 @@
 //! A client looks for its bytes in the cluster. That may cost a little time or an upload, and nothing else.
 
 use deputy_client::{Position, SetAttr};
-use deputy_proto::{INDEX_SHARD, OpenMode, Reply};
+use deputy_proto::{OpenMode, Reply};
 use deputy_sim::{millis, place};
 
 use super::*;
 
 const BYTES: usize = 5000;
+/// It has the partition of the index for files of the sizes here.
+const INDEX_SHARD: ShardId = ShardId(0);
 
 fn source() -> Vec<u8> {
     vec![7; BYTES]
@@ -36,7 +38,7 @@ fn is_found(reply: &Reply) -> bool {
 fn known_bytes_need_no_store_and_writing_them_waits_for_nothing() {
     let (mut world, a, b) = known_source(Settings::default());
     let before = world.counters(a);
-    world.set_cut_from_store(a, true);
+    world.set_packs_stuck(a, true);
     must(&mut world, a, async |fs| fs.put("d/third", source()).await);
     assert_eq!(world.counters(a).blocking_round_trips, before.blocking_round_trips);
     assert_eq!(syncfs(&mut world, a), Ok(()));
@@ -79,6 +81,34 @@ fn large_known_write_in(settings: Settings) -> (World, ClientId, ClientId) {
     world.run_for(secs(10));
     must(&mut world, a, async |fs| fs.put("d/third", large_source()).await);
     (world, a, b)
+}
+
+#[test]
+fn a_writer_goes_on_while_two_batches_that_are_mostly_found_wait_for_anothers_upload() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.batch_bytes = 110_000);
+    for path in ["d/first", "d/second"] {
+        must(&mut world, a, async move |fs| fs.put(path, large_source()).await.and(fs.syncfs().await));
+    }
+    must(&mut world, b, async |fs| fs.mkdir("b").await.and(fs.syncfs().await));
+    world.run_for(secs(10));
+    world.set_packs_stuck(b, true);
+    world.spawn(b, async |fs| {
+        for number in 0..3 {
+            fs.put(&format!("b/{number}"), vec![number; 20_000]).await?;
+        }
+        fs.syncfs().await
+    });
+    for number in 0..3 {
+        world.run_for(millis(100));
+        let writer = world.spawn(a, async move |fs| {
+            fs.put(&format!("d/known{number}"), large_source()).await.unwrap();
+            fs.put(&format!("d/coming{number}"), vec![number; 20_000]).await.unwrap();
+        });
+        assert!(world.run_until(millis(50), |_| writer.is_done()), "batch {number}");
+    }
+    world.heal();
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    world.audit();
 }
 
 #[test]
@@ -199,7 +229,7 @@ fn a_sync_or_a_reader_ends_the_wait_for_an_upload_that_never_comes() {
         let stuck = world.add_client();
         must(&mut world, stuck, async |fs| fs.mkdir("e").await.and(fs.syncfs().await));
         must(&mut world, a, async |fs| fs.touch("d/mine").await.and(fs.syncfs().await));
-        world.set_cut_from_store(stuck, true);
+        world.set_packs_stuck(stuck, true);
         must(&mut world, stuck, async |fs| fs.put("e/source", source()).await);
         world.run_for(millis(100));
         must(&mut world, a, async |fs| fs.put("d/source", source()).await);
@@ -352,7 +382,7 @@ fn a_large_batch_asks_again_for_ten_seconds_in_all() {
 #[test]
 fn answers_to_a_repeated_question_point_no_file_at_other_bytes() {
     let text = |file: usize| vec![b'a' + file as u8; 20_000];
-    for seed in 0..40 {
+    for (seed, is_stalled) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut rng, (mut world, a, b)) = (fastrand::Rng::with_seed(seed), cluster());
         let mut write = |world: &mut World, client, dir: &'static str, mut files: Vec<usize>| {
             rng.shuffle(&mut files);
@@ -369,6 +399,7 @@ fn answers_to_a_repeated_question_point_no_file_at_other_bytes() {
             assert_eq!(syncfs(&mut world, a), Ok(()));
         }
         must(&mut world, b, async |fs| fs.mkdir("b").await.and(fs.syncfs().await));
+        world.set_packs_stuck(b, is_stalled);
         write(&mut world, b, "b/third", vec![3, 4, 5]);
         write(&mut world, a, "d/fourth", (0..9).collect());
         world.script_store([millis(rng.u64(..1500))]);
@@ -394,6 +425,57 @@ fn answers_to_a_repeated_question_point_no_file_at_other_bytes() {
     assert!(
         ["asked a new index again", "waited for somebody else's upload"]
             .iter()
-            .all(|it| reached.contains_key(it))
+            .all(|it| reached.contains_key(it)),
+        "{reached:?}"
     );
+}
+
+/// The client claims three files of so many `bytes`, and is slow to upload them.
+fn claim_three_files(world: &mut World, client: ClientId, bytes: usize) {
+    must(world, client, async |fs| fs.mkdir("claimed").await.and(fs.syncfs().await));
+    world.run_for(secs(10));
+    world.set_packs_stuck(client, true);
+    world.spawn(client, async move |fs| {
+        for number in 0..3 {
+            fs.put(&format!("claimed/{number}"), vec![number; bytes]).await?;
+        }
+        fs.syncfs().await
+    });
+}
+
+#[test]
+fn a_writer_goes_on_while_two_whole_batches_wait_for_anothers_upload() {
+    let (mut world, a, _) = cluster_with(Settings::default(), |config| config.batch_bytes = 100_000);
+    let uploader = world.add_client();
+    claim_three_files(&mut world, uploader, 100_000);
+    for number in 0..3 {
+        world.run_for(millis(400));
+        let writer = world
+            .spawn(a, async move |fs| fs.put(&format!("d/{number}"), vec![number; 100_000]).await.unwrap());
+        assert!(world.run_until(millis(50), |_| writer.is_done()), "batch {number}");
+    }
+    world.heal();
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    world.audit();
+}
+
+#[test]
+fn a_batch_before_a_move_across_shards_asks_the_index_rarely_while_nobody_waits() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let remote = remote_dir(&mut world, (a, b));
+    claim_three_files(&mut world, b, 100_000);
+    world.run_for(millis(100));
+    must(&mut world, a, async move |fs| {
+        fs.put("d/coming", vec![0; 100_000]).await?;
+        fs.rename(&format!("{remote}/f"), "d/moved").await
+    });
+    world.run_for(millis(300));
+    assert_eq!(world.counters(a).hashed_bytes / 100_000, 1);
+    let before = world.requests_from(a);
+    world.run_for(millis(800));
+    let requests = world.requests_from(a) - before;
+    assert!(requests <= 4, "{requests} requests, with the renewals of two leases");
+    world.heal();
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    world.audit();
 }

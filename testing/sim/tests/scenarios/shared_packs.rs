@@ -2,13 +2,14 @@
 
 use std::panic::catch_unwind;
 
-use deputy_proto::INDEX_SHARD;
 use deputy_proto::probe::{self, Bug};
 use deputy_sim::millis;
 
 use super::*;
 
 const FILE_BYTES: usize = 5000;
+/// It has the partition of the index for files of that size.
+const INDEX_SHARD: ShardId = ShardId(0);
 
 fn contents(number: u8) -> Vec<u8> {
     vec![number; FILE_BYTES]
@@ -341,7 +342,8 @@ fn no_file_rests_on_a_shared_pack_that_the_store_never_confirmed() {
 
 #[test]
 fn each_planted_bug_is_caught() {
-    let cases: [(Bug, fn(), &str); 4] = [
+    let cases: [(Bug, fn(), &str); 5] = [
+        (Bug::IgnoreRollCall, lose_or_replace_a_pack_before_a_job, "Saved:"),
         (Bug::ShareUnconfirmedPack, lose_the_receipt_of_a_copy, "Saved:"),
         (Bug::TrustOfferedHash, lie_before_every_question, "Fresh:"),
         (Bug::PointIntoRetiredPack, delay_batches_until_every_step, "Saved:"),
@@ -356,23 +358,34 @@ fn each_planted_bug_is_caught() {
 }
 
 /// Nobody has read the pack since, and no scrub is due.
+fn lose_or_replace_a_pack_before_a_job() {
+    for is_lost in [true, false] {
+        let (mut world, a, b, dir) = about_to_retire(0, 0);
+        let [pack] = world.shared_packs()[..] else { panic!("there should be one") };
+        world.damage(pack);
+        if is_lost {
+            world.lose(pack)
+        } else {
+            world.replace(pack)
+        }
+        start_unpacking(&mut world, b, &dir);
+        assert_eq!(syncfs(&mut world, b), Ok(()));
+        let path = dir.clone();
+        must(&mut world, a, async move |fs| read_back(&fs, &path).await);
+        finish(world, [b, a], dir);
+    }
+}
+
 #[test]
-fn a_sync_does_not_rely_on_a_shared_pack_that_is_damaged_already() {
-    let (mut world, a, b, dir) = about_to_retire(0, 0);
-    let [pack] = world.shared_packs()[..] else { panic!("there should be one") };
-    world.damage(pack);
-    start_unpacking(&mut world, b, &dir);
-    assert_eq!(syncfs(&mut world, b), Ok(()));
-    let path = dir.clone();
-    must(&mut world, a, async move |fs| read_back(&fs, &path).await);
-    finish(world, [b, a], dir);
+fn a_sync_does_not_rely_on_a_shared_pack_that_the_store_has_lost_or_replaced() {
+    lose_or_replace_a_pack_before_a_job();
 }
 
 #[test]
 fn a_batch_that_finds_only_some_of_its_bytes_waits_for_its_remainder() {
     let (mut world, a, b, dir) = about_to_retire(0, 0);
     let (path, found_before) = (dir.clone(), world.counters(b).found_bytes);
-    world.set_cut_from_store(b, true);
+    world.set_packs_stuck(b, true);
     let sync = world.spawn(b, async move |fs| {
         unpack(&fs, &path).await?;
         fs.put(&format!("{path}/new"), vec![7; 40_000]).await.and(fs.syncfs().await)

@@ -195,10 +195,13 @@ fn shelving_a_pack_that_can_still_grow_is_caught() {
 /// and then the bounce, with no turn for its timers in between.
 fn recall_just_before_a_bounce(call: fn(Place) -> Call) {
     // Only a distant client takes a batch for ready that may bounce.
-    [Duration::ZERO, millis(300)].into_iter().for_each(|distance| recall_before_a_bounce_at(distance, call));
+    // With the longest lag, no timer of the relay's has it answer before the bounce has come.
+    for (distance, lag) in [(0, 50), (300, 650), (300, 900)] {
+        recall_before_a_bounce_at(millis(distance), millis(lag), call);
+    }
 }
 
-fn recall_before_a_bounce_at(distance: Duration, call: fn(Place) -> Call) {
+fn recall_before_a_bounce_at(distance: Duration, timer_lag: Duration, call: fn(Place) -> Call) {
     let (mut world, a, b) = cluster_with(Settings { max_resident_bytes: 12, ..small_writes() }, |_| ());
     // A slow upload leaves it with a right on all names.
     world.set_store_stalled(true);
@@ -224,7 +227,7 @@ fn recall_before_a_bounce_at(distance: Duration, call: fn(Place) -> Call) {
     world.drop_replies(a, None);
     let rival = world.spawn(b, async move |fs| fs.call(call(place(dir, "small"))).await);
     world.run_for(millis(100));
-    world.set_timer_lag(a, millis(50) + 2 * distance);
+    world.set_timer_lag(a, timer_lag);
     world.set_distance(a, distance);
     world.reconnect(a);
     assert!(!world.run_until(secs(1) + 4 * distance, |_| rival.is_done()));

@@ -13,7 +13,7 @@ const SERVERS: [[ServerId; 3]; 2] =
 
 /// `d` is on one shard and has the files `n0` and so on. `far` is on another, which shares no server with it. The first
 /// client holds them all.
-fn two_trees(latency: Duration) -> (World, ClientId, ClientId) {
+pub(super) fn two_trees(latency: Duration) -> (World, ClientId, ClientId) {
     let (mut world, a, b) = cluster_with(Settings { servers: 6, latency, ..sharded(2) }, |_| ());
     world.place(ShardId(1), SERVERS[1].into());
     let remote = remote_dir(&mut world, (a, b));
@@ -344,6 +344,43 @@ fn true_times_are_shown_beside_a_lost_transaction_while_the_store_is_away() {
     assert_ne!(links, 1, "known issue: a lost transaction hides the times");
 }
 
+#[test]
+fn a_directory_shows_the_times_and_links_that_it_had_before_a_lost_transaction() {
+    let (mut world, a, _) = two_trees(Settings::default().latency);
+    world.set_store_stalled(true);
+    let before = must(&mut world, a, async |fs| {
+        fs.put("d/stuck", "bytes").await.and(fs.mkdir("d/kept").await)?;
+        fs.sleep(secs(4)).await;
+        let before = fs.stat("d").await?.attr;
+        fs.rename("d/n0", "far/n0").await.and(fs.mkdir("d/lost").await).and(Ok(before))
+    });
+    world.evict(a, ShardId(1));
+    world.await_that("it had heard", |world| world.counters(a).evictions > 0);
+    assert_eq!(must(&mut world, a, async |fs| fs.stat("d").await).attr, before);
+    world.heal();
+    assert_eq!(syncfs(&mut world, a), LOST);
+    world.audit();
+}
+
+#[test]
+fn a_directory_that_its_own_mount_has_left_in_doubt_shows_its_true_times() {
+    let (mut world, a, _) = two_trees(Settings::default().latency);
+    let before = must(&mut world, a, async |fs| fs.stat("far").await).attr;
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/stuck", "bytes").await.and(fs.rename("d/n0", "far/n0").await));
+    world.run_for(secs(1));
+    world.set_notes_lost(true);
+    world.evict(a, ShardId(1));
+    world.await_that("it had heard", |world| world.counters(a).evictions > 0);
+    let stat = world.spawn(a, async |fs| fs.stat("far").await);
+    world.run_for(millis(300));
+    world.set_notes_lost(false);
+    assert_eq!(world.join(stat).unwrap().attr, before);
+    world.heal();
+    assert_eq!(syncfs(&mut world, a), LOST);
+    world.audit();
+}
+
 /// The oracle objects if any of these answers shows what was lost, or lacks what the other mount has done since.
 #[test]
 fn nothing_that_follows_a_lost_transaction_shows_while_the_store_is_away() {
@@ -417,14 +454,14 @@ fn with_a_lost_commit() -> (World, ClientId, ClientId) {
 fn after_a_cold_start_a_transaction_commits_only_when_its_bytes_are_sure_to_be_there() {
     let (mut world, a, b) = with_a_lost_commit();
     let before = world.shard(ShardId(0)).status().changes;
-    world.set_cut_from_store(a, true);
+    world.set_packs_stuck(a, true);
     restart_servers(&mut world);
     readmit(&mut world, a);
     let sync = world.spawn(a, async |fs| fs.syncfs().await);
     world.run_for(secs(10));
     assert_eq!((world.shard(ShardId(0)).status().changes, sync.is_done()), (before, false));
 
-    world.set_cut_from_store(a, false);
+    world.set_packs_stuck(a, false);
     assert_eq!((world.join(sync), moved(&mut world, b), evictions(&mut world)), (Ok(()), 2, 0));
     assert_eq!(must(&mut world, b, async |fs| fs.cat("far/large").await), vec![7; 100_000]);
     world.audit();

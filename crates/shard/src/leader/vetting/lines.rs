@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Instant, MAX_REQUEST_BYTES, Note, SessionId, ShardId, TxnId};
+use deputy_proto::{Instant, MAX_REQUEST_BYTES, Note, Seq, SessionId, ShardId, TxnId};
 
 use super::super::intake::Intake;
 use super::super::pipeline::Pipeline;
@@ -29,6 +29,9 @@ struct Line {
     commands: VecDeque<Command>,
     bytes: usize,
     handbacks: usize,
+    /// The highest batch that has come, and the lowest that has come after a higher one, as one that has bounced does.
+    highest: Seq,
+    resent: Option<Seq>,
     /// Since when the first command has been the first.
     since: Instant,
     /// After so many entries, all that was ahead of it has been applied.
@@ -63,7 +66,11 @@ impl Lines {
         }
         let line = self.all.entry(session).or_insert_with(|| Line { since: now, ..Line::default() });
         (line.bytes, self.bytes) = (line.bytes + command.weight(), self.bytes + command.weight());
-        line.handbacks += usize::from(command.batch().is_none());
+        match command.batch().map(|(_, batch)| batch.seq) {
+            Some(seq) if seq < line.highest => line.resent = Some(line.resent.map_or(seq, |it| it.min(seq))),
+            Some(seq) => line.highest = seq,
+            None => line.handbacks += 1,
+        }
         line.commands.push_back(command);
         true
     }
@@ -146,9 +153,11 @@ impl Line {
         let Command::Handback { handback, .. } = command else { return false };
         // After a bounce, batches that are sent again stand behind later ones.
         let mut batches = self.commands.iter().filter_map(Command::batch);
+
         self.handbacks == 0
             && self.commands.front().and_then(Command::batch).is_some()
             && batches.all(|(_, batch)| handback.after < batch.seq)
+            && self.resent.is_none_or(|resent| handback.after < resent)
     }
 
     /// Whether nothing of the session's is on its way to being applied.

@@ -26,7 +26,7 @@ pub(super) fn vote(shard: ShardId, records: &[Record]) -> Vote {
         };
         for effect in scope.effects(change) {
             match effect {
-                Effect::Renamed { target, to, .. } if change.moves_dir() => {
+                Effect::Renamed { target, from, to, .. } if target.kind == Kind::Dir && from != to => {
                     vote.parents.insert(target.ino, to);
                     vote.moved.insert(target.ino);
                 }

@@ -1,6 +1,6 @@
 //! What owners and modes forbid. A caller here has every capability or none, and no ACL says more than its mode.
 
-use deputy_client::{Call, FsError, SetTime, Standing};
+use deputy_client::{Call, FsError, SetTime, Standing, Victim};
 use deputy_proto::{Ino, Kind, Place, Xattrs};
 
 use super::{Op, Tree};
@@ -39,8 +39,12 @@ impl Tree {
                 needed.push((place.dir, W | X));
                 is_permitted = may_remove(place);
             }
-            Call::Rename { from, to, .. } if self.entry(from) != self.entry(to) => {
-                let moved_dir = self.entry(from).filter(|it| it.kind == Kind::Dir && from.dir != to.dir);
+            Call::Rename { from, to, victim } if self.entry(from) != self.entry(to) => {
+                let moved = self
+                    .entry(from)
+                    .into_iter()
+                    .chain(self.entry(to).filter(|_| *victim == Victim::Exchanged));
+                let moved_dir = moved.filter(|it| it.kind == Kind::Dir && from.dir != to.dir);
                 needed.extend([(from.dir, W | X), (to.dir, W | X)]);
                 needed.extend(moved_dir.map(|it| (it.ino, W)));
                 is_permitted = may_remove(from) && may_remove(to);

@@ -1,0 +1,144 @@
+//! Which shards another of their servers should lead. That is a change of the order in a placement, and copies nothing.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use deputy_proto::{ServerId, ShardId, probe};
+
+use crate::report::ShardReport;
+use crate::view::View;
+
+/// A query or a search costs a leader about as much as so many changes, since it has packets of its own.
+const CHANGES_PER_QUERY: u64 = 20;
+/// A server with less work than so many busy shards is not worth relieving, unless it is slow.
+const BUSY_SERVER_FACTOR: u64 = 2;
+/// For how many rounds in a row a server must be slow, or the busiest by enough.
+const SLOW_ROUNDS: u32 = 5;
+const UNEVEN_ROUNDS: u32 = 15;
+/// A shard that has moved moves no more for so many, unless its leader is slow. A server that was slow is given no leader
+/// for as long, and twice as long each time again: with no work it may look well.
+const REST_ROUNDS: u64 = 600;
+const MAX_DOUBLINGS: u32 = 7;
+
+#[derive(Default)]
+pub(crate) struct Leaders {
+    round: u64,
+    servers: BTreeMap<ServerId, Record>,
+    /// Until which round.
+    resting: BTreeMap<ShardId, u64>,
+    /// The server that a move would relieve, and for how many rounds that has been so.
+    overworked: Option<(ServerId, u32)>,
+}
+
+#[derive(Default)]
+struct Record {
+    slow_rounds: u32,
+    times_slow: u32,
+    passed_over_until: u64,
+}
+
+type Work = BTreeMap<ServerId, u64>;
+
+impl Leaders {
+    /// New placements.
+    pub(crate) fn plan(&mut self, view: &View) -> Vec<(ShardId, Vec<ServerId>)> {
+        self.round += 1;
+        let mut work = Work::from_iter(view.running.keys().map(|&server| (server, 0)));
+        view.shards.iter().for_each(|shard| *work.entry(shard.leader).or_default() += work_of(shard));
+        self.note_speeds(view, work.values().sum());
+        let mut moves = self.leave_slow_servers(view, &mut work);
+        if moves.is_empty() {
+            moves.extend(self.relieve_the_busiest(view, &work));
+        }
+        let placed = |(shard, successor): (&ShardReport, ServerId)| {
+            self.resting.insert(shard.shard, self.round + REST_ROUNDS);
+            let mut placement = shard.members.placement.clone();
+            placement.sort_by_key(|&server| (server != successor, server == shard.leader));
+            (shard.shard, placement)
+        };
+        moves.into_iter().map(placed).collect()
+    }
+
+    /// A server is slow if it gets under half of what the median of the others does. All of an overloaded machine's get little.
+    fn note_speeds(&mut self, view: &View, all_work: u64) {
+        for (&server, report) in &view.running {
+            let others = view.running.iter().filter(|(other, _)| **other != server);
+            let mut speeds = Vec::from_iter(others.map(|(_, other)| other.speed));
+            speeds.sort_unstable();
+            let is_slow = all_work >= view.config.busy_queries
+                && speeds
+                    .get(speeds.len().saturating_sub(1) / 2)
+                    .is_some_and(|median| report.speed < median / 2);
+            // An earlier balancer may have found it slow.
+            let is_preferred = view.shards.iter().any(|it| it.members.placement.first() == Some(&server));
+            let passed_over_until = if is_preferred { 0 } else { REST_ROUNDS };
+            let record =
+                self.servers.entry(server).or_insert(Record { passed_over_until, ..Record::default() });
+            record.slow_rounds = if is_slow { record.slow_rounds.saturating_add(1) } else { 0 };
+            if record.slow_rounds >= SLOW_ROUNDS {
+                record.times_slow +=
+                    u32::from(record.times_slow == 0 || record.passed_over_until <= self.round);
+                record.passed_over_until =
+                    self.round + (REST_ROUNDS << (record.times_slow - 1).min(MAX_DOUBLINGS));
+            }
+        }
+    }
+
+    fn leave_slow_servers<'a>(&self, view: &View<'a>, work: &mut Work) -> Vec<(&'a ShardReport, ServerId)> {
+        let led_slowly = view.shards.iter().filter(|it| self.servers[&it.leader].slow_rounds >= SLOW_ROUNDS);
+        let mut shards = Vec::from_iter(led_slowly.copied());
+        shards.sort_by_key(|shard| Reverse(work_of(shard)));
+        let hand_over = |shard| {
+            let successor = self.successor(view, shard, work)?;
+            probe::reached("balancer: took a lead from a slow server");
+            *work.entry(successor).or_default() += work_of(shard).max(1);
+            Some((shard, successor))
+        };
+        shards.into_iter().filter_map(hand_over).collect()
+    }
+
+    fn relieve_the_busiest<'a>(
+        &mut self,
+        view: &View<'a>,
+        work: &Work,
+    ) -> Option<(&'a ShardReport, ServerId)> {
+        let earlier = self.overworked.take();
+        let busy = view.config.busy_queries * CHANGES_PER_QUERY * BUSY_SERVER_FACTOR;
+        // The greater of the two servers' loads afterwards.
+        let outcome = |shard: &'a ShardReport| {
+            let (successor, before) = (self.successor(view, shard, work)?, work[&shard.leader]);
+            let after = (before - work_of(shard)).max(work[&successor] + work_of(shard));
+            (before >= busy && after <= before * 4 / 5).then_some((shard, successor, before, after))
+        };
+        let rested = view.shards.iter().filter(|it| self.resting.get(&it.shard) <= Some(&self.round));
+        let rounds_of = |shard: &ShardReport| earlier.filter(|it| it.0 == shard.leader).map_or(0, |it| it.1);
+        let moves = rested.copied().filter_map(outcome);
+        let (shard, successor, ..) =
+            moves.max_by_key(|&(shard, _, before, after)| (rounds_of(shard), before, Reverse(after)))?;
+        if rounds_of(shard) + 1 < UNEVEN_ROUNDS {
+            self.overworked = Some((shard.leader, rounds_of(shard) + 1));
+            return None;
+        }
+        probe::reached("balancer: took a lead from a busy server");
+        Some((shard, successor))
+    }
+
+    /// The voter with least work that could lead `shard`. None, if the shard is on its way to a good one already.
+    fn successor(&self, view: &View, shard: &ShardReport, work: &Work) -> Option<ServerId> {
+        let is_urgent = self.servers[&shard.leader].slow_rounds >= SLOW_ROUNDS;
+        let is_fit = |server: &ServerId| {
+            view.running.contains_key(server)
+                && shard.members.voters.contains(server)
+                && shard.answering.contains(server)
+                && (is_urgent && self.servers[server].times_slow == 0
+                    || self.servers[server].passed_over_until <= self.round)
+                && self.servers[server].slow_rounds == 0
+        };
+        let is_free = !view.is_moving(shard) && !shard.members.placement.first().is_some_and(is_fit);
+        shard.members.placement.iter().copied().filter(|it| is_free && is_fit(it)).min_by_key(|it| work[it])
+    }
+}
+
+fn work_of(shard: &ShardReport) -> u64 {
+    shard.load.changes + CHANGES_PER_QUERY * (shard.load.queries + shard.load.searches)
+}

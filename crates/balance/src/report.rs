@@ -1,0 +1,51 @@
+//! What a server tells the balancer.
+
+use std::time::Duration;
+
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Membership, Replica};
+use deputy_shard::{Load, Shard};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The part of the processor time that it wanted which it got, in percent.
+    pub speed: u8,
+    /// By how much its trees may grow.
+    pub room_bytes: u64,
+    /// The generation of its roster.
+    pub roster: u64,
+    /// Those that it leads.
+    pub shards: Vec<ShardReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub leader: ServerId,
+    pub term: u64,
+    pub members: Membership,
+    /// The followers that its leader hears.
+    pub answering: Vec<ServerId>,
+    /// What a replica takes in memory.
+    pub bytes: u64,
+    pub load: Load,
+}
+
+impl ShardReport {
+    /// `None` unless `replica` serves as leader. `elapsed` is the time since the last call.
+    pub fn take(replica: &mut Replica<Shard>, elapsed: Duration) -> Option<ShardReport> {
+        let load = replica.machine_mut().take_load(elapsed)?;
+        let status = Some(replica.status()).filter(|status| status.waiting.is_none())?;
+        let (shard, followers) = (replica.machine(), status.followers.iter());
+        Some(ShardReport {
+            shard: status.shard,
+            leader: status.leader?,
+            term: status.term,
+            answering: followers.filter(|it| it.is_answering).map(|it| it.server).collect(),
+            members: status.membership,
+            bytes: shard.namespace().usage().tree_bytes + shard.resident_bytes(),
+            load,
+        })
+    }
+}

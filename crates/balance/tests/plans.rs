@@ -1,0 +1,199 @@
+//! What the balancer orders, round after round, in a cluster that obeys at once.
+
+use std::collections::BTreeSet;
+
+use deputy_balance::{Balancer, Config, Order, Report, ShardReport};
+use deputy_proto::{Ino, ServerId, ShardId};
+use deputy_replica::{Membership, initial_placement};
+
+struct Cluster {
+    balancer: Balancer,
+    /// `None` for one that is down.
+    servers: Vec<Option<Report>>,
+    shards: Vec<ShardReport>,
+    /// It has no leader.
+    overridden: Option<ShardId>,
+}
+
+impl Cluster {
+    fn new(servers: u32, shards: u16) -> Cluster {
+        let (replace_after, busy_queries) = (Config::REPLACE_AFTER, Config::BUSY_QUERIES);
+        let shard = |shard| {
+            let placement = initial_placement(shard, &Vec::from_iter((0..servers).map(ServerId)), 3);
+            let (leader, voters, (answering, load)) = (placement[0], placement.clone(), Default::default());
+            let members = Membership { voters, placement, ..Membership::default() };
+            ShardReport { shard, leader, term: 1, members, answering, bytes: 1000, load }
+        };
+        let report = Report { speed: 100, room_bytes: 1 << 30, roster: 0, shards: Vec::new() };
+        Cluster {
+            balancer: Balancer::new(Config { shards, replicas: 3, replace_after, busy_queries }),
+            servers: vec![Some(report); servers as usize],
+            shards: (0..shards).map(ShardId).map(shard).collect(),
+            overridden: None,
+        }
+    }
+
+    fn server(&mut self, number: usize) -> &mut Report {
+        self.servers[number].as_mut().unwrap()
+    }
+
+    /// Returns the orders of so many `rounds`.
+    fn run(&mut self, rounds: u32) -> Vec<(ShardId, Order)> {
+        (0..rounds).flat_map(|_| self.round()).collect()
+    }
+
+    fn round(&mut self) -> Vec<(ShardId, Order)> {
+        let ids = Vec::from_iter((0..self.servers.len() as u32).map(ServerId));
+        for shard in &mut self.shards {
+            let members = &mut shard.members;
+            members.voters = members
+                .placement
+                .iter()
+                .copied()
+                .filter(|it| self.servers[it.0 as usize].is_some())
+                .collect();
+            (shard.leader, shard.answering) = (members.voters[0], members.voters[1..].to_vec());
+        }
+        for (&id, report) in ids.iter().zip(&self.servers) {
+            let led = self.shards.iter().filter(|it| it.leader == id && Some(it.shard) != self.overridden);
+            if let Some(report) = report {
+                self.balancer.on_report(id, Report { shards: led.cloned().collect(), ..report.clone() });
+            }
+        }
+        let obey = |(_, shard, order): (_, ShardId, Order)| {
+            if let Order::Place { placement, .. } = &order {
+                self.shards[usize::from(shard.0)].members.placement = placement.clone();
+            }
+            (shard, order)
+        };
+        self.balancer.round(&ids).into_iter().map(obey).collect()
+    }
+
+    fn load(&mut self, changes: &[u64]) {
+        self.shards.iter_mut().zip(changes).for_each(|(shard, changes)| shard.load.changes = *changes);
+    }
+
+    fn leaders(&self) -> Vec<u32> {
+        self.shards.iter().map(|shard| shard.leader.0).collect()
+    }
+}
+
+#[test]
+fn two_busy_shards_of_one_leader_are_parted_once_but_not_for_a_burst() {
+    let mut cluster = Cluster::new(3, 6);
+    for _ in 0..5 {
+        cluster.load(&[90_000, 0, 0, 80_000]);
+        assert_eq!(cluster.run(10), []);
+        cluster.load(&[0; 4]);
+        assert_eq!(cluster.run(1), []);
+    }
+    cluster.load(&[90_000, 0, 0, 80_000]);
+    assert_eq!(cluster.run(5000).len(), 1);
+    assert_ne!(cluster.leaders()[0], cluster.leaders()[3]);
+}
+
+#[test]
+fn a_busy_shard_is_parted_from_a_busy_partition_of_the_index() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.load(&[0, 0, 0, 160_000]);
+    cluster.shards[0].load.searches = 9000;
+    assert_eq!(cluster.run(5000).len(), 1);
+    assert_ne!(cluster.leaders()[0], cluster.leaders()[3]);
+}
+
+#[test]
+fn one_hot_shard_is_not_passed_round() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.load(&[900_000, 100, 100, 100, 100, 100]);
+    assert_eq!(cluster.run(5000), []);
+}
+
+#[test]
+fn a_server_that_is_slow_only_while_it_leads_is_tried_ever_more_seldom() {
+    let (mut cluster, mut tries) = (Cluster::new(3, 6), BTreeSet::new());
+    cluster.load(&[50_000; 6]);
+    for round in 0..10_000 {
+        let leads = cluster.leaders().contains(&1);
+        cluster.server(1).speed = if leads { 20 } else { 100 };
+        tries.extend(leads.then_some(round / 600));
+        cluster.round();
+    }
+    assert_eq!(Vec::from_iter(tries), [0, 1, 3, 7, 15]);
+}
+
+#[test]
+fn servers_that_are_all_slow_or_pause_for_a_moment_keep_their_leads() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.load(&[50_000; 6]);
+    for (speeds, rounds) in [([20, 25, 30], 100), ([1, 100, 100], 4), ([100; 3], 100)] {
+        (0..3).for_each(|number| cluster.server(number).speed = speeds[number]);
+        assert_eq!(cluster.run(rounds), []);
+    }
+}
+
+#[test]
+fn replicas_are_replaced_after_ten_minutes_one_at_a_time_adding_first_where_there_is_room() {
+    let mut cluster = Cluster::new(6, 12);
+    cluster.servers[2] = None;
+    cluster.server(5).room_bytes = 1500;
+    let held = |cluster: &Cluster, id| {
+        cluster.shards.iter().filter(|it| it.members.placement.contains(&ServerId(id))).count()
+    };
+    let [by_dead, by_full] = [2, 5].map(|id| held(&cluster, id));
+    assert_eq!(cluster.run(599), []);
+    let orders = cluster.run(5000);
+    assert_eq!((orders.len(), held(&cluster, 2), held(&cluster, 5)), (2 * by_dead, 0, by_full));
+    for pair in orders.chunks(2) {
+        let [(one, Order::Place { placement: wider, .. }), (other, _)] = pair else { panic!("{pair:?}") };
+        assert!(one == other && wider.len() == 4 && wider.contains(&ServerId(2)), "{pair:?}");
+    }
+}
+
+#[test]
+fn a_server_that_returns_during_its_replacement_keeps_its_place() {
+    let mut cluster = Cluster::new(4, 1);
+    let (before, server) = (cluster.shards[0].members.placement.clone(), cluster.servers[2].take());
+    assert_eq!(cluster.run(600).len(), 1);
+    cluster.servers[2] = server;
+    cluster.run(10);
+    assert_eq!(cluster.shards[0].members.placement, before);
+}
+
+#[test]
+fn a_second_server_that_dies_during_a_replacement_is_replaced_too() {
+    let mut cluster = Cluster::new(6, 1);
+    cluster.servers[2] = None;
+    assert_eq!(cluster.run(600).len(), 1);
+    cluster.servers[1] = None;
+    cluster.run(610);
+    assert_eq!(cluster.shards[0].members.placement, [0, 3, 4].map(ServerId));
+}
+
+#[test]
+fn nothing_is_replaced_while_many_servers_are_silent() {
+    let mut cluster = Cluster::new(5, 1);
+    (cluster.servers[2], cluster.servers[3]) = (None, None);
+    assert_eq!(cluster.run(5000), []);
+}
+
+#[test]
+fn nothing_moves_while_a_shard_is_being_overridden() {
+    let mut cluster = Cluster::new(5, 10);
+    cluster.load(&[90_000, 0, 0, 0, 0, 80_000]);
+    cluster.shards[0].load.queries = 9000;
+    cluster.shards[0].load.movable = vec![(Ino(7), 1000)];
+    (cluster.server(1).speed, cluster.overridden) = (10, Some(ShardId(9)));
+    cluster.servers[2] = None;
+    assert_eq!(cluster.run(1000), []);
+    cluster.overridden = None;
+    assert!(cluster.run(3).len() > 1);
+}
+
+#[test]
+fn no_shard_is_placed_for_a_minute_after_an_operator_has_changed_the_servers() {
+    let mut cluster = Cluster::new(4, 1);
+    cluster.servers[2] = None;
+    cluster.run(599);
+    cluster.server(0).roster += 1;
+    assert_eq!((cluster.run(59).len(), cluster.run(10).len()), (0, 2));
+}

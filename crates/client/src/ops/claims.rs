@@ -1,0 +1,317 @@
+//! Making and ending [claims](Claim).
+//!
+//! The claim is saved on the top first. Then each inode is stamped, a directory before what it names. From its stamp on no other
+//! client changes it, so the walk misses nothing, and a file's link count is final when its names are counted.
+
+use deputy_namespace::effects;
+use deputy_proto::{
+    Change, Claim, Expiry, Ino, Kind, Lock, LockFamily, LockOwner, MAX_PREFETCH, MAX_XATTR_BYTES, Mode,
+    OpenMode, Place, Volume, Xattrs,
+};
+
+use super::attempt::Attempt;
+use super::locks;
+use super::open_modes::ensure_open_mode;
+use crate::api::{FsError, Handle, Hindrance};
+use crate::cache::{Node, Step, Walk};
+use crate::runtime::{OpError, OpResult, Wait};
+
+const STAMPS_PER_RECORD: usize = 1024;
+
+pub(super) fn claim(
+    at: &mut Attempt<'_>,
+    top: Ino,
+    claim: Claim<'_>,
+    expiry: Option<&Expiry>,
+) -> OpResult<Option<Hindrance>> {
+    let evictions = at.wb.rt.counters().evictions;
+    let mut walk = match at.wb.cache.claims().walk.take().filter(|_| at.call.has_blocked()) {
+        Some(walk) if walk.evictions == evictions || walk.handle.is_some() => walk,
+        stale => Box::new(Walk::new(stale.map_or(Step::Survey, |it| it.step), top, evictions)),
+    };
+    let outcome = advance(at, &mut walk, top, claim, expiry);
+    if let Err(OpError::WouldBlock(_)) = outcome {
+        at.wb.cache.claims().walk = Some(walk);
+    }
+    outcome
+}
+
+fn advance(
+    at: &mut Attempt<'_>,
+    walk: &mut Walk,
+    top: Ino,
+    claim: Claim<'_>,
+    expiry: Option<&Expiry>,
+) -> OpResult<Option<Hindrance>> {
+    loop {
+        if let Some(hindrance) = finish_pass(at, walk, top)? {
+            return Ok(Some(hindrance));
+        }
+        let evictions = at.wb.rt.counters().evictions;
+        let volume = match walk.step {
+            Step::Survey => declare(at, top, claim, expiry)?,
+            Step::Stamp(volume) if walk.evictions != evictions => volume,
+            Step::Stamp(_) => return check(at).map(|()| None),
+        };
+        *walk = Walk::new(Step::Stamp(volume), top, evictions);
+    }
+}
+
+/// Makes sure that the top has a claim of this client's, and that it is saved.
+fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Expiry>) -> OpResult<Volume> {
+    let home = at.ensure_held(top, Mode::Write)?.home();
+    let own = at.wb.cache.claims().own;
+    let volume = match at.claim_on(top)? {
+        Some(volume) if Some(volume) == own => volume,
+        _ => {
+            // An earlier try may have been saved and ended, and no volume comes back.
+            let volume = Volume { top, token: claim.token.wrapping_add(at.call.retries().count.into()) };
+            at.wb.cache.claims().own = None;
+            let mark =
+                |it: Xattrs| it.with_claim(Some(Claim { token: volume.token, ..claim })).with_expiry(expiry);
+            at.ensure_whole(top, Mode::Write)?;
+            lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir))?;
+            if mark(at.wb.cache[top].xattrs().clone()).bytes() > MAX_XATTR_BYTES {
+                return Err(FsError::XattrsFull.into());
+            }
+            at.wb.ensure_space(home)?;
+            at.call.retries().count += 1;
+            at.wb.cache.claims().own = Some(volume);
+            at.wb.set_hidden(top, mark);
+            at.wb.stamp(vec![top], volume);
+            at.wb.cache.set_top(top, Some(top));
+            volume
+        }
+    };
+    at.ensure_inode_saved(top).map(|()| volume)
+}
+
+/// `dir`, and then each directory above it.
+pub(super) fn lineage(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Vec<Ino>> {
+    let (mut dirs, last) = climb(at, dir, |_| false)?;
+    dirs.extend((last == Ino::ROOT).then_some(last));
+    Ok(dirs)
+}
+
+/// Returns the directories that it has passed, and the one at which it has ended. That is the root at the latest.
+pub(super) fn climb(
+    at: &mut Attempt<'_>,
+    mut dir: Ino,
+    is_end: impl Fn(Ino) -> bool,
+) -> OpResult<(Vec<Ino>, Ino)> {
+    let mut passed = Vec::new();
+    while dir != Ino::ROOT && !is_end(dir) && !passed.contains(&dir) {
+        passed.push(dir);
+        dir = at.ensure_anchored(dir)?;
+    }
+    Ok((passed, dir))
+}
+
+pub(super) fn way_from(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Option<Ino>> {
+    let Some(own) = at.wb.cache.claims().own else { return Ok(None) };
+    Ok(lineage(at, own.top)?.windows(2).find(|pair| pair[1] == dir).map(|pair| pair[0]))
+}
+
+pub(super) fn unsaved_at(at: &mut Attempt<'_>, place: &Place) -> OpResult<Option<Ino>> {
+    let ino = at.cached_entry(place, Mode::Read)?.flatten().map(|target| target.ino);
+    let is_unsaved = |&ino: &Ino| {
+        let node = at.wb.cache.get_from(ino.origin(), ino);
+        node.is_some_and(|node| node.created_in() > at.wb.stream(node.home()).saved())
+    };
+    Ok(ino.filter(is_unsaved))
+}
+
+/// Cancels the expiry of an earlier job's tree, all or part of which is being claimed.
+fn spare(at: &mut Attempt<'_>, top: Ino) -> OpResult<()> {
+    match at.expiry_of(top)? {
+        Some(Expiry { has_struck: true, .. }) => Err(FsError::NotFound.into()),
+        Some(_) => at.ensure_held(top, Mode::Write).map(drop).map(|()| at.wb.cancel_expiry(top)),
+        None => Ok(()),
+    }
+}
+
+fn finish_pass(at: &mut Attempt<'_>, walk: &mut Walk, top: Ino) -> OpResult<Option<Hindrance>> {
+    let mut unstamped = Vec::new();
+    let outcome = visit_all(at, walk, top, &mut unstamped);
+    stamp(at, walk.step, &mut unstamped);
+    if let Some(hindrance) = outcome? {
+        return Ok(Some(hindrance));
+    }
+    if let Some((&file, _)) = walk.links.first_key_value() {
+        return Ok(Some(Hindrance::Link(path(at, top, file))));
+    }
+    // Once a shard has a file's stamp, it gives nobody a new lock on that.
+    for shard in at.wb.sessions.shards() {
+        at.wb.flush(shard);
+    }
+    for shard in at.wb.sessions.shards() {
+        let last_sealed = deputy_proto::Seq(at.wb.stream(shard).open_seq().0 - 1);
+        at.wb.ensure_saved(shard, last_sealed)?;
+    }
+    Ok(find_lock(at, walk)?.map(|file| Hindrance::Lock(path(at, top, file))))
+}
+
+fn visit_all(
+    at: &mut Attempt<'_>,
+    walk: &mut Walk,
+    top: Ino,
+    unstamped: &mut Vec<Ino>,
+) -> OpResult<Option<Hindrance>> {
+    while let Some(&(ino, dir)) = walk.queue.front() {
+        if !at.wb.cache.get(ino).is_some_and(|node| node.holds(Mode::Write)) {
+            at.call.also_wake_on(Wait::Inode(ino));
+            at.next_needed =
+                walk.queue.iter().skip(1).take(MAX_PREFETCH as usize).map(|&(ino, _)| ino).collect();
+        }
+        let outcome = inspect(at, walk.step, top, (ino, dir));
+        at.next_needed.clear();
+        match outcome {
+            Ok(None) => {
+                let home = at.wb.cache[ino].home();
+                if unstamped.len() >= STAMPS_PER_RECORD
+                    || unstamped.last().is_some_and(|&it| at.wb.cache[it].home() != home)
+                {
+                    stamp(at, walk.step, unstamped);
+                }
+                if unstamped.is_empty() {
+                    at.wb.ensure_credit(home)?;
+                }
+                if ino != top && walk.step != Step::Survey {
+                    at.wb.cancel_expiry(ino);
+                }
+                unstamped.push(ino);
+                note_visit(walk, ino, &at.wb.cache[ino]);
+            }
+            // It has been removed since the survey saw its name.
+            Err(OpError::Failed(FsError::Stale)) if ino != top => {}
+            outcome => return outcome,
+        }
+        walk.queue.pop_front();
+        at.call.clear_answers();
+        at.call.answers_within_grace = None;
+    }
+    Ok(None)
+}
+
+/// Unless it finds something, `ino` is held for writing.
+fn inspect(
+    at: &mut Attempt<'_>,
+    step: Step,
+    top: Ino,
+    (ino, dir): (Ino, Ino),
+) -> OpResult<Option<Hindrance>> {
+    let node = at.ensure_held(ino, Mode::Write)?;
+    let (volume, may_be_written) = (node.volume(), node.open_elsewhere().writes);
+    if !node.is_dir() {
+        if ino == top {
+            return Err(FsError::NotDir.into());
+        }
+        at.wb.cache.set_parent(at.wb.rt, ino, dir);
+    }
+    if let Some(other) = volume.filter(|&it| step != Step::Stamp(it) && at.wb.cache.claims().own != Some(it))
+        && at.is_claimed(other)?
+    {
+        let label = Claim::of(at.wb.cache[other.top].xattrs()).map(|it| String::from_utf8_lossy(it.label));
+        return Ok(Some(Hindrance::Claim {
+            path: path(at, top, ino),
+            label: label.unwrap_or_default().into(),
+        }));
+    }
+    // Only a writer is in the way of running a file.
+    match may_be_written.then(|| ensure_open_mode(at, ino, OpenMode::EXECUTE)).transpose() {
+        Err(OpError::Failed(FsError::TextBusy)) => Ok(Some(Hindrance::Writer(path(at, top, ino)))),
+        outcome => outcome.map(|_| None),
+    }
+}
+
+fn note_visit(walk: &mut Walk, ino: Ino, node: &Node) {
+    if let Some(dir) = node.dir() {
+        walk.queue.extend(dir.entries().iter().map(|(_, target)| (target.ino, ino)));
+        return;
+    }
+    let missing = walk.links.remove(&ino).unwrap_or(node.attr().nlink).saturating_sub(1);
+    walk.links.extend((missing > 0).then_some((ino, missing)));
+    if node.is_in_use() && node.attr().kind == Kind::File {
+        walk.locks.extend([LockFamily::Flock, LockFamily::Fcntl].map(|family| (ino, family)));
+    }
+}
+
+fn stamp(at: &mut Attempt<'_>, step: Step, inodes: &mut Vec<Ino>) {
+    let inodes = std::mem::take(inodes);
+    if let (Step::Stamp(volume), Some(&first)) = (step, inodes.first()) {
+        at.wb.stamp(inodes, volume);
+        at.wb.flush_if_full(at.wb.cache[first].home());
+    }
+}
+
+fn find_lock(at: &mut Attempt<'_>, walk: &mut Walk) -> OpResult<Option<Ino>> {
+    while let Some(&(file, family)) = walk.locks.last() {
+        let handle = *walk.handle.get_or_insert_with(|| at.wb.handles.open_file(file, OpenMode::READ));
+        let all = Lock {
+            owner: LockOwner { family, token: 0 },
+            mode: Mode::Write,
+            first: 0,
+            last: u64::MAX,
+            pid: 0,
+        };
+        let retries = at.call.retries();
+        retries.cleared_volume = retries.lock_volume.or(at.wb.cache.get(file).and_then(Node::volume));
+        let outcome = locks::test(at.call, &mut at.wb, handle, all);
+        if !matches!(outcome, Err(OpError::WouldBlock(_))) {
+            at.wb.close(handle);
+            (walk.handle, at.call.retries().lock_volume) = (None, None);
+            walk.locks.pop();
+        }
+        if outcome?.is_some() {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
+}
+
+/// As far as the cache shows it.
+fn path(at: &Attempt<'_>, top: Ino, ino: Ino) -> String {
+    let [top, whole] = [top, ino].map(|ino| at.wb.cache.path_of(ino));
+    whole.strip_prefix(&top).map_or_else(|| whole.clone(), |rest| format!(".{rest}"))
+}
+
+pub(super) fn check(at: &mut Attempt<'_>) -> OpResult<()> {
+    at.wb.cache.claims().own.map_or(Ok(()), |own| at.ensure_may_change(own))
+}
+
+pub(super) fn end_own(at: &mut Attempt<'_>) -> OpResult<()> {
+    let Some(own) = at.wb.cache.claims().own else { return Ok(()) };
+    end(at, own.top, Some(own))?;
+    at.wb.cache.claims().own = None;
+    Ok(())
+}
+
+/// Ends the claim on `top`, unless it is another than `only`.
+pub(super) fn end(at: &mut Attempt<'_>, top: Ino, only: Option<Volume>) -> OpResult<()> {
+    if at.claim_on(top)?.is_some_and(|found| only.is_none_or(|only| only == found)) {
+        at.ensure_held(top, Mode::Write)?;
+        at.wb.set_hidden(top, |xattrs| xattrs.with_claim(None));
+    }
+    at.ensure_inode_saved(top)
+}
+
+/// A lock takes no right, so the shard may have to say what volume the file is in.
+pub(super) fn ensure_lockable(at: &mut Attempt<'_>, handle: Handle) -> OpResult<()> {
+    let Ok(open) = at.wb.handles.get(handle) else { return Ok(()) };
+    let cached = at.wb.cache.get(open.ino).and_then(Node::volume).filter(|_| at.call.locking().is_none());
+    let retries = at.call.retries();
+    if let Some(volume) = retries.lock_volume.or(cached).filter(|&it| retries.cleared_volume != Some(it)) {
+        at.ensure_may_change(volume)?;
+        at.call.retries().cleared_volume = Some(volume);
+    }
+    Ok(())
+}
+
+/// For a change whose rights are all held.
+#[inline]
+pub(super) fn refuse_crossing(at: &mut Attempt<'_>, change: &Change) -> OpResult<()> {
+    let Some(own) = at.wb.cache.claims().own else { return Ok(()) };
+    let mut sides = effects(change).map(|effect| at.wb.cache[effect.subject()].volume() == Some(own));
+    let first = sides.next();
+    if sides.all(|side| Some(side) == first) { Ok(()) } else { Err(FsError::CrossesEdge.into()) }
+}

@@ -1,0 +1,31 @@
+//! Shards that have been added since the cluster was founded. Any shard tells of them before it names one.
+
+use deputy_proto::{MAX_SHARDS, ShardCount, ShardId};
+
+use super::{Session, Sessions};
+use crate::runtime::{OpResult, Runtime};
+
+impl Sessions {
+    pub(super) fn on_shards(&mut self, rt: &mut Runtime, count: ShardCount) {
+        let new = (self.sessions.len() as u16..count.known.min(MAX_SHARDS)).map(ShardId);
+        if new.len() > 0 || count.open > self.open_shards {
+            rt.waiters_mut().wake_all();
+        }
+        self.sessions.extend(new.map(|shard| Session::new(shard, &self.config)));
+        self.open_shards = count.open.clamp(self.open_shards, self.sessions.len() as u16);
+    }
+
+    /// An inode's number may have come from another client. So this says no only under a lease from the first shard.
+    pub(crate) fn exists(&mut self, rt: &mut Runtime, shard: ShardId) -> OpResult<bool> {
+        if !self.has_shard(shard) {
+            self.ensure_attached(rt, ShardId(0))?;
+            self[ShardId(0)].ensure_lease(rt.now())?;
+        }
+        Ok(self.has_shard(shard))
+    }
+
+    /// Those that are known to serve. This client goes to any other only for what is there already.
+    pub(crate) fn open_shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        (0..self.open_shards).map(ShardId)
+    }
+}

@@ -1,0 +1,56 @@
+//! Mounts that share a cache on their machine's disk.
+
+use std::fs;
+
+use deputy_local::Node;
+
+use crate::harness::{TestCluster, bash, eventually};
+
+const MOUNT: Node = Node::Mount(0);
+
+fn with_disk_cache() -> TestCluster {
+    let cluster = TestCluster::up("--no-start");
+    let (file, dir) = (cluster.layout.environment_file(MOUNT), cluster.scratch().join("cache"));
+    fs::create_dir_all(file.parent().unwrap()).unwrap();
+    fs::write(file, format!("DEPUTY_CACHE_SIZE=1G\nDEPUTY_CACHE_DIR={}", dir.display())).unwrap();
+    cluster.revive();
+    cluster
+}
+
+#[test]
+fn a_tree_whose_bytes_the_cluster_had_is_read_with_no_fetch_also_after_a_remount_and_by_a_job() {
+    let cluster = with_disk_cache();
+    let metric = |name| cluster.metric(MOUNT, &format!("deputy_mount_{name}_bytes_total"));
+    bash(&cluster.scratch(), "mkdir tree; for n in {1..100}; do head -c ${n}777 /dev/urandom >tree/$n; done");
+    let (tree, mut copy) = (cluster.scratch().join("tree").display().to_string(), 0);
+    eventually("a copy is found in the cluster", || {
+        copy += 1;
+        bash(&cluster.mount(0), &format!("cp -r {tree} {copy}; sync -f ."));
+        metric("found") > 3e6
+    });
+    let compare = format!("diff -r {tree} {}/{copy}", cluster.mount(0).display());
+    bash(&cluster.scratch(), &compare);
+    assert_eq!(metric("fetched"), 0.0);
+    bash(cluster.layout.root(), "umount mnt0; flock run/mount-0.pid true");
+    cluster.revive();
+    bash(&cluster.scratch(), &compare);
+    assert!(metric("fetched") == 0.0 && metric("loaded") > 3e6);
+    bash(cluster.layout.root(), "find store -type f -size +100k -delete");
+    bash(&cluster.mount(0), &format!("{} run {copy} -- {compare}", crate::harness::DEPUTY));
+}
+
+#[test]
+fn packs_whose_names_come_again_after_a_restore_of_servers_and_store_are_not_taken_for_the_old() {
+    let cluster = with_disk_cache();
+    let stop_and = |script: &str| {
+        bash(cluster.layout.root(), &format!("{} down .; {script}", crate::harness::DEPUTY));
+        cluster.revive();
+    };
+    let write = |letter: u8| fs::write(cluster.mount(0).join("file"), vec![letter; 1 << 20]).unwrap();
+    stop_and("mkdir backup; cp -a server-? store backup");
+    write(b'a');
+    stop_and("rm -r server-? store; cp -a backup/* .");
+    write(b'b');
+    stop_and("");
+    assert!(fs::read(cluster.mount(0).join("file")).unwrap() == vec![b'b'; 1 << 20]);
+}

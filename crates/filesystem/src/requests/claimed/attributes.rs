@@ -1,0 +1,129 @@
+//! Giving the kernel timeouts for attributes, and withdrawing them.
+
+use deputy_client::{Handle, Stat, op};
+use deputy_kernel_cache::NodeId;
+use deputy_proto::Ino;
+
+use super::nodes::Timeout;
+use crate::errno::{Errno, Result};
+use crate::host::{Host, Progress};
+use crate::reply::AttrReply;
+use crate::requests::attributes::attr_reply;
+use crate::requests::{Filesystem, Origin, SetAttrRequest};
+
+impl<H: Host> Filesystem<H> {
+    pub(in crate::requests) async fn claimed_getattr(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        handle: Option<Handle>,
+    ) -> Result<AttrReply> {
+        handle.into_iter().for_each(|handle| self.cached_reads.begin(ino, handle, origin.request.thread));
+        let (kept, since) = {
+            let nodes = self.claimed.nodes.lock();
+            (nodes.kept(ino), nodes.now())
+        };
+        if let Some(kept) = kept {
+            return Ok(kept);
+        }
+        let stat = self.call(origin, op::GetAttr { ino }).await?;
+        let is_due = self.claimed.nodes.lock().asked(ino, stat.attr.kind) && !stat.may_be_changing();
+        let has_them = is_due && self.host.cached_progress(NodeId::of(ino)) == Ok(Progress::of(&stat.attr));
+        Ok(self.describe(&stat, has_them.then_some(since)).await)
+    }
+
+    /// If the kernel has no other attributes, `since` is from before `stat` was asked for.
+    pub(super) async fn describe(&self, stat: &Stat, since: Option<u64>) -> AttrReply {
+        let (reply, must_discard, may_be_ahead) = {
+            let (mut nodes, reply) = (self.claimed.nodes.lock(), attr_reply(stat));
+            since
+                .filter(|_| !stat.may_be_changing())
+                .into_iter()
+                .for_each(|it| nodes.give_timeout(reply, it));
+            let may_be_ahead = nodes.file(stat.ino).is_some_and(|file| !file.before_writes.is_empty());
+            (nodes.kept(stat.ino).unwrap_or(reply), nodes.must_discard(stat.ino), may_be_ahead)
+        };
+        let earlier = if may_be_ahead { Box::pin(self.before_unfinished_write(stat)).await } else { None };
+        if must_discard || earlier.is_some() {
+            self.host.invalidate_attributes(NodeId::of(stat.ino)).await;
+        }
+        earlier.as_ref().map_or(reply, attr_reply)
+    }
+
+    /// The kernel always files this reply, and before the call returns. So that is the withdrawal.
+    pub(in crate::requests) async fn claimed_setattr(
+        &self,
+        origin: Origin,
+        request: SetAttrRequest,
+    ) -> Result<AttrReply> {
+        let (SetAttrRequest { handle, set, drops_privileges, .. }, ino) = (request, self.ino(request.node));
+        self.claimed.nodes.lock().begin_change(ino);
+        let outcome =
+            self.call(origin.dropping_privileges(drops_privileges), op::SetAttr { ino, handle, set }).await;
+        let mut nodes = self.claimed.nodes.lock();
+        if outcome.is_ok() {
+            *nodes.timeout(ino) = Timeout::None;
+            nodes
+                .file(ino)
+                .filter(|_| set.size.is_some())
+                .into_iter()
+                .for_each(|file| (file.rest, file.before_writes) = Default::default());
+        }
+        nodes.end_change(ino);
+        outcome.map(|stat| attr_reply(&stat))
+    }
+
+    /// Does `work`, which may change the attributes of `inodes`.
+    pub(in crate::requests) async fn changing<T>(&self, inodes: &[Ino], work: impl Future<Output = T>) -> T {
+        for &ino in inodes {
+            self.begin_change(ino).await;
+        }
+        let outcome = work.await;
+        let mut nodes = self.claimed.nodes.lock();
+        inodes.iter().for_each(|&ino| nodes.end_change(ino));
+        outcome
+    }
+
+    pub(super) async fn begin_change(&self, ino: Ino) {
+        let has_timeout = {
+            let mut nodes = self.claimed.nodes.lock();
+            nodes.begin_change(ino);
+            nodes.kept(ino).is_some()
+        };
+        if has_timeout {
+            Box::pin(self.withdraw(ino)).await;
+        }
+    }
+
+    /// Has the kernel file the same attributes with no timeout.
+    async fn withdraw(&self, ino: Ino) {
+        loop {
+            let progress = self.claimed.withdrawals.next_progress();
+            match self.claimed.nodes.lock().timeout(ino) {
+                timeout @ &mut Timeout::Given(kept) => break *timeout = Timeout::Withdrawing(kept),
+                Timeout::Withdrawing(_) => {}
+                Timeout::None | Timeout::Outdated => return,
+            }
+            let _ = progress.await;
+        }
+        // A reply that is on its way would bring the timeout back.
+        self.host.invalidate_attributes(NodeId::of(ino)).await;
+        let is_withdrawn = matches!(self.host.own_stat(NodeId::of(ino)).await, Ok(_) | Err(Errno::STALE));
+        if let timeout @ Timeout::Withdrawing(_) = self.claimed.nodes.lock().timeout(ino) {
+            *timeout = if is_withdrawn { Timeout::None } else { Timeout::Outdated };
+        }
+        self.claimed.withdrawals.wake_all();
+    }
+
+    /// For an inode that loses its last name. It is hardly ever asked about again, so a withdrawal would be wasted.
+    pub(super) async fn begin_last_change(&self, ino: Ino) {
+        let had_timeout = {
+            let mut nodes = self.claimed.nodes.lock();
+            nodes.begin_change(ino);
+            nodes.kept(ino).inspect(|_| *nodes.timeout(ino) = Timeout::Outdated).is_some()
+        };
+        if had_timeout {
+            self.host.invalidate_attributes(NodeId::of(ino)).await;
+        }
+    }
+}

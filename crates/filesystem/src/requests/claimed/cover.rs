@@ -1,0 +1,64 @@
+//! The claimed directory as a job's other connection has it: a mount point, which each absolute path looks up.
+//!
+//! Nobody can change its name, or see its attributes here. To ask for those would recall the job's own work each time.
+
+use std::sync::OnceLock;
+
+use deputy_client::{Found, LookupResult, op};
+use deputy_kernel_cache::Dentry;
+use deputy_proto::{Ino, Place};
+
+use crate::errno::Result;
+use crate::host::Host;
+use crate::requests::{Filesystem, Origin};
+
+#[derive(Default)]
+pub(super) struct Cover {
+    pub(super) dir: OnceLock<Ino>,
+    found: OnceLock<(Place, Found)>,
+}
+
+impl<H: Host> Filesystem<H> {
+    /// The job has claimed `dir`.
+    pub fn cover(&self, dir: Ino) {
+        self.claimed.cover.dir.get_or_init(|| dir);
+    }
+
+    /// Before `from` is renamed. A directory's renaming is never saved without the job's earlier changes below it, and those in its
+    /// claim belong to the client core of `claimed`.
+    pub async fn save_claim_below(
+        &self,
+        origin: Origin,
+        from: &Dentry,
+        (claimed, its_origin): (&Self, Origin),
+    ) -> Result<()> {
+        let place = self.place(from);
+        if let Some(way) = claimed.call(its_origin, op::WayToClaim { dir: place.dir }).await?
+            && let LookupResult::Found(found) = self.call(origin, op::Lookup { place }).await?
+            && found.stat.ino == way
+        {
+            claimed.syncfs(its_origin).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the inode with this name is new, and not saved yet.
+    pub async fn is_unsaved(&self, origin: Origin, dentry: &Dentry) -> Result<bool> {
+        Ok(self.call(origin, op::UnsavedAt { place: self.place(dentry) }).await?.is_some())
+    }
+
+    pub(super) async fn look_up_unless_covered(&self, origin: Origin, place: Place) -> Result<LookupResult> {
+        let cover = &self.claimed.cover;
+        if let Some(&(_, found)) = cover.found.get().filter(|(at, _)| *at == place) {
+            return Ok(LookupResult::Found(found));
+        }
+        let sought = cover.dir.get().map(|&dir| (dir, place.clone()));
+        let result = self.call(origin, op::Lookup { place }).await?;
+        if let (Some((dir, place)), LookupResult::Found(found)) = (sought, result)
+            && found.stat.ino == dir
+        {
+            cover.found.get_or_init(|| (place, found));
+        }
+        Ok(result)
+    }
+}

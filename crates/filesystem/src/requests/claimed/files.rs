@@ -1,0 +1,86 @@
+//! Opening and closing files in a claimed tree.
+//!
+//! A descriptor is *direct*, and goes past the page cache, if it only writes and no cached one is open. Its writes then come whole, in
+//! fewer requests. An older reader might be holding the last page, and would copy its zeros once the file had grown.
+
+use deputy_client::{Created, Handle, op};
+use deputy_kernel_cache::Dentry;
+use deputy_proto::{Ino, OpenMode};
+
+use crate::errno::Result;
+use crate::host::Host;
+use crate::reply::{EntryReply, OpenReply};
+use crate::requests::{Filesystem, Opening, Origin};
+
+/// No other mount writes here, so nothing can be in a reader's way.
+fn mode_for(opening: Opening) -> OpenMode {
+    Some(opening.mode(true)).filter(|mode| mode.writes).unwrap_or(OpenMode::READ)
+}
+
+impl<H: Host> Filesystem<H> {
+    pub(in crate::requests) async fn claimed_open(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        opening: Opening,
+    ) -> Result<OpenReply> {
+        let opened = self.call(origin, op::Open { ino, mode: mode_for(opening) }).await?;
+        Ok(self.admit_claimed(ino, opened.handle, opening).await)
+    }
+
+    pub(in crate::requests) async fn claimed_create(
+        &self,
+        origin: Origin,
+        dentry: Dentry,
+        perm: u16,
+        opening: Opening,
+    ) -> Result<(OpenReply, EntryReply)> {
+        let (place, mode) = (self.place(&dentry), mode_for(opening));
+        let exclusive = !place.is_nameless() || opening.has(libc::O_EXCL);
+        let (dir, call) = (place.dir, op::Create { place, perm, exclusive, truncate: false, mode });
+        let Created { found, handle, .. } = self.changing(&[dir], self.call(origin, call)).await?;
+        let entry = self.entry(&found.stat, None).await;
+        Ok((self.admit_claimed(found.stat.ino, handle, opening).await, entry))
+    }
+
+    /// The kernel files no reply during a write that extends the file, so then it would be too late to withdraw a timeout.
+    async fn admit_claimed(&self, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
+        let mode = mode_for(opening);
+        if mode.writes {
+            self.begin_change(ino).await;
+        }
+        if mode.reserves() {
+            self.storers.opened(ino, handle);
+        }
+        let mut nodes = self.claimed.nodes.lock();
+        let file = nodes.open_file(ino);
+        let is_direct = mode == OpenMode::WRITE && file.cached == 0;
+        if is_direct {
+            file.direct.push(handle);
+        } else {
+            file.cached += 1;
+            file.mappers += u32::from(mode.reserves());
+            if !file.direct.is_empty() {
+                self.cached_reads.opened(ino, handle);
+            }
+            nodes.get(ino).into_iter().for_each(|node| node.may_have_pages = true);
+        }
+        OpenReply { handle, is_direct, keeps_pages: true, skips_flush: !mode.writes }
+    }
+
+    pub(in crate::requests) fn claimed_release(&self, ino: Ino, handle: Handle, opening: Opening) {
+        let (mode, mut nodes) = (mode_for(opening), self.claimed.nodes.lock());
+        nodes.close_file(ino, handle, mode.reserves());
+        if mode.writes {
+            nodes.end_change(ino);
+        }
+        drop(nodes);
+        self.cached_reads.released(ino, handle);
+        self.host.close(handle);
+    }
+
+    /// Whether the kernel may have stores through a mapping that it has not written back.
+    pub(in crate::requests) fn may_have_claimed_stores(&self, ino: Ino) -> bool {
+        self.claimed.nodes.lock().file(ino).is_some_and(|file| file.mappers > 0)
+    }
+}

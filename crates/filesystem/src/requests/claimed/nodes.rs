@@ -1,0 +1,203 @@
+//! Which inodes' attributes the kernel may keep for good.
+//!
+//! The kernel marks attributes as valid before it has filed them. So a `stat` beside any reply that brings new values can show the
+//! old ones, if either has a timeout. Hence one rule: **when a change returns, the kernel has no timeout for that inode.**
+//! A timeout is given only with values that the kernel has already, and is *withdrawn* before they change.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use deputy_client::{Handle, Stat};
+use deputy_kernel_cache::Tid;
+use deputy_proto::{Ino, Kind};
+use rustc_hash::FxHashMap;
+
+use super::listing::Listing;
+use crate::reply::AttrReply;
+
+/// A timeout and its withdrawal cost about as much as this many getattrs. Each create asks for its directory's twice.
+const ASKS_OF_IDLE_DIR: u32 = 8;
+
+pub(super) struct Nodes {
+    known: FxHashMap<Ino, Node>,
+    open: FxHashMap<Ino, OpenFile>,
+    /// Rises whenever a change begins or ends, or a node is forgotten.
+    clock: u64,
+    forgotten_at: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Node {
+    lookups: u64,
+    timeout: Timeout,
+    /// The changes under way. A descriptor that can write counts as one.
+    changes: u32,
+    changed_at: u64,
+    /// The getattrs since then.
+    asks: u32,
+    /// The removals that the kernel has yet to count. It would count them twice if it took a reply that has.
+    pub(super) unlinks: u32,
+    pub(super) may_have_pages: bool,
+    pub(super) listing: Option<Box<Listing>>,
+}
+
+#[derive(Default)]
+pub(super) struct OpenFile {
+    /// The last pages of refused writes. A later write may meet such a drop, and its page be filled again without its bytes.
+    pub(super) dropped_late: std::collections::BTreeSet<u64>,
+    /// The descriptors that go past the page cache.
+    pub(super) direct: Vec<Handle>,
+    /// How many use it.
+    pub(super) cached: u32,
+    /// How many of those allow stores through a mapping.
+    pub(super) mappers: u32,
+    /// What a direct write is changing, until its pages have been dropped.
+    pub(super) bypassed: Option<Range<u64>>,
+    /// How many have begun.
+    pub(super) write_backs: u64,
+    /// The write-backs under way that leave nothing out for such a write.
+    pub(super) whole_write_backs: u32,
+    /// The size from before each of the latest writes that made it longer, oldest first, until the kernel has a later one. With it
+    /// are the attributes, unless a write-back has overtaken those.
+    pub(super) before_writes: VecDeque<(u64, Option<Stat>)>,
+    pub(super) rest: Option<Rest>,
+}
+
+/// The end of an append. It is in the file, and the kernel has yet to send it.
+pub(super) struct Rest {
+    pub(super) thread: Tid,
+    pub(super) range: Range<u64>,
+    /// The kernel's size will leave it out if the thread is killed now.
+    pub(super) is_uncounted: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) enum Timeout {
+    #[default]
+    None,
+    Given(AttrReply),
+    Withdrawing(AttrReply),
+    /// The kernel has one for old values. It must discard every reply, and then asks each time.
+    Outdated,
+}
+
+/// The kernel has the root from the start.
+impl Default for Nodes {
+    fn default() -> Nodes {
+        let root = (Ino::ROOT, Node { lookups: 1, ..Node::default() });
+        Nodes { known: FxHashMap::from_iter([root]), open: FxHashMap::default(), clock: 0, forgotten_at: 0 }
+    }
+}
+
+impl Nodes {
+    pub(super) fn now(&self) -> u64 {
+        self.clock
+    }
+
+    pub(super) fn get(&mut self, ino: Ino) -> Option<&mut Node> {
+        self.known.get_mut(&ino)
+    }
+
+    pub(super) fn file(&mut self, ino: Ino) -> Option<&mut OpenFile> {
+        self.open.get_mut(&ino)
+    }
+
+    /// For a file that has a descriptor, or is getting one.
+    pub(super) fn open_file(&mut self, ino: Ino) -> &mut OpenFile {
+        self.open.entry(ino).or_default()
+    }
+
+    pub(super) fn close_file(&mut self, ino: Ino, handle: Handle, allows_stores: bool) {
+        match self.open_file(ino).direct.extract_if(.., |it| *it == handle).count() {
+            0 => self.close_cached(ino, allows_stores),
+            _ => self.forget_if_closed(ino),
+        }
+    }
+
+    pub(super) fn close_cached(&mut self, ino: Ino, allows_stores: bool) {
+        let file = self.open_file(ino);
+        file.cached -= 1;
+        file.mappers -= u32::from(allows_stores);
+        self.forget_if_closed(ino);
+    }
+
+    fn forget_if_closed(&mut self, ino: Ino) {
+        if self.file(ino).is_some_and(|file| file.cached == 0 && file.direct.is_empty()) {
+            self.open.remove(&ino);
+        }
+    }
+
+    pub(super) fn has(&self, ino: Ino) -> bool {
+        self.known.get(&ino).is_some_and(|it| it.lookups > 0)
+    }
+
+    /// What the kernel has, if that is known to be current.
+    pub(super) fn kept(&self, ino: Ino) -> Option<AttrReply> {
+        match self.known.get(&ino)?.timeout {
+            Timeout::Given(kept) => Some(kept),
+            Timeout::Withdrawing(kept) => Some(AttrReply { is_lasting: false, ..kept }),
+            Timeout::None | Timeout::Outdated => None,
+        }
+    }
+
+    pub(super) fn must_discard(&self, ino: Ino) -> bool {
+        self.known.get(&ino).is_some_and(|it| it.unlinks > 0 || matches!(it.timeout, Timeout::Outdated))
+    }
+
+    /// Counts a reference. Returns whether the kernel has had none at any time from `since` on.
+    pub(super) fn looked_up(&mut self, ino: Ino, since: u64) -> bool {
+        let node = self.known.entry(ino).or_default();
+        node.lookups += 1;
+        node.lookups == 1 && self.forgotten_at <= since
+    }
+
+    /// Counts a getattr. Returns whether a timeout would be worth giving.
+    pub(super) fn asked(&mut self, ino: Ino, kind: Kind) -> bool {
+        self.get(ino).is_some_and(|node| {
+            node.asks = node.asks.saturating_add(1);
+            node.changes == 0 && (kind != Kind::Dir || node.asks >= ASKS_OF_IDLE_DIR)
+        })
+    }
+
+    /// `reply` was true at some time from `since` on, and the kernel has no other values. It gets a timeout unless it may have changed.
+    pub(super) fn give_timeout(&mut self, reply: AttrReply, since: u64) {
+        let is_still = |it: &&mut Node| it.changes + it.unlinks == 0 && it.changed_at <= since;
+        if let Some(node @ Node { timeout: Timeout::None, .. }) = self.get(reply.ino).filter(is_still) {
+            node.timeout = Timeout::Given(AttrReply { is_lasting: true, ..reply });
+        }
+    }
+
+    pub(super) fn begin_change(&mut self, ino: Ino) {
+        self.changing(ino).changes += 1;
+    }
+
+    pub(super) fn end_change(&mut self, ino: Ino) {
+        self.changing(ino).changes -= 1;
+        self.forget(ino, 0);
+    }
+
+    fn changing(&mut self, ino: Ino) -> &mut Node {
+        self.clock += 1;
+        let node = self.known.entry(ino).or_default();
+        (node.changed_at, node.asks) = (self.clock, 0);
+        node
+    }
+
+    /// Only during a change.
+    pub(super) fn timeout(&mut self, ino: Ino) -> &mut Timeout {
+        &mut self.get(ino).expect("a change keeps its node").timeout
+    }
+
+    /// Returns whether the kernel has no reference left.
+    pub(super) fn forget(&mut self, ino: Ino, lookups: u64) -> bool {
+        let Some(node) = self.get(ino) else { return true };
+        node.lookups = node.lookups.saturating_sub(lookups);
+        let is_forgotten = node.lookups == 0;
+        if is_forgotten && node.changes == 0 {
+            self.known.remove(&ino);
+            self.clock += 1;
+            self.forgotten_at = self.clock;
+        }
+        is_forgotten
+    }
+}

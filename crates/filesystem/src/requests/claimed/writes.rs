@@ -1,0 +1,240 @@
+//! Writes in a claimed tree. Each reaches the client core before it returns.
+//!
+//! The page cache cuts a write at a page that it has not read, and wherever the caller's memory faults. Nobody may see a part of an
+//! append, so the first takes the rest with it, from that memory. A direct write comes whole, and the pages are dropped behind it.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_client::{CallId, Position, Stat, op};
+use deputy_kernel_cache::{NodeId, Tid};
+use deputy_proto::{Attr, Ino};
+
+use super::nodes::{OpenFile, Rest};
+use crate::errno::{Errno, Result};
+use crate::host::{Host, Job};
+use crate::requests::{Filesystem, Origin, WriteRequest};
+
+const LOOK_INTERVAL: Duration = Duration::from_micros(200);
+/// A `stat` beside a call of more parts than this shows the times of a later part.
+const MAX_PARTS: usize = 4;
+
+impl<H: Host> Filesystem<H> {
+    /// Returns how many of the bytes it has written.
+    pub(in crate::requests) async fn claimed_write(
+        &self,
+        origin: Origin,
+        mut write: WriteRequest,
+    ) -> Result<usize> {
+        let all = write.data.len();
+        if write.is_mapped_page {
+            return Box::pin(self.claimed_write_back(origin, write)).await.and(Ok(all));
+        }
+        let (ino, thread) = (write.ino, origin.request.thread);
+        let sent = write.offset..write.offset + write.data.len() as u64;
+        let (is_direct, write_backs) = {
+            let mut nodes = self.claimed.nodes.lock();
+            let file = nodes.open_file(ino);
+            match &mut file.rest {
+                Some(rest)
+                    if (rest.thread, rest.range.start) == (thread, sent.start)
+                        && sent.end <= rest.range.end =>
+                {
+                    rest.range.start = sent.end;
+                    file.rest.take_if(|rest| rest.range.is_empty());
+                    return Ok(all);
+                }
+                Some(Rest { is_uncounted: true, range, .. }) if sent.end > range.start => {
+                    return Err(Errno::STALE);
+                }
+                rest => _ = rest.take_if(|rest| !rest.is_uncounted),
+            }
+            (file.direct.contains(&write.handle), file.write_backs - u64::from(file.whole_write_backs))
+        };
+        let has_flag = write.flags.has(libc::O_APPEND);
+        let may_be_part = !is_direct || has_flag && write.data.len() >= self.host.pages_of_a_request();
+        let mut is_whole = has_flag || self.may_append_across_chunks(thread, &write).await;
+        let before = self.call(origin, op::GetAttr { ino }).await?;
+        // `RWF_NOAPPEND` may have put it elsewhere.
+        let is_at_end = before.attr.size == sent.start;
+        if is_at_end
+            && may_be_part
+            && let Some(whole) = Box::pin(self.whole_append(thread, &write)).await
+        {
+            (write.data, is_whole) = (whole, true);
+        }
+        // The client core keeps an append in one batch.
+        let position = if is_at_end && is_whole { Position::End } else { Position::At(sent.start) };
+        let extends = sent.end > before.attr.size;
+        if extends {
+            self.with_file(ino, |file| {
+                file.before_writes.drain(..file.before_writes.len().saturating_sub(MAX_PARTS - 1));
+                file.before_writes
+                    .push_back((before.attr.size, Some(before).filter(|_| file.write_backs == write_backs)));
+            });
+        }
+        let mut outcome = match is_direct {
+            true => self.write_past_pages(origin, &write, position, before.attr.size).await,
+            false => self.put(origin, &write, position).await,
+        };
+        if outcome.is_err() {
+            self.with_file(ino, |file| file.before_writes.clear());
+        }
+        if !is_direct {
+            // The pages have lost what was there, which may be stores through a mapping. So the part within the file stands.
+            if outcome == Err(Errno::DQUOT) && sent.start < before.attr.size {
+                write.data.truncate((before.attr.size - sent.start) as usize);
+                outcome = Box::pin(self.put(origin, &write, position)).await;
+            }
+            let written_to = sent.start + outcome.map_or(0, |()| write.data.len() as u64);
+            self.drop_refused(ino, sent.clone(), written_to).await;
+        }
+        outcome?;
+        let rest = sent.end..sent.start + write.data.len() as u64;
+        if !rest.is_empty() {
+            Box::pin(self.expect_rest(thread, ino, rest, is_direct)).await;
+        }
+        Ok(all.min(write.data.len()))
+    }
+
+    async fn put(&self, origin: Origin, write: &WriteRequest, position: Position) -> Result<()> {
+        let call = op::Write { handle: write.handle, position, data: write.data.clone() };
+        self.call(origin.dropping_privileges(write.drops_privileges), call).await
+    }
+
+    fn with_file<T>(&self, ino: Ino, act: impl FnOnce(&mut OpenFile) -> T) -> T {
+        act(self.claimed.nodes.lock().open_file(ino))
+    }
+
+    /// The kernel raises its size only after a call's last part.
+    async fn whole_append(&self, thread: Tid, write: &WriteRequest) -> Option<Bytes> {
+        let WriteRequest { ino, offset, ref data, flags, .. } = *write;
+        let whole = self.host.longer_append(thread, offset, data.clone(), flags.has(libc::O_APPEND)).await?;
+        let is_first = self.host.cached_progress(NodeId::of(ino)).ok()?.size == offset;
+        (is_first && whole.starts_with(data)).then_some(whole)
+    }
+
+    /// The rest never comes if `thread` is killed, so the kernel is given its size now. Not so if the cut is within a page, which
+    /// readers may see with zeros from there on.
+    async fn expect_rest(&self, thread: Tid, ino: Ino, range: Range<u64>, is_direct: bool) {
+        let size = NonZeroU64::new(range.end)
+            .filter(|_| is_direct || range.start.is_multiple_of(self.host.page_bytes()));
+        self.with_file(ino, |file| file.rest = Some(Rest { thread, range, is_uncounted: size.is_none() }));
+        match size {
+            Some(size) => self.host.raise_size(NodeId::of(ino), size, Default::default()).await,
+            None => self.host.start(Job::EndAppend(ino)),
+        }
+    }
+
+    /// Puts the kernel right if the append that has the inode's lock ends without its rest.
+    pub(in crate::requests) async fn end_append(&self, ino: Ino) {
+        let missing = || Some(self.claimed.nodes.lock().file(ino)?.rest.as_ref()?.range.clone());
+        let (node, Some(expected)) = (NodeId::of(ino), missing()) else { return };
+        // Its descriptor may be closed before the lock is ours.
+        self.with_file(ino, |file| file.cached += 1);
+        let _ = self.host.pass_lock(node, Default::default()).await;
+        while let Some(range) = missing().filter(|it| it.end == expected.end) {
+            self.host.drop_pages(node, range.start..u64::MAX).await;
+            self.with_file(ino, |file| file.before_writes.clear());
+            // Unlike a raise, a reply is discarded if it comes after a truncation.
+            let is_short = self.host.own_stat(node).await.is_ok_and(|it| it.essentials.size < range.end);
+            // A write that goes by the short size is refused, but has filled its pages by then.
+            let _ = self.host.pass_lock(node, Default::default()).await;
+            if !is_short {
+                self.host.drop_pages(node, range.start..u64::MAX).await;
+                self.with_file(ino, |file| _ = file.rest.take_if(|it| it.range == range));
+            }
+        }
+        self.claimed.nodes.lock().close_cached(ino, false);
+    }
+
+    /// A page may have stores beyond the `old_size`, which must not show.
+    async fn write_past_pages(
+        &self,
+        origin: Origin,
+        write: &WriteRequest,
+        position: Position,
+        old_size: u64,
+    ) -> Result<()> {
+        let (ino, range) = (write.ino, write.offset.min(old_size)..write.offset + write.data.len() as u64);
+        self.follow_write_backs(origin).await?;
+        let begin = |file: &mut OpenFile| {
+            file.bypassed = Some(range.clone());
+            file.whole_write_backs == 0
+        };
+        while !self.with_file(ino, begin) {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
+        let outcome = self.put(origin, write, position).await;
+        if let Some(range) = self.pages_to_drop(ino, range) {
+            Box::pin(self.drop_behind(origin, ino, range)).await;
+        }
+        // The kernel sends no fsync after a direct write. O_SYNC includes this bit.
+        if outcome.is_ok() && write.flags.has(libc::O_DSYNC) {
+            let origin = Origin { has_taken_effect: true, ..origin };
+            return Box::pin(self.call(origin, op::Fsync { handle: write.handle })).await;
+        }
+        outcome
+    }
+
+    /// All, if nobody uses them, so that later writes need no drop. That is safe only under the inode's lock: a page that is dropped
+    /// during a cached write can be filled again without its bytes.
+    fn pages_to_drop(&self, ino: Ino, written: Range<u64>) -> Option<Range<u64>> {
+        let mut nodes = self.claimed.nodes.lock();
+        if nodes.open_file(ino).cached > 0 {
+            return Some(written);
+        }
+        let has_pages = nodes.get(ino).is_some_and(|node| std::mem::take(&mut node.may_have_pages));
+        nodes.open_file(ino).bypassed.take_if(|_| !has_pages);
+        has_pages.then_some(0..u64::MAX)
+    }
+
+    async fn drop_behind(&self, origin: Origin, ino: Ino, range: Range<u64>) {
+        self.host.drop_pages(NodeId::of(ino), range).await;
+        if self.may_have_claimed_stores(ino) {
+            // An old kernel drops a page while its copy is being written back.
+            self.host.await_unread_requests().await;
+            let _ = self.follow_write_backs(Origin { id: CallId(u64::MAX), ..origin }).await;
+        }
+        self.with_file(ino, |file| file.bypassed = None);
+        self.let_readers_pass(ino).await;
+    }
+
+    /// Its pages may be older than a direct write that is under way, whose bytes it then leaves out.
+    async fn claimed_write_back(&self, origin: Origin, write: WriteRequest) -> Result<()> {
+        let WriteRequest { ino, handle, offset, data, .. } = write;
+        let bypassed = self.with_file(ino, |file| {
+            file.write_backs += 1;
+            file.before_writes.iter_mut().for_each(|(_, stat)| *stat = None);
+            file.whole_write_backs += u32::from(file.bypassed.is_none());
+            file.bypassed.clone()
+        });
+        let Some(bypassed) = bypassed else {
+            let outcome = self.write_back(origin, ino, handle, offset, data).await;
+            self.with_file(ino, |file| file.whole_write_backs -= 1);
+            return outcome;
+        };
+        let [start, end] =
+            [bypassed.start, bypassed.end].map(|at| at.saturating_sub(offset).min(data.len() as u64));
+        self.write_back(origin, ino, handle, offset, data.slice(..start as usize)).await?;
+        self.write_back(origin, ino, handle, offset + end, data.slice(end as usize..)).await
+    }
+
+    /// What to show instead of `stat`, if that is ahead of the kernel's size. Nothing could be read or stored there yet. And the
+    /// kernel must not file it, since that thread would cut the pages to that size, at any later time.
+    pub(super) async fn before_unfinished_write(&self, stat: &Stat) -> Option<Stat> {
+        loop {
+            let size = self.host.cached_progress(NodeId::of(stat.ino)).ok()?.size;
+            let (_, earlier) = self.claimed.nodes.lock().file(stat.ino).and_then(|file| {
+                file.before_writes.retain(|&(from, _)| from >= size);
+                file.before_writes.front().copied().filter(|_| stat.attr.size > size)
+            })?;
+            match earlier {
+                Some(earlier) => return Some(Stat { attr: Attr { size, ..earlier.attr }, ..earlier }),
+                None => self.host.sleep(LOOK_INTERVAL).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Questions that wait for a listing of the store.
+//!
+//! A client that is sent to a shared pack uploads nothing in its place, and then calls its files saved. So that pack must
+//! have been listed, unchanged, since the question came. One *roll call* serves all questions before it, however many ask.
+//!
+//! One that is told to wait for somebody's upload gets that answer after a roll call too. It waits only while this server
+//! can reach the store, and so can copy what is uploaded.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{ChunkHash, ConnId, Instant, PackId, RollCall};
+
+/// They overlap, and the first to end answers all before it. So one that is slow holds nobody up.
+const MAX_UNDER_WAY: usize = 16;
+/// While so many clients are among the askers of the latest questions, the next roll call begins this much later for each
+/// listing that the last one took, up to a limit.
+const CROWDED_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
+const CROWD: usize = 8;
+const LATEST_QUESTIONS: usize = 32;
+/// In all questions that wait, each of which counts for a few more. Past this, clients are told to ask again.
+const MAX_HASHES: usize = 1 << 20;
+const QUESTION_WEIGHT: usize = 8;
+
+pub(crate) struct RollCalls {
+    /// It numbers questions, roll calls and whatever else must be put in order with those.
+    last_number: u64,
+    /// Oldest first.
+    questions: VecDeque<Question>,
+    weight: usize,
+    /// The packs that they wait for, each with the last question that does.
+    awaited: BTreeMap<PackId, u64>,
+    under_way: BTreeMap<u64, Vec<PackId>>,
+    /// The last one's number, and when a crowd may have the next.
+    latest: Option<(u64, Instant)>,
+    askers: VecDeque<ConnId>,
+}
+
+pub(crate) struct Question {
+    pub(crate) number: u64,
+    pub(crate) conn: ConnId,
+    pub(crate) asker: PackId,
+    pub(crate) hashes: Vec<ChunkHash>,
+}
+
+impl RollCalls {
+    pub(crate) fn new(leader: u64) -> RollCalls {
+        let (questions, awaited, under_way, askers) = Default::default();
+        RollCalls {
+            last_number: leader << 40,
+            questions,
+            weight: 0,
+            awaited,
+            under_way,
+            latest: None,
+            askers,
+        }
+    }
+
+    pub(crate) fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.weight >= MAX_HASHES
+    }
+
+    pub(crate) fn hold(&mut self, question: Question, packs: Vec<PackId>) {
+        self.askers.truncate(LATEST_QUESTIONS - 1);
+        self.askers.push_front(question.conn);
+        self.awaited.extend(packs.into_iter().map(|pack| (pack, question.number)));
+        self.weight += QUESTION_WEIGHT + question.hashes.len();
+        self.questions.push_back(question);
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        BTreeSet::from_iter(self.askers.iter().map(|conn| conn.0)).len() >= CROWD
+    }
+
+    pub(crate) fn start(&mut self, now: Instant) -> Option<RollCall> {
+        let newest = self.questions.back()?.number;
+        let is_due = |(number, next_at)| number < newest && (next_at <= now || !self.is_crowded());
+        if self.under_way.len() >= MAX_UNDER_WAY || !self.latest.is_none_or(is_due) {
+            return None;
+        }
+        let (number, packs) = (self.next_number(), Vec::from_iter(self.awaited.keys().copied()));
+        let listings = packs.chunk_by(|a, b| a.group() == b.group()).count() as u32;
+        self.latest = Some((number, now + LONGEST_INTERVAL.min(CROWDED_INTERVAL * listings)));
+        self.under_way.insert(number, packs.clone());
+        Some(RollCall { number, packs })
+    }
+
+    /// Returns its packs, and the questions that it answers. `None` if it was an earlier leader's.
+    pub(crate) fn end(&mut self, number: u64) -> Option<(Vec<PackId>, Vec<Question>)> {
+        let packs = self.under_way.remove(&number)?;
+        let before = self.questions.partition_point(|question| question.number < number);
+        let questions = Vec::from_iter(self.questions.drain(..before));
+        self.weight -= questions.iter().map(|it| QUESTION_WEIGHT + it.hashes.len()).sum::<usize>();
+        self.awaited.retain(|_, last| *last > number);
+        Some((packs, questions))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_causes_ten_listings_a_second_whether_its_packs_are_in_one_thousand_or_in_four() {
+        for thousands in [1, 2, 4] {
+            let packs = Vec::from_iter((1..=thousands).map(|it| PackId::shared(1, 1000 * it)));
+            let (mut calls, mut listings) = (RollCalls::new(1), 0);
+            for millis in 0..4000 {
+                for conn in (0..CROWD as u64).map(ConnId) {
+                    let question =
+                        Question { number: calls.next_number(), conn, asker: packs[0], hashes: Vec::new() };
+                    calls.hold(question, packs.clone());
+                }
+                if let Some(call) = calls.start(Instant::default() + Duration::from_millis(millis)) {
+                    listings += calls.end(call.number).unwrap().0.len();
+                }
+            }
+            assert_eq!(listings, 40);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The caller's side. The kernel resolves its paths, with its permissions and in its namespace.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, IoSlice};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use anyhow::{Context, Result, bail, ensure};
+use deputy_filesystem::Errno;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rustix::fs::{Mode, OFlags};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+
+use super::frames::Sender;
+use super::{News, Order, archive};
+use crate::control::{self, Request};
+
+#[derive(clap::Args)]
+pub struct RemoveArgs {
+    /// A file or directory on a mount
+    path: PathBuf,
+    // Gains the room of a job that will never end its claim; nothing to measure. Off since a job that still runs loses its
+    // work. Turn it on for a dead worker's tree. See journal/whole-trees.md.
+    /// End the claims in the tree, which fails their jobs; for root
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct UnpackArgs {
+    /// The archive, plain or with gzip, xz or zstd; - is the standard input
+    tar: PathBuf,
+    /// A directory on a mount; it is made if it is missing
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct CloneArgs {
+    /// A file or directory on any mount of the same cluster
+    src: PathBuf,
+    /// The name of the copy, which must be free
+    dir: PathBuf,
+}
+
+pub fn remove(RemoveArgs { path, force }: RemoveArgs) -> Result<()> {
+    let (parent, name) = split(&path)?;
+    let is_no_directory = |error: io::Error| error.kind() == io::ErrorKind::NotADirectory;
+    if path.as_os_str().as_bytes().ends_with(b"/") && fs::metadata(&path).is_err_and(is_no_directory) {
+        bail!("{path:?}: {}", Errno::NOTDIR);
+    }
+    let dir = match open(parent, OFlags::DIRECTORY) {
+        Err(error) if error.downcast_ref() == Some(&Errno::NOENT) => return Ok(()),
+        dir => dir?,
+    };
+    Conversation::begin(parent, Order::Remove { name, force }, &[dir])?.hear(&path, &counter())
+}
+
+pub fn clone(CloneArgs { src, dir }: CloneArgs) -> Result<()> {
+    let (parent, name) = split(&dir)?;
+    let descriptors = [open(parent, OFlags::DIRECTORY)?, open(&src, OFlags::NOFOLLOW)?];
+    ensure!(fs::symlink_metadata(&dir).is_err(), "{} exists", dir.display());
+    let is_within = || Some(fs::canonicalize(parent).ok()?.starts_with(fs::canonicalize(&src).ok()?));
+    ensure!(src.is_symlink() || is_within() != Some(true), "cannot copy {} into itself", src.display());
+    Conversation::begin(parent, Order::Clone { name }, &descriptors)?.hear(&src, &counter())
+}
+
+pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
+    let input = if tar == Path::new("-") {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
+    } else {
+        File::open(&tar)
+    };
+    let input = input.with_context(|| tar.display().to_string())?;
+    // Nothing is made on another file system.
+    let absolute = std::path::absolute(&dir)?;
+    control::connect(if dir.exists() {
+        &dir
+    } else {
+        absolute.ancestors().find(|it| it.exists()).unwrap_or(&dir)
+    })?;
+    fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
+    let order = Order::Unpack { umask: rustix::process::umask(Mode::empty()).bits() as u16 };
+    let conversation = Conversation::begin(&dir, order, &[open(&dir, OFlags::DIRECTORY)?])?;
+    let bar = match input.metadata()?.len() {
+        0 => bar(None, "{spinner} {bytes}, {bytes_per_sec}"),
+        len => bar(Some(len), "{wide_bar} {bytes} of {total_bytes}, {eta} left"),
+    };
+    let (stream, input) = (conversation.0.get_ref().try_clone()?, bar.wrap_read(input));
+    let (verdict, reading) = std::sync::mpsc::channel();
+    // It is not waited for if the daemon gives up, since its pipe may stay silent.
+    thread::spawn(move || {
+        let mut sender = Sender::new(&stream);
+        let _ = verdict.send(archive::send(input, &mut sender).and(sender.flush().map_err(Into::into)));
+        stream.shutdown(Shutdown::Write)
+    });
+    let outcome = conversation.hear(&dir, &bar);
+    bar.finish_and_clear();
+    let is_of_socket = |error: &anyhow::Error| {
+        matches!(
+            error.downcast_ref().map(io::Error::kind),
+            Some(io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+        )
+    };
+    match reading.try_recv() {
+        Ok(Err(error)) if outcome.is_ok() || !is_of_socket(&error) => {
+            Err(error.context(tar.display().to_string()))
+        }
+        _ => outcome,
+    }
+}
+
+pub(super) struct Conversation(BufReader<UnixStream>);
+
+impl Conversation {
+    /// Returns once the mount that `path` is on has taken the order.
+    pub(super) fn begin(path: &Path, order: Order, descriptors: &[OwnedFd]) -> Result<Conversation> {
+        let (stream, request) = (control::connect(path)?, serde_json::to_vec(&Request::Bulk(order))?);
+        let descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut rights = SendAncillaryBuffer::new(&mut space);
+        rights.push(SendAncillaryMessage::ScmRights(&descriptors));
+        if let Err(error) = sendmsg(&stream, &[IoSlice::new(&request)], &mut rights, SendFlags::NOSIGNAL) {
+            bail!("the mount takes no command, and may have too many: {error}");
+        }
+        let mut conversation = Conversation(BufReader::new(stream));
+        conversation.next()?;
+        Ok(conversation)
+    }
+
+    pub(super) fn next(&mut self) -> Result<News> {
+        let mut line = String::new();
+        ensure!(self.0.read_line(&mut line).is_ok_and(|len| len > 0), "the mount hung up before it was done");
+        match serde_json::from_str(&line)
+            .context("cannot read the mount's answer; is it of an older version?")?
+        {
+            News::Refused(why) => bail!(why),
+            news => Ok(news),
+        }
+    }
+
+    /// Prints each failure, with its path below `top`.
+    fn hear(mut self, top: &Path, bar: &ProgressBar) -> Result<()> {
+        let mut failures = 0_u64;
+        loop {
+            match self.next()? {
+                News::Working(entries) => bar.set_message(entries.to_string()),
+                News::Failed { path, errno } => {
+                    let path = if path.is_empty() { top.to_owned() } else { join(top, &path) };
+                    bar.suspend(|| {
+                        eprintln!("deputy: {path:?}: {}", explain(Errno::from_raw_os_error(errno)))
+                    });
+                    failures += 1;
+                }
+                _ if failures == 0 => return Ok(()),
+                _ => bail!("{failures} {} failed", if failures == 1 { "entry has" } else { "entries have" }),
+            }
+        }
+    }
+}
+
+fn join(top: &Path, path: &[u8]) -> PathBuf {
+    let path = Path::new(OsStr::from_bytes(path));
+    top.join(path.strip_prefix("/").unwrap_or(path))
+}
+
+fn explain(errno: Errno) -> String {
+    match errno {
+        Errno::DOM => "its path has `..` in it".into(),
+        Errno::LOOP => "its path leads through a symbolic link".into(),
+        Errno::XDEV => "another file system is mounted there, or it would cross the edge of a quota".into(),
+        Errno::BUSY => "a job has claimed it".into(),
+        Errno::DEADLK => "it is the copy itself".into(),
+        Errno::OVERFLOW => "this user namespace lacks its owner or group".into(),
+        errno => errno.to_string(),
+    }
+}
+
+pub(super) fn open(path: &Path, flags: OFlags) -> Result<OwnedFd> {
+    rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        .with_context(|| path.display().to_string())
+}
+
+/// A path's directory and last name.
+fn split(path: &Path) -> Result<(&Path, Vec<u8>)> {
+    let name = path.as_os_str().as_bytes().rsplit(|&byte| byte == b'/').find(|name| !name.is_empty());
+    let name = name
+        .filter(|name| !matches!(*name, b"." | b".."))
+        .with_context(|| format!("{path:?} must end in a name"))?;
+    ensure!(name.len() <= deputy_proto::MAX_NAME_BYTES, "{path:?}: {}", Errno::NAMETOOLONG);
+    Ok((path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref()), name.to_vec()))
+}
+
+fn counter() -> ProgressBar {
+    bar(None, "{spinner} {msg} entries")
+}
+
+/// It shows only on a terminal.
+fn bar(len: Option<u64>, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("it is well formed");
+    len.map_or_else(ProgressBar::no_length, ProgressBar::new)
+        .with_style(style)
+        .with_finish(ProgressFinish::AndClear)
+}

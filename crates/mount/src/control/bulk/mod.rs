@@ -1,0 +1,60 @@
+//! `deputy remove`, `unpack`, `clone` and `quota`. The [`command`] opens a directory, and the mount's [`daemon`] does the work.
+//!
+//! The request brings descriptors over the control socket. The daemon answers with lines of [`News`], and an archive's members
+//! follow the first of those in [`frames`].
+
+mod archive;
+pub mod command;
+pub(crate) mod daemon;
+mod frames;
+pub mod quota;
+mod sparse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::LimitArgs;
+
+/// Its first descriptor is a directory's.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    Remove {
+        name: Vec<u8>,
+        force: bool,
+    },
+    Unpack {
+        umask: u16,
+    },
+    /// The second is the original's.
+    Clone {
+        name: Vec<u8>,
+    },
+    /// Answered with [`News::Quotas`].
+    Quota {
+        limits: LimitArgs,
+        lists_all: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum News {
+    /// With the number of entries so far.
+    Working(u64),
+    Failed {
+        path: Vec<u8>,
+        errno: i32,
+    },
+    Quotas(Vec<QuotaReport>),
+    Refused(String),
+    Done,
+}
+
+/// `deputy quota --json` prints these, so the names of the fields are an interface.
+#[derive(Serialize, Deserialize)]
+struct QuotaReport {
+    /// From the root of the file system.
+    path: String,
+    files: u64,
+    files_limit: Option<u64>,
+    bytes: u64,
+    bytes_limit: Option<u64>,
+}

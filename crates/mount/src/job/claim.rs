@@ -1,0 +1,56 @@
+//! Claiming a job's directory, and finding out when another has ended that claim.
+
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use deputy_client::{CallId, Caller, FsError, Hindrance, Limits, op};
+use deputy_driver::Driver;
+use deputy_proto::{Expiry, Ino};
+
+/// The kernel uses only even numbers.
+const CALL: CallId = CallId(5);
+
+/// Makes one call at a time. Each returns at once, and `done` gets its outcome.
+pub(super) struct Claimant<'a>(pub(super) &'a Driver);
+
+impl Claimant<'_> {
+    pub(super) fn force(&self, dir: Ino, done: impl FnOnce(Result<()>) + Send + 'static) {
+        self.0
+            .call(CALL, Caller::default(), op::EndClaim { dir }, |outcome| done(outcome.map_err(Into::into)));
+    }
+
+    /// The servers take the job for gone while no session has its `label`.
+    pub(super) fn claim(
+        &self,
+        dir: Ino,
+        label: &str,
+        expiry: Option<Expiry>,
+        limits: Option<Limits>,
+        done: impl FnOnce(Result<Option<Hindrance>>) + Send + 'static,
+    ) {
+        let label = Bytes::from(label.to_owned());
+        let call =
+            op::Claim { dir, token: RandomState::new().hash_one(()), label, expiry: expiry.map(Box::new) };
+        let driver = self.0.clone();
+        self.0.call(CALL, Caller::default(), call, move |outcome| match (outcome, limits) {
+            (Ok(None), Some(limits)) => {
+                let call = op::SetQuota { dir, limits, counts_entries: true };
+                driver.call(CALL, Caller::default(), call, |it| {
+                    done(it.map(|()| None).context("cannot set the quota"))
+                })
+            }
+            (outcome, _) => done(outcome.map_err(Into::into)),
+        });
+    }
+
+    /// The outcome is whether the claim has been ended.
+    pub(super) fn check(&self, done: impl FnOnce(bool) + Send + 'static) {
+        self.0
+            .call(CALL, Caller::default(), op::CheckClaim {}, |outcome| done(outcome == Err(FsError::Lost)));
+    }
+
+    pub(super) fn give_up(&self) {
+        self.0.interrupt(CALL);
+    }
+}

@@ -1,0 +1,199 @@
+//! Contents on a worker's own disk, shared by its mounts and kept across them.
+//!
+//! It serves only reads. Whatever goes wrong with it costs a fetch, and no caller waits for its writes.
+//!
+//! A pack's name stands for the same bytes for good, unless the servers and the store are restored together. That begins an
+//! era, so files are named by the date on which the first shard's era began, and nothing is used until that is known.
+
+mod files;
+mod runs;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use std::{io, mem};
+
+use bytes::Bytes;
+use deputy_proto::{PackId, Timestamp};
+use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use files::Files;
+pub(crate) use runs::{Runs, SEGMENT_BYTES};
+
+use crate::fetch::{Segment, SegmentId};
+
+/// What comes while so much waits to be written is not kept.
+const MAX_QUEUED_BYTES: usize = 512 << 20;
+const MAX_LOADS: usize = 16;
+/// After this the store is asked instead.
+const LOAD_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct DiskCacheSettings {
+    pub dir: PathBuf,
+    pub limit_bytes: u64,
+}
+
+pub(crate) struct DiskCache {
+    files: Files,
+    cluster: String,
+    runtime: Handle,
+    state: Mutex<State>,
+    is_written: Condvar,
+    load_turns: Arc<Semaphore>,
+    has_warned: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    era_began: Option<Timestamp>,
+    /// Each stays here until it is in its file.
+    queued: FxHashMap<(Timestamp, SegmentId), Vec<Gain>>,
+    queued_bytes: usize,
+    is_writing: bool,
+}
+
+/// Bytes for one file, in whatever form they came. It is the writer's thread that sorts them.
+#[derive(Clone)]
+enum Gain {
+    Segment(Arc<Segment>),
+    Piece(u32, Bytes),
+}
+
+impl Gain {
+    fn len(&self) -> usize {
+        match self {
+            Gain::Segment(segment) => segment.stored_bytes,
+            Gain::Piece(_, bytes) => bytes.len(),
+        }
+    }
+}
+
+fn runs_of(id: SegmentId, gains: &[Gain]) -> Runs {
+    let mut runs = Runs::default();
+    for gain in gains {
+        match gain {
+            Gain::Segment(segment) => runs.extend(&Runs::of(id, segment)),
+            Gain::Piece(offset, bytes) => runs.add(*offset, bytes),
+        }
+    }
+    runs
+}
+
+/// Cuts `parts`, which lie end to end from `offset`, where segments end. Each piece comes with its offset.
+pub(crate) fn pieces_of(pack: PackId, mut offset: u32, parts: Vec<Bytes>) -> Vec<(SegmentId, u32, Bytes)> {
+    let mut pieces = Vec::with_capacity(parts.len());
+    for mut part in parts {
+        while !part.is_empty() {
+            let len = (SEGMENT_BYTES - offset % SEGMENT_BYTES).min(part.len() as u32);
+            pieces.push((
+                SegmentId { pack, index: offset / SEGMENT_BYTES },
+                offset,
+                part.split_to(len as usize),
+            ));
+            offset += len;
+        }
+    }
+    pieces
+}
+
+impl DiskCache {
+    pub(crate) fn new(settings: DiskCacheSettings, cluster: String, runtime: Handle) -> Arc<DiskCache> {
+        Arc::new(DiskCache {
+            files: Files { dir: settings.dir, limit_bytes: settings.limit_bytes },
+            cluster,
+            runtime,
+            state: Mutex::default(),
+            is_written: Condvar::new(),
+            load_turns: Arc::new(Semaphore::new(MAX_LOADS)),
+            has_warned: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn enter_era(&self, began: Option<Timestamp>) {
+        self.state.lock().era_began = began;
+    }
+
+    pub(crate) fn keep_segment(self: &Arc<DiskCache>, id: SegmentId, segment: Arc<Segment>) {
+        self.queue([(id, Gain::Segment(segment))]);
+    }
+
+    /// `parts` lie end to end, from `offset`.
+    pub(crate) fn keep(self: &Arc<DiskCache>, pack: PackId, offset: u32, parts: Vec<Bytes>) {
+        self.queue(
+            pieces_of(pack, offset, parts)
+                .into_iter()
+                .map(|(id, offset, bytes)| (id, Gain::Piece(offset, bytes))),
+        );
+    }
+
+    fn queue(self: &Arc<DiskCache>, gains: impl IntoIterator<Item = (SegmentId, Gain)>) {
+        let mut state = self.state.lock();
+        let Some(era) = state.era_began.filter(|_| state.queued_bytes < MAX_QUEUED_BYTES) else { return };
+        // An override can give the end of a resident pack other bytes.
+        for (id, gain) in gains.into_iter().filter(|(id, _)| !id.pack.is_resident()) {
+            state.queued_bytes += gain.len();
+            state.queued.entry((era, id)).or_default().push(gain);
+        }
+        if !mem::replace(&mut state.is_writing, true) {
+            // A new thread would inherit the caller's core and priority.
+            let cache = self.clone();
+            self.runtime.spawn(async { tokio::task::spawn_blocking(move || cache.write_queued()).await });
+        }
+    }
+
+    fn write_queued(&self) {
+        let mut state = self.state.lock();
+        while let Some((&(era, id), gains)) = state.queued.iter().next() {
+            let gains = gains.clone();
+            parking_lot::MutexGuard::unlocked(&mut state, || {
+                self.excuse(self.files.append(&self.name(era, id), &runs_of(id, &gains)))
+            });
+            state.queued_bytes -= gains.iter().map(Gain::len).sum::<usize>();
+            let later =
+                state.queued.remove(&(era, id)).expect("only this removes any").split_off(gains.len());
+            state.queued.extend((!later.is_empty()).then_some(((era, id), later)));
+        }
+        state.is_writing = false;
+        self.is_written.notify_all();
+    }
+
+    pub(crate) fn await_writes(&self, patience: Duration) {
+        self.is_written.wait_while_for(&mut self.state.lock(), |state| state.is_writing, patience);
+    }
+
+    /// All that is known of a segment, unless the disk is too slow.
+    pub(crate) async fn load(self: &Arc<DiskCache>, id: SegmentId) -> Option<Runs> {
+        let (cache, era) = (self.clone(), self.state.lock().era_began?);
+        let queued = self.state.lock().queued.get(&(era, id)).cloned().unwrap_or_default();
+        let load = async {
+            let turn = self.load_turns.clone().acquire_owned().await;
+            let read = move || {
+                let mut runs = cache.excuse(cache.files.read(&cache.name(era, id))).unwrap_or_default();
+                runs.extend(&runs_of(id, &queued));
+                drop(turn);
+                runs
+            };
+            self.runtime.spawn_blocking(read).await.ok()
+        };
+        tokio::time::timeout(LOAD_PATIENCE, load).await.ok()?
+    }
+
+    fn name(&self, era: Timestamp, SegmentId { pack, index }: SegmentId) -> String {
+        let PackId { shard, session, batch } = pack;
+        format!("{}-{:x}-{:x}-{:x}-{:x}-{index}", self.cluster, era.0, shard.0, session.0, batch.0)
+    }
+
+    fn excuse<T>(&self, result: io::Result<T>) -> Option<T> {
+        let warn = |error: &io::Error| {
+            if error.kind() != io::ErrorKind::NotFound && !self.has_warned.swap(true, Relaxed) {
+                tracing::warn!(dir = %self.files.dir.display(), %error, "the disk cache has failed, which costs fetches");
+            }
+        };
+        result.inspect_err(warn).ok()
+    }
+}

@@ -1,0 +1,159 @@
+//! The cache on a worker's disk, and what its troubles cost.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use deputy_packs::{DiskCacheSettings, Packs};
+use deputy_proto::Timestamp;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use tempfile::TempDir;
+
+use crate::site::{MIB, Site, contents, pack, read, start_upload, wait};
+
+struct Worker {
+    site: Site,
+    disk: TempDir,
+}
+
+impl Worker {
+    const LIMIT: u32 = 8 * MIB;
+
+    /// The store has so many packs of a megabyte.
+    fn beside(packs: u64) -> Worker {
+        let site = Site::directory();
+        (1..=packs).for_each(|batch| site.write(pack(2 * batch), MIB));
+        Worker { site, disk: tempfile::tempdir().unwrap() }
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.disk.path().join("cache")
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.dir()).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some()).collect()
+    }
+
+    /// Gives `work` a new mount's packs, with none in memory. Returns how often they fetched.
+    fn fetches(&self, work: impl FnOnce(&Packs)) -> u64 {
+        let settings = DiskCacheSettings { dir: self.dir(), limit_bytes: Worker::LIMIT.into() };
+        let packs = Packs::with_disk_cache(self.site.store(), 0, Some(settings));
+        packs.enter_era(Some(Timestamp(1)));
+        work(&packs);
+        packs.flush_disk_cache(Duration::from_secs(60));
+        packs.counters().fetches
+    }
+
+    fn fetches_to_read(&self, nth: u64) -> u64 {
+        self.fetches(|packs| read(packs, pack(2 * nth), 0, MIB).unwrap())
+    }
+}
+
+#[test]
+fn what_one_mount_has_fetched_or_uploaded_the_next_need_not_fetch() {
+    let worker = Worker::beside(1);
+    worker.fetches(|packs| wait(start_upload(packs, pack(4), MIB)));
+    assert_eq!([1, 1, 2].map(|nth| worker.fetches_to_read(nth)), [1, 0, 0]);
+}
+
+#[test]
+fn kept_parts_of_a_pack_are_read_at_once_and_only_the_rest_is_fetched() {
+    let (worker, start) = (Worker::beside(0), MIB - 1000);
+    worker.site.write(pack(1), 2 * MIB);
+    let keep_and_read = |packs: &Packs| {
+        packs.keep(pack(1), start, vec![contents(pack(1), start, 7), contents(pack(1), start + 7, 4993)]);
+        read(packs, pack(1), start, 5000).unwrap();
+    };
+    assert_eq!(worker.fetches(keep_and_read), 0);
+    let fetches = |len| worker.fetches(|packs| read(packs, pack(1), start + 1, len).unwrap());
+    assert_eq!([4999, 5000, 9000].map(fetches), [0, 1, 0]);
+}
+
+#[test]
+fn a_damaged_cut_or_missing_cache_costs_one_fetch() {
+    let harms: [fn(&mut Vec<u8>); 4] =
+        [|file| file[99] ^= 1, |file| file[5] ^= 1, |file| file.truncate(999), |file| file.fill(0)];
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    for harm in harms {
+        let mut bytes = fs::read(&worker.files()[0]).unwrap();
+        harm(&mut bytes);
+        fs::write(&worker.files()[0], bytes).unwrap();
+        assert_eq!([1, 1].map(|nth| worker.fetches_to_read(nth)), [1, 0]);
+    }
+    fs::remove_dir_all(worker.dir()).unwrap();
+    assert_eq!([1, 1].map(|nth| worker.fetches_to_read(nth)), [1, 0]);
+}
+
+#[test]
+fn a_disk_that_does_not_answer_costs_a_fetch() {
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    let file = worker.files().remove(0);
+    fs::remove_file(&file).unwrap();
+    mknodat(CWD, &file, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    assert_eq!(worker.fetches_to_read(1), 1);
+}
+
+#[test]
+fn mounts_that_fill_the_cache_together_keep_to_its_limit() {
+    let worker = &Worker::beside(24);
+    thread::scope(|scope| {
+        for first in [1, 9, 17] {
+            scope
+                .spawn(move || (first..first + 8).for_each(|nth| assert_eq!(worker.fetches_to_read(nth), 1)));
+        }
+    });
+    let used: u64 = worker.files().iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert!((1..=Worker::LIMIT.into()).contains(&used), "{used}");
+}
+
+#[test]
+fn a_full_cache_drops_what_was_used_longest_ago_whatever_its_ledger_says() {
+    let worker = Worker::beside(20);
+    for nth in 2..=20 {
+        assert_eq!([1, nth].map(|nth| worker.fetches_to_read(nth)), [u64::from(nth == 2), 1]);
+        fs::write(worker.dir().join("ledger"), [0; 16]).unwrap();
+    }
+    assert_eq!([20, 2].map(|nth| worker.fetches_to_read(nth)), [0, 1]);
+}
+
+#[test]
+fn the_cache_is_private_and_is_not_used_once_others_can_enter() {
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    let modes = [worker.dir(), worker.files().remove(0)].map(|path| path.metadata().unwrap().mode() & 0o777);
+    assert_eq!(modes, [0o700, 0o600]);
+    fs::set_permissions(worker.dir(), Permissions::from_mode(0o777)).unwrap();
+    assert_eq!([1, 1].map(|nth| worker.fetches_to_read(nth)), [1, 1]);
+}
+
+/// A restore of the servers and the store together issues the same names again.
+#[test]
+fn a_running_mount_forgets_the_packs_in_its_memory_when_an_era_begins() {
+    let worker = Worker::beside(1);
+    let packs = worker.site.client();
+    let counts = [1, 1, 2].map(|era| {
+        packs.enter_era(Some(Timestamp(era)));
+        read(&packs, pack(2), 0, MIB).unwrap();
+        packs.counters().fetches
+    });
+    assert_eq!(counts, [1, 1, 2]);
+}
+
+#[test]
+fn neither_memory_nor_disk_gives_an_earlier_pack_while_the_era_is_unknown() {
+    let worker = Worker::beside(1);
+    let settings = DiskCacheSettings { dir: worker.dir(), limit_bytes: Worker::LIMIT.into() };
+    let packs = Packs::with_disk_cache(worker.site.store(), Worker::LIMIT as usize, Some(settings));
+    let counts = [Some(1), None, None, Some(1)].map(|era| {
+        packs.enter_era(era.map(Timestamp));
+        read(&packs, pack(2), 0, MIB).unwrap();
+        packs.flush_disk_cache(Duration::from_secs(60));
+        packs.counters().fetches
+    });
+    assert_eq!(counts, [1, 2, 3, 3]);
+}

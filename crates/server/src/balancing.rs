@@ -1,0 +1,119 @@
+//! The thread that reports this server's load, and runs the [`Balancer`] while this server leads shard 0.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use deputy_balance::{Balancer, Config, Order, ROUND, Report, ShardReport};
+use deputy_client::op;
+use deputy_cluster::Cluster;
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::Role;
+use tracing::{debug, info, warn};
+
+use crate::errand::Errand;
+use crate::peers::PeerFrame;
+use crate::shared::Shared;
+use crate::speed::{Speedometer, ThreadTimes};
+
+/// If a shard's thread takes longer, its last report is repeated. That is likeliest on a slow server, which must not stop the balancer.
+const SHARD_PATIENCE: Duration = Duration::from_secs(1);
+/// Any more in one round are dropped.
+pub(crate) const MAX_REPORTS: usize = 1024;
+
+pub(crate) fn run(
+    shared: &Shared,
+    cluster: &Cluster,
+    config: Config,
+    reports: &Receiver<(ServerId, Report)>,
+) {
+    let (mut balancer, mut speedometer, mut reported_at) = (None, Speedometer::default(), Instant::now());
+    let mut led = BTreeMap::new();
+    while speedometer.sleep(ROUND, || shared.is_stopping()) {
+        let elapsed = std::mem::replace(&mut reported_at, Instant::now()).elapsed();
+        let (own, others) =
+            (report(shared, &mut speedometer, &mut led, elapsed), Vec::from_iter(reports.try_iter()));
+        match shared.shards[0].status().leader {
+            Some(leader) if leader == shared.id => {
+                let balancer = balancer.get_or_insert_with(|| Balancer::new(config));
+                if let Ok(count) = shared.on_replica(ShardId(0), |first| first.machine().shard_count()) {
+                    balancer.set_shards(count.open);
+                }
+                for (from, report) in others.into_iter().chain([(shared.id, own)]) {
+                    debug!(server = from.0, ?report, "a server has reported its load");
+                    balancer.on_report(from, report);
+                }
+                give_orders(shared, cluster, balancer);
+            }
+            leader => {
+                balancer = None;
+                shared.peers.send(&mut Vec::from_iter(leader.map(|leader| (leader, PeerFrame::Load(own)))));
+            }
+        }
+    }
+}
+
+fn report(
+    shared: &Shared,
+    speedometer: &mut Speedometer,
+    led: &mut BTreeMap<usize, Option<ShardReport>>,
+    elapsed: Duration,
+) -> Report {
+    let (answer, answers) = mpsc::channel();
+    let members = shared
+        .shards
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| !matches!(it.status().role, Role::Spare | Role::Loading));
+    for (thread, shard) in members {
+        let answer = answer.clone();
+        shard.with(move |replica| {
+            _ = answer.send((thread, ThreadTimes::own(), ShardReport::take(replica, elapsed)))
+        });
+    }
+    drop(answer);
+    led.retain(|&thread, _| shared.shards[thread].status().role == Role::Leader);
+    let deadline = Instant::now() + SHARD_PATIENCE;
+    while let Ok((thread, times, report)) =
+        answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        speedometer.note(thread, times);
+        led.insert(thread, report);
+    }
+    Report {
+        speed: speedometer.take_percent(),
+        room_bytes: shared.capacity.room().map_or(0, |room| room.bytes()),
+        roster: shared.membership.roster().generation,
+        shards: led.values().flatten().cloned().collect(),
+    }
+}
+
+fn give_orders(shared: &Shared, cluster: &Cluster, balancer: &mut Balancer) {
+    let servers = Vec::from_iter(shared.membership.peer_addresses().into_keys().chain([shared.id]));
+    for (leader, shard, order) in balancer.round(&servers) {
+        info!(shard = shard.0, ?order, "the balancer gives an order");
+        match order {
+            Order::Relocate { dir, home } => {
+                if let Err(error) = start_move(shared, cluster, op::Relocate { dir, home }) {
+                    warn!("cannot move a directory off a busy shard: {error:#}");
+                }
+            }
+            order if leader == shared.id => obey(shared, shard, order),
+            order => shared.peers.send(&mut vec![(leader, PeerFrame::Order(shard, order))]),
+        }
+    }
+}
+
+/// Each move has a client of its own, so that none waits behind another. The next reports show whether it has failed.
+fn start_move(shared: &Shared, cluster: &Cluster, relocation: op::Relocate) -> anyhow::Result<()> {
+    let mover = Errand::start(shared, cluster, "move")?;
+    thread::Builder::new().name("move".into()).spawn(move || mover.call(relocation))?;
+    Ok(())
+}
+
+pub(crate) fn obey(shared: &Shared, shard: ShardId, order: Order) {
+    if let Some(shard) = shared.shard(shard) {
+        shard.with(move |replica| order.carry_out(replica));
+    }
+}

@@ -1,0 +1,36 @@
+# Tests that failed now and then, or took long
+
+| Test | Cause | Cure |
+|---|---|---|
+| `down_stops_everything_and_fails…`, 5 runs of 30 on busy cores | A bug. The mount exited before its driver had recorded the last loss, so `down` succeeded over lost work | Leaving waits for that. None of 60 |
+| `an_override_beside_a_current_voter…`, one seed in hundreds | The chosen server crashed before its disk had the order | The command gives it again, for the same copy |
+| `job_directories_spread…` | Probably a stall. One busy core does not fail it, but a pause of 0.9 s in one server does: moves give way after 0.5 s | It runs alone |
+| `a_disk_that_stays_nearly_full…` | Since disks hold more, its disk was full only below about 1.5 GB, and its size depends on the logs | It takes more until the disk is full |
+| `a_job_inside_a_job…` hung | Not reproduced in 140 tries. Its `pgrep` reads every process on the machine, which may be stuck in a paused mount | It looks only at its own |
+| A server ended with status 0 during `up` | Only a signal does that, and no test was found that could send it | The log names the sender |
+| `mounts_that_fill_the_cache_together…`, 9 runs of 400 on busy cores | A bug. One mount recounted the files while another had reserved room and not yet written | The ledger stays locked during the write: 0 of 400 |
+| `each_change_in_a_claimed_tree…`, 1 run of 96 on Linux 6.1 | It compared a tick with the precise time. The stamp was 1.6 ms behind | It waits until a local file would get that time |
+| `a_revoked_mount_loses…`, 1 run of 26 on busy cores | Its work was only told to linger. The first shard's lead changed hands a second after the start, and the work was saved | The store is away meanwhile |
+| `a_mount_that_syncfs_does_not_reach_refuses…`, once on Linux 6.12 | Its mount exited with 1. By reading: SIGTERM overtook the release of a mapped file, which the kernel sends in the background, so the mount reported a loss that was none | It waits until the kernel's requests are answered |
+| Tests that stop a job's daemon or Garage, by reading | SIGSTOP takes effect only as each thread next runs | One function waits for all threads |
+
+`a_job_inside_a_job…` did not hang in 600 more runs on busy cores.
+
+## Seeds that need a defence
+
+One seed in thousands needs some of the mount's defences, and a list of such seeds went stale at each change of a core. A seed also chooses the settings and the kinds of program, and those don't go stale.
+So the test now tries *variations* of one seed for each defence: the same kind of run, with other luck.
+
+| Defence | Seeds that need it | Variations of the chosen seed |
+|---|---|---|
+| `AwaitCuts` | 1 of 1,500 | 2 of 100 |
+| `AwaitReaders` | 0 of 300 | 6 of 100 |
+| `SettleAppends` | 0 of 300 | 8 of 100 |
+| `AwaitSizeForPages` | 2 of 1,500 | 0 of 100, and 1 of the 50 by which it was chosen |
+
+After dozens more changes to the cores, all 18 were found in about 800 runs, 300 of them for the last. To choose a seed, try fifty variations of each that fails without the defence.
+
+## A guardian that was killed while it started
+
+`subdir::only_an_existing_directory_is_mounted` hung once on Linux 6.1. The daemon had been killed, and its thread `finder` was waiting for an answer from it. The guardian should have aborted that connection.
+By reading, the signal of its parent's death can come before that shell has set its trap, and then kills it. So the daemon now waits until the trap is set.

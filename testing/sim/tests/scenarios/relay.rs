@@ -1,0 +1,94 @@
+//! A mount that lacks the store sends its packs through a server.
+
+use deputy_sim::millis;
+
+use super::*;
+
+/// So many new clients, each with a saved directory that is named by its number.
+fn writers(world: &mut World, count: usize) -> Vec<(usize, ClientId)> {
+    let writer = |number: usize| {
+        let client = world.add_client();
+        must(world, client, async move |fs| fs.mkdir(&number.to_string()).await.and(fs.syncfs().await));
+        (number, client)
+    };
+    (0..count).map(writer).collect()
+}
+
+/// Each writes a file, and `reader` reads them all at once.
+fn write_and_read(world: &mut World, writers: &[(usize, ClientId)], reader: ClientId) {
+    for &(number, writer) in writers {
+        must(world, writer, async move |fs| fs.put(&format!("{number}/f"), number.to_string()).await);
+    }
+    let read =
+        |&(number, _): &(usize, _)| world.spawn(reader, async move |fs| fs.cat(&format!("{number}/f")).await);
+    for (number, read) in Vec::from_iter(writers.iter().map(read)).into_iter().enumerate() {
+        assert_eq!(world.join(read).unwrap(), number.to_string());
+    }
+    assert_eq!(evictions(world), 0);
+}
+
+#[test]
+fn more_mounts_without_the_store_than_the_servers_have_room_for_wait_and_lose_nothing() {
+    let (mut world, reader, _) = cluster();
+    let writers = writers(&mut world, 40);
+    world.script_store([millis(500); 1000]);
+    writers.iter().for_each(|&(_, writer)| world.set_cut_from_store(writer, true));
+    let began = world.now();
+    write_and_read(&mut world, &writers, reader);
+    // Three servers take four packs each at a time.
+    assert!(world.now() - began > 4 * millis(500));
+    world.heal();
+    world.audit();
+}
+
+#[test]
+fn a_store_that_is_slow_for_twenty_holders_gets_one_pack_twice() {
+    let (mut world, reader, _) = cluster();
+    let writers = writers(&mut world, 20);
+    world.script_store([secs(2); 1000]);
+    write_and_read(&mut world, &writers, reader);
+    assert_eq!(world.repeated_uploads(), 1);
+}
+
+#[test]
+fn an_upload_is_relayed_only_once_somebody_waits() {
+    let (mut world, a, _) = cluster();
+    world.set_cut_from_store(a, true);
+    must(&mut world, a, async |fs| fs.put("d/f", "bytes").await);
+    world.run_for(secs(20));
+    assert_eq!(world.repeated_uploads(), 0);
+    let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
+    assert!(world.run_until(millis(1200), |_| sync.is_done()));
+}
+
+#[test]
+fn a_server_that_dies_at_any_step_of_relaying_loses_nothing() {
+    for step in 0..20 {
+        let (mut world, a, b) = cluster();
+        world.script_store([millis(100); 100]);
+        world.set_cut_from_store(a, true);
+        must(&mut world, a, async |fs| fs.put("d/f", "bytes").await);
+        let read = world.spawn(b, async |fs| fs.cat("d/f").await);
+        world.run_for(millis(240 + 7 * step));
+        let leader = world.leader(ShardId(0)).unwrap();
+        world.cut_power(leader);
+        assert_eq!(world.join(read).unwrap(), "bytes");
+        assert_eq!(syncfs(&mut world, a), Ok(()));
+        world.heal();
+        world.audit();
+    }
+}
+
+#[test]
+fn a_mount_without_the_store_saves_what_it_had_uploaded_before_every_server_restarted() {
+    let (mut world, a, _) = cluster();
+    world.servers().into_iter().for_each(|server| world.pause(server));
+    must(&mut world, a, async |fs| fs.put("d/f", "uploaded").await);
+    let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
+    world.run_for(secs(2));
+    world.set_cut_from_store(a, true);
+    restart_servers(&mut world);
+    assert!(world.run_until(secs(30), |_| sync.is_done()));
+    world.heal();
+    world.audit();
+}
