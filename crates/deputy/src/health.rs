@@ -107,10 +107,7 @@ impl Health {
             if let Some(room) = answer.as_ref().ok().and_then(|server| server.room) {
                 health.assess_room(id, room);
             }
-<<<<<<< main
             answer.iter().for_each(|server| health.assess_history(server));
-||||||| base
-=======
             if let Some(server) = answer.as_ref().ok().filter(|it| it.connections >= it.max_connections) {
                 let what = format!(
                     "server {id} refuses new mounts, since it has {} connections",
@@ -122,16 +119,25 @@ impl Health {
                     "Unmount some, or raise its --max-connections and its limit on open files",
                 );
             }
->>>>>>> shelf
         }
         let shards = cluster.shards.max(statuses.shards().len() as u16);
         let open =
             statuses.leader(ShardId(0)).and_then(|(_, it)| it.core).map_or(shards, |it| it.shards.open);
-<<<<<<< main
         for shard in (0..shards).map(ShardId) {
             let was_available = health.available;
             health.assess_shard(shard, statuses);
-            let placed = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
+            if shard.0 >= open {
+                let advice = "This ends by itself once every shard has a leader and the object store takes a write. \
+                              If an override came in between, run deputy add-shards again";
+                health.report("it is being added".to_owned(), Some(shard), advice);
+                let mut marks = statuses.answers().filter_map(|it| it.shards.get(usize::from(shard.0)));
+                health.available |= was_available && marks.all(|it| !it.replica.known.has_served());
+                continue;
+            }
+            let placed
+@@
+        Waiting::Mandate => "Bring back the object store, or those servers",
+==> = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
             if let Some(placed) = placed.filter(|placed| *placed < cluster.replicas.into()) {
                 let what = format!(
                     "it has {placed} of the {} replicas that cluster.toml asks for",
@@ -144,24 +150,6 @@ impl Health {
             let advice = "Start it again with the servers' release and this cluster's cluster.toml, or raise the servers' limit (--max-connections)";
             health.report(format!("the servers refuse {node}"), None, advice);
         }
-||||||| base
-        for shard in (0..shards).map(ShardId) {
-            let was_available = health.available;
-            health.assess_shard(shard, statuses);
-        }
-=======
-        for shard in (0..shards).map(ShardId) {
-            let was_available = health.available;
-            health.assess_shard(shard, statuses);
-            if shard.0 >= open {
-                let advice = "This ends by itself once every shard has a leader and the object store takes a write. \
-                              If an override came in between, run deputy add-shards again";
-                health.report("it is being added".to_owned(), Some(shard), advice);
-                let mut marks = statuses.answers().filter_map(|it| it.shards.get(usize::from(shard.0)));
-                health.available |= was_available && marks.all(|it| !it.replica.known.has_served());
-            }
-        }
->>>>>>> shelf
         health
     }
 

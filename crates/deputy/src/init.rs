@@ -56,16 +56,14 @@ pub(crate) struct Settings {
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
-<<<<<<< main
     /// How long the shards serve on without the object store. Some overrides wait as long [default: 5m]
     #[arg(long, env = "DEPUTY_STORE_LEASE", value_name = "TIME", value_parser = humantime::parse_duration)]
     store_lease: Option<Duration>,
-    /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
-||||||| base
-    /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
-=======
-    /// How long deduplicated contents stay in the store after their last file is removed [default: 3m]
->>>>>>> shelf
+    /// How long deduplicated contents stay in the store after their last file is removed
+@@
+{name}/server-K.pem{keys}
+==>
+{name}/server-K.pem, {name}/client.pem{keys} [default: 3m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     shared_pack_grace: Option<Duration>,
     /// Writes up to this size are saved on the servers, so that their sync does not wait for the store [default: 32K]
@@ -132,19 +130,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     println!(
         "Wrote {file} and {credentials}/.\n\n\
          Copy these to /etc/deputy on each machine:\n  \
-<<<<<<< main
            server K   cluster.toml, {name}/server-K.pem{keys}\n  \
            a client   cluster.toml, {name}/client.pem{keys} (`deputy issue` makes each its own)\n\
          Keep {name}/authority.pem and {name}/admin.pem to yourself.\n\n\
-||||||| base
-           server K   cluster.toml, credentials/server-K.pem{keys}\n  \
-           a client   cluster.toml, credentials/client.pem{keys} (`deputy issue` makes each its own)\n\
-         Keep credentials/authority.pem and credentials/admin.pem to yourself.\n\n\
-=======
-           server K   cluster.toml, credentials/server-K.pem, credentials/client.pem{keys}\n  \
-           a client   cluster.toml, credentials/client.pem{keys} (`deputy issue` makes each its own)\n\
-         Keep credentials/authority.pem and credentials/admin.pem to yourself.\n\n\
->>>>>>> shelf
          Then start each server, with --form this once only:\n  \
            deputy server --id K --data /var/lib/deputy/K --form\n\
          Once it logs \"listening\", stop it, and let systemd run it:\n  \
@@ -180,12 +168,6 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     if let (Store::S3 { .. }, Ok(access_key_id), Ok(secret_access_key)) =
         (&cluster.store, env::var("AWS_ACCESS_KEY_ID"), env::var("AWS_SECRET_ACCESS_KEY"))
     {
-<<<<<<< main
-        let session_token = env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty());
-        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
-||||||| base
-        cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key })?;
-=======
         let session_token = env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty());
         if session_token.is_some() {
             eprintln!(
@@ -194,7 +176,6 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
             );
         }
         cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
->>>>>>> shelf
     }
     deputy_packs::Store::open(cluster)?.create()?;
 

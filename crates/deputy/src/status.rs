@@ -1,6 +1,6 @@
 //! `deputy status`: the cluster at a glance.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::mpsc;
 use std::thread;
@@ -10,12 +10,6 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use deputy_admin::{Admin, AdminError, Call, Room};
 use deputy_cluster::{Cluster, ClusterOption};
-<<<<<<< main
-||||||| base
-use deputy_proto::ServerId;
-=======
-use deputy_proto::{ServerId, StoreTrouble};
->>>>>>> shelf
 use tabwriter::TabWriter;
 
 use crate::health::{Health, ReplicaHealth};
@@ -74,7 +68,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
             "If it is full or read-only, syncs of new contents wait, and lose nothing, until that is mended";
         health.report(format!("server {server} cannot write to the store: {error}"), None, advice);
     }
-    report_refused_mounts(&mut health, &statuses);
 
     let mut out = io::stdout().lock();
     if args.json {
@@ -94,25 +87,6 @@ fn print_largest_trees(health: &Health, out: &mut impl Write) -> io::Result<()> 
     health.largest_trees.iter().try_for_each(|tree| {
         writeln!(out, "{:>12} files in {}", tree.files, tree.path.replace(char::is_control, "?"))
     })
-}
-
-/// An outage hits every mount, so only the first few come with their reasons.
-fn report_refused_mounts(health: &mut Health, statuses: &ClusterStatus) {
-    const EXPLAINED: usize = 10;
-    let advice = "Check its keys, permissions and clock. Meanwhile servers write for it if they can, and its reads wait";
-    let printable = |text: &str| text.replace(char::is_control, " ");
-    let mut troubles = BTreeSet::from_iter(statuses.answers().flat_map(|it| &it.store_troubles)).into_iter();
-    for StoreTrouble { label, why } in troubles.by_ref().take(EXPLAINED) {
-        health.report(printable(&format!("mount {label} cannot use the store: {why}")), None, advice);
-    }
-    let others = Vec::from_iter(troubles.map(|it| printable(&it.label)));
-    if !others.is_empty() {
-        health.report(
-            format!("nor can {} more: {}", others.len(), others.join(", ")),
-            None,
-            "Their logs say why",
-        );
-    }
 }
 
 /// A stalled store would keep us for ever, so the probe has a thread that can be left behind.

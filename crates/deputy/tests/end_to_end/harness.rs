@@ -179,32 +179,12 @@ impl TestCluster {
     }
 
     pub(crate) fn pause(&self, nodes: &[Node]) {
-<<<<<<< main
         let pid = |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it lives");
         stop(&Vec::from_iter(nodes.iter().map(pid)));
     }
 
     pub(crate) fn pause_every_thread(&self, node: Node) {
         self.pause(&[node]);
-||||||| base
-        self.signal(nodes, Signal::STOP, Condition::Paused);
-    }
-
-    /// The others may run on for a moment after the first has stopped. One that waits for the mount itself never stops.
-    pub(crate) fn pause_every_thread(&self, node: Node) {
-        self.pause(&[node]);
-        let daemon = self.layout.process(node).pid().unwrap().unwrap();
-        eventually("none of its threads runs", || {
-            let mut threads = fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
-            threads.all(|it| {
-                fs::read_to_string(it.path().join("status")).is_ok_and(|it| !it.contains("State:\tR"))
-            })
-        });
-=======
-        let pid =
-            |&node| self.layout.process(node).pid().unwrap().and_then(Pid::from_raw).expect("it is dead");
-        stop(&Vec::from_iter(nodes.iter().map(pid)));
->>>>>>> shelf
     }
 
     pub(crate) fn resume(&self, nodes: &[Node]) {
