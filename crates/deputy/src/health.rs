@@ -134,10 +134,7 @@ impl Health {
                 health.available |= was_available && marks.all(|it| !it.replica.known.has_served());
                 continue;
             }
-            let placed
-@@
-        Waiting::Mandate => "Bring back the object store, or those servers",
-==> = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
+            let placed = statuses.leader(shard).map(|(_, it)| it.replica.membership.placement.len());
             if let Some(placed) = placed.filter(|placed| *placed < cluster.replicas.into()) {
                 let what = format!(
                     "it has {placed} of the {} replicas that cluster.toml asks for",
@@ -394,7 +391,6 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
             "Bring the object store back; it may be full. If only an object in its marks/ can't be read: deputy override"
         }
         Waiting::Era(_) => "Let the object store take a deletion or a small write; it may be full",
-        Waiting::Mandate => "Bring back the object store, or those servers",
         Waiting::Unfinished => "Run deputy override again",
         Waiting::Unformed => {
             "Check that the disks are mounted, and start the other servers. Only a new cluster takes --form. \

@@ -59,11 +59,7 @@ pub(crate) struct Settings {
     /// How long the shards serve on without the object store. Some overrides wait as long [default: 5m]
     #[arg(long, env = "DEPUTY_STORE_LEASE", value_name = "TIME", value_parser = humantime::parse_duration)]
     store_lease: Option<Duration>,
-    /// How long deduplicated contents stay in the store after their last file is removed
-@@
-{name}/server-K.pem{keys}
-==>
-{name}/server-K.pem, {name}/client.pem{keys} [default: 3m]
+    /// How long deduplicated contents stay in the store after their last file is removed [default: 3m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     shared_pack_grace: Option<Duration>,
     /// Writes up to this size are saved on the servers, so that their sync does not wait for the store [default: 32K]
@@ -130,7 +126,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     println!(
         "Wrote {file} and {credentials}/.\n\n\
          Copy these to /etc/deputy on each machine:\n  \
-           server K   cluster.toml, {name}/server-K.pem{keys}\n  \
+           server K   cluster.toml, {name}/server-K.pem, {name}/client.pem{keys}\n  \
            a client   cluster.toml, {name}/client.pem{keys} (`deputy issue` makes each its own)\n\
          Keep {name}/authority.pem and {name}/admin.pem to yourself.\n\n\
          Then start each server, with --form this once only:\n  \
