@@ -101,14 +101,10 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
-<<<<<<< HEAD
 - [Mapped pages on a hidden node](hidden-node.md): built apart, and not merged
 - [Pages are held after their write-back](held-pages.md)
 - [What the kernel never asks](what-the-kernel-never-asks.md), so that no daemon can mend it
-||||||| parent of 901c2a98 (shelf)
-=======
 - [A cache on the worker's disk](disk-cache.md), shared by its mounts and jobs
->>>>>>> 901c2a98 (shelf)
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
 - [Nameless files, exchanges and birth times](what-tools-expect.md)
 - [Directories that another mount has moved](moved-directories.md)
@@ -136,16 +132,12 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
 - [Stores to a page that the mount had just appended were refused](bug-appended-page-counts-as-stale.md)
-<<<<<<< HEAD
 - [A backup that was started beside the live cluster deleted what that saved](bug-backup-beside-the-live-cluster.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [Appends in a claim came in parts, and were covered after a kill](bug-appends-in-a-claim.md)
 - [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
 - [A job's listing did not show one moment](bug-listings-in-a-claim.md)
 - [A move across a claim's edge lost a saved file](bug-move-across-a-claims-edge.md)
 - [Another mount's rename detached a job's claim](bug-claim-is-detached.md)
->>>>>>> 901c2a98 (shelf)
 - [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
 - [The guide's backup lacked the credentials of a cluster that was started afresh](bug-backup-lacks-credentials.md)
 - [A backup that was copied over a server's data made it panic](bug-backup-over-a-disk-panics.md)
@@ -164,16 +156,12 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`CAP_CHOWN` alone gave away another's setuid file](bug-cap-chown-gives-away-a-setuid-file.md)
 - [A census of a history that was given up deleted live shared packs](bug-census-outlives-its-history.md)
 - [A change was saved after one that the mount knew to be lost](bug-change-overtakes-an-undeclared-loss.md)
-<<<<<<< HEAD
 - [On old kernels a rename or unlock after `munmap` overtook scattered stores](bug-change-overtakes-scattered-stores.md)
 - [Two changes of servers that began together did not see each other](bug-changes-of-servers-at-once.md)
 - [`deputy check` could excuse an honest mount's eviction as a liar](bug-check-excuses-an-overstep.md)
 - [`deputy check` blamed the locks for its own `close`](bug-checker-ends-its-own-lock.md)
 - [Damage to checkpoints added up unseen](bug-checkpoints-rot-at-rest.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [The checker dropped its own lock](bug-checker-drops-its-own-lock.md)
->>>>>>> 901c2a98 (shelf)
 - [A `chmod` zeroed bytes in a cached page](bug-chmod-zeroes-a-page.md)
 - [A chrooted process outlived its killed job](bug-chrooted-process-outlives-its-job.md)
 - [A directory kept its new name after another mount had taken it](bug-claimed-directory-keeps-its-name.md)
@@ -201,15 +189,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [A traced program got `EINTR` from a call that had taken effect](bug-debugger-gets-eintr.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
-<<<<<<< HEAD
 - [A mount that was started detached refused writable mappings](bug-detached-mount-refuses-mappings.md)
 - [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
 - [A disk without a stamp undid a restore](bug-disk-without-a-stamp-undoes-a-restore.md)
-||||||| parent of 901c2a98 (shelf)
-- [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
-=======
-- [A direct read into a shared mapping is lost (nearly closed)](bug-direct-read-into-a-mapping.md)
->>>>>>> 901c2a98 (shelf)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
@@ -313,15 +295,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
 - [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
-<<<<<<< HEAD
 - [A leader without the store kept readers waiting for five minutes](bug-leader-without-the-store-relays-nothing.md)
 - [A light farm filled a small server](bug-light-farm-fills-a-small-server.md)
-||||||| parent of 901c2a98 (shelf)
-- [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
-=======
-- [A deaf holder was given three starts](bug-deaf-holder-starts-thrice.md)
 - [A name that was granted after a sync made its directory show the present](bug-late-name-unfinishes-a-directory.md)
->>>>>>> 901c2a98 (shelf)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
 - [A mount that lists a huge directory is evicted](bug-listing-is-one-reply.md)
@@ -331,7 +307,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W10: a lock was refused after its holder had let go](bug-lock-refused-after-its-unlock.md)
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
 - [A lookup beside a rename got a directory that another mount had moved away](bug-lookup-gets-a-replaced-source.md)
-- [A lookup hid the times of a finished directory](bug-lookup-hides-a-directorys-times.md)
 - [Mounts that had lost the race for a name waited their turn to fail](bug-losers-of-a-rename-take-turns.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)
 - [A disk from a time that a restore gave up replaced the good replicas](bug-lost-disk-joins-without-the-store.md)
@@ -363,24 +338,16 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a crash, a new build could find every replica in doubt](bug-new-build-doubts-every-replica.md)
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
-<<<<<<< HEAD
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
 - [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)
 - [A check of access joined an old group with a new ACL](bug-old-group-meets-a-new-acl.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [A write behind another mount's cut left the size from before both](bug-old-size-after-a-write.md)
->>>>>>> 901c2a98 (shelf)
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
-<<<<<<< HEAD
 - [One user can exhaust a mount that others share](bug-one-user-exhausts-a-mount.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [A late upload replaced a saved file after servers and store were restored](bug-late-upload-after-a-restore.md)
->>>>>>> 901c2a98 (shelf)
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)
@@ -417,12 +384,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)
 - [A reader waited for a minute after a full store had room again](bug-reader-outwaits-a-full-store.md)
-<<<<<<< HEAD
 - [A user could overwrite a file that it might only read](bug-reader-overwrites-a-file.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [A slow greeting left sessions behind](bug-slow-greeting-leaves-sessions.md)
->>>>>>> 901c2a98 (shelf)
 - [P10: a dead holder and several elections keep a reader waiting (open)](bug-reader-waits-through-elections.md)
 - [Merely reading a program kept other mounts from writing it](bug-reading-a-program-refuses-writers.md)
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
@@ -490,7 +453,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [With five servers, a leader that clients could not reach stayed](bug-stranded-at-a-spare.md)
 - [S5: anybody clears a setuid bit](bug-stranger-clears-setuid.md)
 - [A demotion that could not commit stopped a shard](bug-stuck-demotion.md)
-- [A mount that had just become far away was evicted](bug-sudden-distance-goes-unseen.md)
 - [Two test suites could choose the same port](bug-suites-share-ports.md)
 - [A sync succeeds on the bare mount point, and a reboot forgets a loss (open)](bug-sync-on-a-bare-mount-point.md)
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bug-sync-rests-on-a-lost-shared-pack.md)
@@ -528,13 +490,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A job's unread output turned a warning into an eviction](bug-unread-log-evicts-a-job.md)
 - [One unreadable marks object held up every cold start and override](bug-unreadable-marks.md)
 - [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
-<<<<<<< HEAD
 - [One bad byte on an S3 service's disk hung readers for good](bug-unreadable-object-hangs-readers.md)
 - [A caller that could not be read got the bold answer](bug-unseen-callers-get-the-bold-answer.md)
-||||||| parent of 901c2a98 (shelf)
-=======
 - [Tests that failed now and then, or took long](bug-unsteady-tests.md)
->>>>>>> 901c2a98 (shelf)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [A rename unmounted what was below, for a cycle through a node that nobody used](bug-unused-node-feigns-a-cycle.md)
 - [`deputy up` gave up on an S3 service that was starting](bug-up-gives-up-on-a-starting-store.md)

@@ -31,15 +31,16 @@ These were thought through, and not built:
 - Keeping the pages through a `chmod`. They must go before the last right does, since the mount hears of no write after that. It would take a right on the contents alone, and the other cases would stay.
 - Skipping the pages that are held. FUSE has no such drop, and no request tells the mount which they are: the read may be from another file system.
 - Putting new bytes into the pages with `FUSE_NOTIFY_STORE`. A mapping would show old ones until then, and the kernel drops the pages anyway when it takes the other mount's size or mtime.
-<<<<<<< HEAD
 
 [Passthrough to a hidden node](hidden-node.md) mends it from Linux 6.9 on, but has regressions of its own, and is not merged.
 
 **Mended for most cases, from Linux 6.16 on.** The mount [holds the pages that it has written back](held-pages.md), and saves what lands in them. That entry has the cost and what is left. Tests: `late_reads::`.
-||||||| parent of 901c2a98 (shelf)
-=======
 
-## A write-back waits for the read
+## What 73338cdf did
+
+That unreleased commit met the same problem apart, and wrote what follows. Where its cure differs from the one above, [the merge](merging-the-unreleased-work.md) left it out.
+
+### A write-back waits for the read
 
 [The mount's own reads](only-mappings-use-pages.md#reads-into-mappings) were mended next. For the others there is one event that the daemon can't miss. To take hold of a page for writing is a write fault, which makes it dirty, and no dirty page is dropped before the daemon has answered its write-back.
 So that write-back looks at the threads of the processes that have faulted on the file. If one is in a direct read into those pages, it waits for that, and then reads the pages again through a descriptor of the daemon's own, since the request's copy is old by then.
@@ -49,7 +50,7 @@ A thread that waits for a page is not waited for, unless a fill is under way: it
 Nor is one that the kernel throttles until pages are written back. On Linux 6.12 that circle made tests of 20 s take 80 and 156.
 Each fill and each write-back of a file that is open with `O_RDWR` now costs a look at `/proc`, the latter for every thread.
 
-## No rule keeps the pages from being dropped
+### No rule keeps the pages from being dropped
 
 That left asynchronous reads, all reads on a mount without `CAP_SYS_PTRACE`, and pages that were written back while their read was still taking hold of others, as Linux 6.12 does with 2 GB after 30 pages.
 We looked for one rule that would end them all. Lines are those of Linux 6.12.124.
@@ -71,7 +72,7 @@ Each ends in `invalidate_complete_folio2` (`mm/truncate.c`), which looks at the 
 | A BPF program on `mm_filemap_delete_from_page_cache` that looks at the pin count | It runs for every page that the machine drops, and can't tell a read into a page from a write out of it. Not built |
 | Refuse writable mappings to processes with an io_uring | Node.js has one in every process |
 
-## Keeping the page
+### Keeping the page
 
 So the drop stays, and the mount holds on to the page. `splice` from a cached descriptor puts the page itself into a pipe, even while a drop has it locked, and `tee` reads it again later.
 What has changed since its write-back is saved before any read, fill or sync of those bytes, but for what a call has written or cut meanwhile (`kept_pages.rs`). That needs no sight of the read's end, and works in a claimed tree too.
@@ -87,12 +88,12 @@ The wait stays too. It saves a read whose pages another program uses meanwhile, 
 
 **Tests.** `mapped_pages::an_asynchronous_direct_read…` (four) and `a_hidden_direct_read…`. The two that failed on 6.12 if it wrote back early now ask there that the bytes are saved or the loss is loud.
 
-## A test that raced
+### A test that raced
 
 `…dropped_and_used_again_is_a_loud_loss` once saw its `fsync` succeed. That was no silent loss. `SIGSTOP` stops a process only when the thread that takes it has run, and the source's daemon had served the whole read by then.
 With that thread at idle priority on a busy core it failed once in 40 runs, and both mounts had the right bytes. The test now waits for the stop, and passed 108 such runs of 108.
 
-## Keeping with no sign
+### Keeping with no sign
 
 On 6.12 two tests still lost an ordinary read silently, in 2 runs of 28. One lost the first 30 pages. We had suspected the temporary copy, but a log of each look showed something simpler.
 The kernel throttles the reader while it is still taking hold of its pages, and writes the first ones back. If the mount looks while that thread is *awake*, `/proc` shows nothing of its call. So there was no sign, nothing was kept, and the clean pages were later dropped with no request.
@@ -127,7 +128,7 @@ A write-back that makes room may also have to save another file's page first, an
 
 **Tests.** `mapped_pages::an_asynchronous_direct_read_that_shows_no_sign…`. The simulator has no such pages: there each attempt to keep one fails.
 
-## What is left
+### What is left
 
 Nothing says when a reference may go, and memory is finite. So these are still silent:
 
@@ -135,4 +136,3 @@ Nothing says when a reference may go, and memory is finite. So these are still s
 - A read with no sign that outlasts eight comparisons or 32 MiB. It has none if its process has closed the source, or has had no page of the file filled, as a child after `fork`.
 - A read with no sign whose pages can't be reached. Before 6.16 that includes one whose thread is awake at both looks, or has ended by then, if the page is dropped while its copy is on its way. Any `munmap` and `mmap` in turn look the same, so that can't be called a loss.
 - Without `CAP_SYS_PTRACE` every process is a suspect, so there a page that can't be reached is no loss, or each old kernel would have false ones.
->>>>>>> 901c2a98 (shelf)

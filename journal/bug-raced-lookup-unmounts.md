@@ -61,14 +61,15 @@ So a thread had passed for having filed its reply when it had not. One way is kn
 But asking for 200 ms still left 3 failures in 31, so there is another, which is not traced.
 
 Those threads now need 50 ms. And the old defence is back, behind the rule: a lookup that finds the old name absent gets the same node if its stack shows a revalidation. A mount that can't read stacks has only the rule.
-<<<<<<< HEAD
 That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. [It was right](bug-woken-thread-passes-for-asleep.md), and the other way is traced there.
-||||||| parent of 901c2a98 (shelf)
-That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. Matching by parent alone is the thing to try.
-=======
+
+## What 73338cdf did
+
+That unreleased commit met the same problem apart, and wrote what follows. Where its cure differs from the one above, [the merge](merging-the-unreleased-work.md) left it out.
+
 That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match.
 
-## Asleep only in name
+### Asleep only in name
 
 A ring of events in the daemon caught it. The renamer was seen running, 0.7 ms later asleep, and the parent opened. Then two lookups came with the old parent and the new name. So the guess was right, but only the effect.
 
@@ -91,7 +92,7 @@ So each thread that gets a reply looks asleep for a moment before it files it. T
 
 A program in C that made the same race, on a machine-wide mount, lost nothing in 3,400 renames. The test itself, with the second defence off, failed in 2 runs of 10.
 
-### Without `CAP_SYS_PTRACE`
+#### Without `CAP_SYS_PTRACE`
 
 The last row's gap is real. Two processes on one core called `waitpid` with `WNOHANG` without end, which never sleeps, and one was looked at 3,000 times, on Debian's 6.1:
 
@@ -114,13 +115,12 @@ That program spends much of its time in the window, where a caller spends a few 
 
 It stays a known issue, and is no limit. The kernel does give the fact, to a mount with the capability. And the same look decides when a thread has finished cutting a file's pages to a new size, so a mistake might drop a store that `msync` then confirms.
 
-## The wrong directory was spared
+### The wrong directory was spared
 
 The simulator found a stale answer in the rule itself. Another mount replaced the source between the kernel's lookup and the rename. The core moved the new directory, but a lookup beside it was given the old one, which had gone before that lookup began.
 A dentry is now spared only if the core has moved that very directory (`a_renames_source_that_another_mount_has_replaced…`).
 
-## The parent opened too soon
+### The parent opened too soon
 
 Seed 1851 at 0655f393 had a lookup find a directory under a name that it had lost a second before. A starved searcher had held the rename's answer back, and another mount had moved the directory on, to a third name in the old parent.
 The searcher found it there, and that reply also counts as taking the dentry from its old name. When it was filed, the parent opened, though the renamer had yet to run. Now only the renamer's filing opens it (`a_renames_old_parent_stays_shut…`).
->>>>>>> 901c2a98 (shelf)

@@ -74,15 +74,44 @@ If it has the other parent below what it finds, the mount looks up each name in 
 A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
 
 The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
-<<<<<<< HEAD
 To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
 The first pass would have to end at the target's lookup, since any failed revalidation of the source detaches its mounts. The rename would then lack its second pass for [a wrong victim](#the-wrong-victim).
-||||||| parent of 901c2a98 (shelf)
-To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
-=======
+
+## A cycle that the notes miss
+
+Seed 51 fails at df307576, on a rename's `Within` sighting. The next commits shifted the seed, but mended nothing. The oracle is right: the kernel gave `EINVAL` for moving a directory into itself, though that directory was empty.
+The target was not, so the right answer there was `ENOTEMPTY`. With a free name, the rename should succeed. This is a gap in the cure of 90850aee, whose stricter oracle shows it.
+
+Two nodes of one directory were noted under one name. A lookup had displaced one, which was still a thread's working directory. Then the mount itself moved that name to another parent.
+The kernel moved only the dentry that it had found. `Nodes::renamed` can't tell which that is, so it retired both nodes, but also noted both at the new place alone.
+When the thread renamed the old parent into its working directory, the kernel still had the one below the other. `steps_between` went by the notes and found no cycle, so no step was looked up. Printing the notes during the replay confirmed this.
+
+The cure: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` then finds the stale step, and the cycle is broken like any other, with the same cost to mounts below.
+The simulator's `a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has_moved_out` stages it, and fails as that seed did without the cure.
+Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
+
+## What is left
+
+- A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that
+  has changed makes the kernel ask twice as well.
+
+These follow from the kernel's source, and have not been seen:
+
+- A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s.
+- A second node that is made just as this mount ends a change to the directory could keep the attributes from before it, for a second.
+
+## A listing that ended a second pass
+
+To lead the kernel after a directory, the mount lists its new parent. A listing counted as the end of its thread's walk, so a call that was starting over lost its decoy, and gave a second `ESTALE`.
+The simulator found that in 2 seeds of 675, once its `rmdir` kept its second pass as a real one does. Such calls now count as part of the walk.
+
+## What 73338cdf did
+
+That unreleased commit met the same problem apart, and wrote what follows. Where its cure differs from the one above, [the merge](merging-the-unreleased-work.md) left it out.
+
 To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock.
 
-## Following before the locks
+### Following before the locks
 
 | Option | |
 |---|---|
@@ -95,7 +124,7 @@ For one that has changed it finds the present path, and looks each name up from 
 
 That is one ordinary try at a move. It fails for a directory that is removed, for a node that has been left behind, and while another rename has the lock. The new node is still the answer there.
 
-## Refusing rather than detaching
+### Refusing rather than detaching
 
 Under its locks the kernel can move no dentry to another parent (`__d_unalias` only tries for the rename lock, which the caller has). So at that point there are three outcomes: a new node, the kernel's `EINVAL`, or an error from a lookup.
 
@@ -112,40 +141,6 @@ That missed a namespace that only a thread, a descriptor or a bind mount keeps, 
 
 Left are a mount that is made in that very moment, of which the kernel tells no file system, and namespaces that can't be reached: one that is kept from outside the PID namespace, by a descriptor in a socket,
 or by a bind mount that is covered or lies on a Deputy mount, and any without a process if the mount lacks `CAP_SYS_PTRACE`. A detached tree from `open_tree` has no table at all.
->>>>>>> 901c2a98 (shelf)
 
-## A cycle that the notes miss
-
-Seed 51 fails at df307576, on a rename's `Within` sighting. The next commits shifted the seed, but mended nothing. The oracle is right: the kernel gave `EINVAL` for moving a directory into itself, though that directory was empty.
-The target was not, so the right answer there was `ENOTEMPTY`. With a free name, the rename should succeed. This is a gap in the cure of 90850aee, whose stricter oracle shows it.
-
-Two nodes of one directory were noted under one name. A lookup had displaced one, which was still a thread's working directory. Then the mount itself moved that name to another parent.
-The kernel moved only the dentry that it had found. `Nodes::renamed` can't tell which that is, so it retired both nodes, but also noted both at the new place alone.
-When the thread renamed the old parent into its working directory, the kernel still had the one below the other. `steps_between` went by the notes and found no cycle, so no step was looked up. Printing the notes during the replay confirmed this.
-
-<<<<<<< HEAD
-The cure: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` then finds the stale step, and the cycle is broken like any other, with the same cost to mounts below.
-The simulator's `a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has_moved_out` stages it, and fails as that seed did without the cure.
-Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
-||||||| parent of 901c2a98 (shelf)
-The likely cure, not tried: after an uncertain rename, a node keeps its old place among those where the kernel may have it. `steps_between` would then find the stale step, and the cycle would be broken like any other, with the same cost to mounts below.
-Taking a retired node to be anywhere, as `may_be_within` does, is simpler, but would give new nodes to unrelated directories, and so detach more mounts. By reading, the same gap can give a false `ENOTEMPTY`.
-=======
 The first idea was to note such a node in both places. But with no timeouts there is no doubt: a rename looks its source up itself, so it moves the node that *its thread* was last given. The others stay where they were.
 That mended a bug which nobody had met. Both nodes used to be retired, so the next lookup of the new name gave a third, and detached what was mounted below (`a_rename_of_a_directory_that_has_displaced_an_open_one…`).
->>>>>>> 901c2a98 (shelf)
-
-## What is left
-
-- A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that
-  has changed makes the kernel ask twice as well.
-
-These follow from the kernel's source, and have not been seen:
-
-- A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s.
-- A second node that is made just as this mount ends a change to the directory could keep the attributes from before it, for a second.
-
-## A listing that ended a second pass
-
-To lead the kernel after a directory, the mount lists its new parent. A listing counted as the end of its thread's walk, so a call that was starting over lost its decoy, and gave a second `ESTALE`.
-The simulator found that in 2 seeds of 675, once its `rmdir` kept its second pass as a real one does. Such calls now count as part of the walk.

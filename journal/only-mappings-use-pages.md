@@ -35,24 +35,7 @@ We took the first, with a little of the second:
 A direct read pins its buffer's pages, and fills them later. Rule 1 makes every `read` direct, and every `mmap` a drop, which the kernel makes unasked and with no regard for pins.
 Holding write-backs and retrieving the page (`FUSE_NOTIFY_RETRIEVE`) would miss a read that has pinned but not yet asked, and a page that is clean when it is dropped. To refuse such reads would break linkers.
 So while a mount has any mapping that can store, it looks up each read's buffer in `/proc`, and writes the bytes to the mapped file itself. That costs a read into a mapping a write and a drop, and every other read some 50 to 80 µs: 4 KiB took 104, 62 and 141 µs beside a mapping, against 20, 15 and 85 without, in turn on 32 cores at a load of 90.
-<<<<<<< HEAD
 A read that the mount can't see is [fetched from the dropped page](held-pages.md).
-||||||| parent of 901c2a98 (shelf)
-A read that the mount can't see is still lost at a drop: no request tells of a pin.
-=======
-For a read from elsewhere, [the write-back waits](bug-direct-read-into-a-mapping.md#a-write-back-waits-for-the-read).
-
-## Three ways to old bytes or zeros
-
-**A library that was overwritten during an eviction.** Its descriptor is cached, so a `read` sent no request. To purge all libraries when a lease ends would stop every program during an outage, and kill those whose library is removed meanwhile.
-A loader closes its descriptor, but so does a child at `exec`, so a flush proves nothing. Now such a file is purged unless `/proc` shows no descriptor of it, and at recalls too once it keeps no writer out. That search took over 40 ms on a busy machine, so a descriptor that nobody has closed is not searched for.
-
-**Zeros beside the mount's own truncation.** A page that was filled after the cut, and before the kernel had the new size, was padded with zeros up to the old one. It now waits for that size. And the kernel zeroes the rest of the last page under a reader, so that page is dropped before the truncation is answered.
-
-**A purge that was given up after half a lease.** The drop needs each page's lock, and nothing else unmaps a page. To evict the holder would not take its pages either. So the recall now waits, and the holder reports that as progress.
-The first try also waited for every thread that might yet cut the pages, and 3 of the simulator's first 5 seeds with mounts had a call wait over 6 s. Those threads, and the fills behind them, still get under a second.
-A reserved file keeps the limit, since nobody can change it. So does one whose write-backs may be behind a truncation that waits for the same recall.
->>>>>>> 901c2a98 (shelf)
 
 ## Wrong guesses
 
@@ -91,3 +74,20 @@ Once a recall waited for its purge without limit, a loop of `MADV_WILLNEED` hung
 
 Beside such a loop over 32,768 pages, writes took from 3 s to over 25 s, on a machine with a load of 100 to 190. Each gap between refused pages is a drop of its own.
 Beside 700 threads the first version took over 35 s: each new read woke all held ones, and each of those searched the rest. Two runs then took at most 9 s.
+
+## What 73338cdf did
+
+That unreleased commit met the same problem apart, and wrote what follows. Where its cure differs from the one above, [the merge](merging-the-unreleased-work.md) left it out.
+
+For a read from elsewhere, [the write-back waits](bug-direct-read-into-a-mapping.md#a-write-back-waits-for-the-read).
+
+### Three ways to old bytes or zeros
+
+**A library that was overwritten during an eviction.** Its descriptor is cached, so a `read` sent no request. To purge all libraries when a lease ends would stop every program during an outage, and kill those whose library is removed meanwhile.
+A loader closes its descriptor, but so does a child at `exec`, so a flush proves nothing. Now such a file is purged unless `/proc` shows no descriptor of it, and at recalls too once it keeps no writer out. That search took over 40 ms on a busy machine, so a descriptor that nobody has closed is not searched for.
+
+**Zeros beside the mount's own truncation.** A page that was filled after the cut, and before the kernel had the new size, was padded with zeros up to the old one. It now waits for that size. And the kernel zeroes the rest of the last page under a reader, so that page is dropped before the truncation is answered.
+
+**A purge that was given up after half a lease.** The drop needs each page's lock, and nothing else unmaps a page. To evict the holder would not take its pages either. So the recall now waits, and the holder reports that as progress.
+The first try also waited for every thread that might yet cut the pages, and 3 of the simulator's first 5 seeds with mounts had a call wait over 6 s. Those threads, and the fills behind them, still get under a second.
+A reserved file keeps the limit, since nobody can change it. So does one whose write-backs may be behind a truncation that waits for the same recall.
