@@ -26,7 +26,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, SessionId, ShardId, Stamp, encode, stable_hash};
+use deputy_proto::{PackId, PackStamp, Seq, SessionId, ShardId, encode, stable_hash};
 
 pub(crate) const MARKER: &str = "deputy-store";
 
@@ -131,6 +131,6 @@ pub(crate) fn group_name(pack: PackId) -> String {
     }
 }
 
-pub(crate) fn stamp(attributes: &impl serde::Serialize) -> Stamp {
-    Stamp(stable_hash(&encode(attributes)))
+pub(crate) fn stamp(attributes: &impl serde::Serialize) -> PackStamp {
+    PackStamp(stable_hash(&encode(attributes)))
 }

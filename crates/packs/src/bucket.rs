@@ -2,82 +2,37 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-<<<<<<< main
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-||||||| base
-use std::sync::atomic::{AtomicBool, Ordering};
-=======
->>>>>>> shelf
 
 use bytes::Bytes;
-<<<<<<< main
-use deputy_proto::{PackId, ShardId};
-||||||| base
-use deputy_cluster::StoreKeys;
-use deputy_proto::{PackId, ShardId};
-=======
-use deputy_proto::{PackId, ShardId, Stamp};
->>>>>>> shelf
+use deputy_proto::{PackId, PackStamp, ShardId};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-<<<<<<< main
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
-||||||| base
-=======
-use object_store::client::HttpError;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
->>>>>>> shelf
 use object_store::path::Path;
-<<<<<<< main
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
-||||||| base
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-=======
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-use parking_lot::Mutex;
->>>>>>> shelf
 
-<<<<<<< main
 use crate::backend::{
     DISCARD_PATIENCE, Declined, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS, MAX_LISTING_LAG, MaybeDamage,
-    SCRATCH, Slice, dir_name, missing_marker,
+    SCRATCH, Slice, dir_name, group_name, missing_marker, pack_name, pack_named, stamp,
 };
-use crate::http::BrokenOff;
+use crate::http::{BrokenOff, causes};
 use crate::key::{Key, NewKey, tries_dir};
 use crate::listing::{Listing, TempFile};
 use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
-||||||| base
-use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker};
-use crate::http::Connector;
-use crate::key::{Key, tries_dir};
-use crate::listing::Listing;
-=======
-use crate::backend::{
-    MARKER, MARKER_TEXT, MARKS, Slice, dir_name, group_name, missing_marker, pack_name, pack_named, stamp,
-};
-use crate::http::{Connector, causes};
-use crate::key::{Key, tries_dir};
-use crate::listing::Listing;
-use crate::voucher::Voucher;
->>>>>>> shelf
 
 type Result<T> = std::io::Result<T>;
-<<<<<<< main
 
 /// For so long after the marker or a token was missed, the address may still lead to another bucket now and then.
 const DOUBTED_FOR: Duration = Duration::from_secs(600);
 /// What follows a key in the name of a copy of the marker.
 const PROOF: &str = ".proof";
-||||||| base
-=======
-
 /// Garage deletes a request's keys one by one, and under load a thousand outlast the time limit.
 const KEYS_PER_DELETION: usize = 100;
 const MAX_DELETIONS: usize = 8;
->>>>>>> shelf
 
 pub(crate) struct Bucket {
     service: AmazonS3,
@@ -85,50 +40,15 @@ pub(crate) struct Bucket {
     writer: AmazonS3,
     /// The cluster's own part of it.
     root: Path,
-<<<<<<< main
     /// After the latest upload.
     has_seen_marker: AtomicBool,
     doubted_at: Mutex<Option<Instant>>,
-||||||| base
-    /// After the latest upload.
-    has_seen_marker: AtomicBool,
-=======
-    connector: Connector,
-    /// How many connections had been made when this process last looked for the marker, if it saw it then.
-    sighting: Mutex<Option<u64>>,
->>>>>>> shelf
 }
 
 impl Bucket {
-<<<<<<< main
     pub(crate) fn new(builder: AmazonS3Builder, cluster: &str) -> Result<Bucket> {
-||||||| base
-    /// What is not given is taken from the usual `AWS_*` variables.
-    pub(crate) fn new(
-        endpoint: Option<String>,
-        region: String,
-        bucket: String,
-        keys: Option<StoreKeys>,
-        cluster: &str,
-    ) -> Result<Bucket> {
-        let mut builder = AmazonS3Builder::from_env()
-            .with_region(region)
-            .with_bucket_name(bucket)
-            .with_allow_http(true)
-            .with_http_connector(Connector::new().map_err(std::io::Error::other)?);
-        if let Some(endpoint) = endpoint {
-            builder = builder.with_endpoint(endpoint);
-        }
-        if let Some(keys) = keys {
-            builder =
-                builder.with_access_key_id(keys.access_key_id).with_secret_access_key(keys.secret_access_key);
-        }
-=======
-    pub(crate) fn new((builder, connector): (AmazonS3Builder, Connector), cluster: &str) -> Result<Bucket> {
->>>>>>> shelf
         let retries = |max_retries| RetryConfig { max_retries, ..RetryConfig::default() };
         let service = builder.clone().with_retry(retries(2)).build()?;
-<<<<<<< main
         let writer = builder.with_retry(retries(0)).build()?;
         Ok(Bucket {
             service,
@@ -137,14 +57,6 @@ impl Bucket {
             has_seen_marker: false.into(),
             doubted_at: None.into(),
         })
-||||||| base
-        let writer =
-            builder.with_credentials(service.credentials().clone()).with_retry(retries(0)).build()?;
-        Ok(Bucket { service, writer, root: cluster.into(), has_seen_marker: false.into() })
-=======
-        let writer = builder.with_retry(retries(0)).build()?;
-        Ok(Bucket { service, writer, root: cluster.into(), connector, sighting: Mutex::default() })
->>>>>>> shelf
     }
 
     pub(crate) async fn create(&self) -> Result<()> {
@@ -153,31 +65,15 @@ impl Bucket {
     }
 
     pub(crate) async fn probe(&self) -> Result<()> {
-<<<<<<< main
         match self.service.head(&self.marker()).await {
             Err(Error::NotFound { .. }) => {
                 self.doubt();
                 Err(std::io::Error::other(missing_marker(&self.root)))
             }
-||||||| base
-        match self.service.head(&self.marker()).await {
-            Err(Error::NotFound { .. }) => Err(std::io::Error::other(missing_marker(&self.root))),
-=======
-        self.look_for_marker(&self.service).await
-    }
-
-    async fn look_for_marker(&self, service: &AmazonS3) -> Result<()> {
-        let connections = self.connector.connections();
-        let found = service.head(&self.marker()).await;
-        *self.sighting.lock() = found.is_ok().then_some(connections);
-        match found {
-            Err(Error::NotFound { .. }) => Err(std::io::Error::other(missing_marker(&self.root))),
->>>>>>> shelf
             found => Ok(found.map(drop)?),
         }
     }
 
-<<<<<<< main
     pub(crate) fn doubt(&self) {
         *self.doubted_at.lock() = Some(Instant::now());
     }
@@ -211,16 +107,8 @@ impl Bucket {
 
     pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
         if !self.has_seen_marker.load(Ordering::Relaxed) {
-||||||| base
-    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>) -> Result<()> {
-        if !self.has_seen_marker.load(Ordering::Relaxed) {
-=======
-    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, ask: impl FnOnce(Voucher)) -> Result<()> {
-        if self.sighting.lock().is_none() {
->>>>>>> shelf
             self.probe().await?;
         }
-<<<<<<< main
         self.writer.put(&self.path(key), parts.iter().cloned().collect()).await.map_err(failed_write)?;
         // The service may have started again without its disk, and made the bucket anew.
         let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
@@ -273,24 +161,6 @@ impl Bucket {
             Err(Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),
         }
-||||||| base
-        self.writer.put(&self.path(key), parts.into_iter().collect()).await?;
-        // The service may have started again without its disk, and made the bucket anew.
-        let probed = self.probe().await;
-        self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
-        probed
-=======
-        let path = self.path(key);
-        self.writer.put(&path, parts.into_iter().collect()).await?;
-        // A new connection may lead elsewhere than a server's do.
-        let is_same_route = *self.sighting.lock() == Some(self.connector.connections());
-        if is_same_route && Voucher::obtain(ask).await || self.look_for_marker(&self.writer).await.is_ok() {
-            return Ok(());
-        }
-        // That is no reason yet to send the bytes again. But the store that answers next may not be the one that took them.
-        self.probe().await?;
-        Ok(self.service.head(&path).await.map(drop)?)
->>>>>>> shelf
     }
 
     pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>> {
@@ -307,7 +177,6 @@ impl Bucket {
             // Some policies hide in this way that a key is missing.
             Err(Error::PermissionDenied { .. }) if !self.is_listed(&path).await? => Ok(None),
             Err(error @ Error::PermissionDenied { .. }) => Err(error.into()),
-            Err(error) if causes(&error).any(|it| it.is::<HttpError>()) => Err(error.into()),
             // A range that starts past the end has no error of its own.
             Err(error) => match self.service.head(&path).await {
                 Ok(meta) if meta.size <= range.start => {
@@ -362,7 +231,7 @@ impl Bucket {
     }
 
     /// One listing for each thousand of neighbours, all at once.
-    pub(crate) async fn stamps(&self, packs: &[PackId]) -> Result<Vec<Option<Stamp>>> {
+    pub(crate) async fn stamps(&self, packs: &[PackId]) -> Result<Vec<Option<PackStamp>>> {
         let groups = packs.chunk_by(|a, b| a.group() == b.group());
         let found = future::try_join_all(groups.map(|it| self.stamps_around(it))).await?;
         let found = BTreeMap::from_iter(found.into_iter().flatten());
@@ -374,7 +243,7 @@ impl Bucket {
     }
 
     /// Lists from the first of these `packs`, which are of one group, to the last. A service's work grows with each key that it is asked for.
-    async fn stamps_around(&self, packs: &[PackId]) -> Result<Vec<(PackId, Stamp)>> {
+    async fn stamps_around(&self, packs: &[PackId]) -> Result<Vec<(PackId, PackStamp)>> {
         let dir = self.shard_path(PackId::SHARED);
         let mut keys = Vec::from_iter(packs.iter().map(|&pack| format!("{dir}/{}", pack_name(pack))));
         keys.sort_unstable();
@@ -403,20 +272,8 @@ impl Bucket {
 
     pub(crate) async fn has_packs(&self) -> Result<bool> {
         let objects = self.service.list(Some(&self.root));
-<<<<<<< main
         let others = [self.marker(), self.shard_path(MARKS), self.tries_path(SCRATCH)];
         let is_pack = |path: Path| !others.iter().any(|other| path.prefix_matches(other));
-||||||| base
-        let is_pack = |path: Path| path != self.marker() && !path.prefix_matches(&self.shard_path(MARKS));
-=======
-        let is_pack = |path: Path| {
-            let name =
-                path.as_ref().strip_prefix(self.root.as_ref()).unwrap_or_default().trim_start_matches('/');
-            path != self.marker()
-                && !path.prefix_matches(&self.shard_path(MARKS))
-                && !crate::key::is_for_a_test(name)
-        };
->>>>>>> shelf
         Ok(objects.try_any(|object| future::ready(is_pack(object.location))).await?)
     }
 
@@ -430,14 +287,8 @@ impl Bucket {
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(Error::NotFound { .. }) => {}
-<<<<<<< main
                 // Garage 2.2 reports that for one key among many, and `object_store` gives only the text.
                 Err(error) if error.to_string().contains("(code: NoSuchKey)") => {}
-||||||| base
-=======
-                // Some services fail a missing key in a bulk deletion, and `object_store` has no variant for that.
-                Err(error) if error.to_string().ends_with("(code: NoSuchKey)") => {}
->>>>>>> shelf
                 Err(error) => failure = Some(error.into()),
             }
         }
@@ -482,6 +333,5 @@ fn is_refusal(error: &Error) -> bool {
 }
 
 fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
-    let error: &dyn std::error::Error = error;
-    std::iter::successors(Some(error), |it| it.source()).find_map(|it| it.downcast_ref())
+    causes(error).find_map(|it| it.downcast_ref())
 }

@@ -10,7 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, ShardId, Stamp};
+use deputy_proto::{PackId, PackStamp, ShardId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{
@@ -19,8 +19,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use crate::backend::{
-    Location, MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named,
-stamp,
+    Location, MARKER, MARKER_TEXT, MARKS, MaybeDamage, Slice, dir_name, missing_marker, pack_named, stamp,
 };
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
@@ -124,7 +123,7 @@ impl Directory {
         dir.map_or_else(|| Ok(Listing::default()), |dir| list(&dir, shard))
     }
 
-    pub(crate) fn stamps(&self, packs: &[PackId]) -> io::Result<Vec<Option<Stamp>>> {
+    pub(crate) fn stamps(&self, packs: &[PackId]) -> io::Result<Vec<Option<PackStamp>>> {
         let Some(dir) = self.open_shard(&self.open()?, PackId::SHARED)? else {
             return Ok(vec![None; packs.len()]);
         };
@@ -153,11 +152,7 @@ impl Directory {
             names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId).chain([PackId::SHARED])
         {
             let Some(dir) = self.open_shard(&root, shard)? else { continue };
-            if list(&dir, shard)?
-                .objects
-                .iter()
-                .any(|(key, _)| !crate::key::is_for_a_test(&key.pack.to_string()))
-            {
+            if !list(&dir, shard)?.objects.is_empty() {
                 return Ok(true);
             }
         }

@@ -3,7 +3,7 @@
 //! It serves only reads. Whatever goes wrong with it costs a fetch, and no caller waits for its writes.
 //!
 //! A pack's name stands for the same bytes for good, unless the servers and the store are restored together. That begins an
-//! era, so files are named by the date on which the first shard's era began, and nothing is used until that is known.
+//! era, so files are named after the first shard's era, and nothing is used until that is known.
 
 mod files;
 mod runs;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Timestamp};
+use deputy_proto::PackId;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -50,9 +50,9 @@ pub(crate) struct DiskCache {
 
 #[derive(Default)]
 struct State {
-    era_began: Option<Timestamp>,
+    era: Option<u64>,
     /// Each stays here until it is in its file.
-    queued: FxHashMap<(Timestamp, SegmentId), Vec<Gain>>,
+    queued: FxHashMap<(u64, SegmentId), Vec<Gain>>,
     queued_bytes: usize,
     is_writing: bool,
 }
@@ -71,6 +71,12 @@ impl Gain {
             Gain::Piece(_, bytes) => bytes.len(),
         }
     }
+}
+
+/// An override can give the end of a resident pack other bytes. A shared pack with no signature may have been read before it was
+/// [endorsed](crate::endorsements), while a client had changed it.
+fn may_keep(pack: PackId) -> bool {
+    !pack.is_resident() && (pack.is_signed() || !pack.is_shared())
 }
 
 fn runs_of(id: SegmentId, gains: &[Gain]) -> Runs {
@@ -114,8 +120,8 @@ impl DiskCache {
         })
     }
 
-    pub(crate) fn enter_era(&self, began: Option<Timestamp>) {
-        self.state.lock().era_began = began;
+    pub(crate) fn enter_era(&self, name: u64) {
+        self.state.lock().era = Some(name);
     }
 
     pub(crate) fn keep_segment(self: &Arc<DiskCache>, id: SegmentId, segment: Arc<Segment>) {
@@ -133,9 +139,8 @@ impl DiskCache {
 
     fn queue(self: &Arc<DiskCache>, gains: impl IntoIterator<Item = (SegmentId, Gain)>) {
         let mut state = self.state.lock();
-        let Some(era) = state.era_began.filter(|_| state.queued_bytes < MAX_QUEUED_BYTES) else { return };
-        // An override can give the end of a resident pack other bytes.
-        for (id, gain) in gains.into_iter().filter(|(id, _)| !id.pack.is_resident()) {
+        let Some(era) = state.era.filter(|_| state.queued_bytes < MAX_QUEUED_BYTES) else { return };
+        for (id, gain) in gains.into_iter().filter(|(id, _)| may_keep(id.pack)) {
             state.queued_bytes += gain.len();
             state.queued.entry((era, id)).or_default().push(gain);
         }
@@ -168,7 +173,7 @@ impl DiskCache {
 
     /// All that is known of a segment, unless the disk is too slow.
     pub(crate) async fn load(self: &Arc<DiskCache>, id: SegmentId) -> Option<Runs> {
-        let (cache, era) = (self.clone(), self.state.lock().era_began?);
+        let (cache, era) = (self.clone(), self.state.lock().era.filter(|_| may_keep(id.pack))?);
         let queued = self.state.lock().queued.get(&(era, id)).cloned().unwrap_or_default();
         let load = async {
             let turn = self.load_turns.clone().acquire_owned().await;
@@ -183,9 +188,9 @@ impl DiskCache {
         tokio::time::timeout(LOAD_PATIENCE, load).await.ok()?
     }
 
-    fn name(&self, era: Timestamp, SegmentId { pack, index }: SegmentId) -> String {
+    fn name(&self, era: u64, SegmentId { pack, index }: SegmentId) -> String {
         let PackId { shard, session, batch } = pack;
-        format!("{}-{:x}-{:x}-{:x}-{:x}-{index}", self.cluster, era.0, shard.0, session.0, batch.0)
+        format!("{}-{:x}-{:x}-{:x}-{:x}-{index}", self.cluster, era, shard.0, session.0, batch.0)
     }
 
     fn excuse<T>(&self, result: io::Result<T>) -> Option<T> {

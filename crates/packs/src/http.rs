@@ -7,7 +7,6 @@ use std::error::Error;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,11 +18,10 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use parking_lot::Mutex;
+use reqwest::Certificate;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Certificate, StatusCode};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-use tower::util::MapResponseLayer;
 
 use crate::answers::{Asked, reason};
 use crate::key::TRIES;
@@ -41,58 +39,25 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES: u32 = 10;
 
-<<<<<<< main
 /// Whose certificates are believed.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Trust {
     /// For plain HTTP, which must work on a machine that has none.
     Nobody,
-    System,
-}
-||||||| base
-=======
-/// Whose certificates are believed.
-pub(crate) enum Trust {
-    /// For plain HTTP, which must work on a machine that has no authorities.
-    Nobody,
     SystemAnd(Vec<Certificate>),
 }
->>>>>>> shelf
 
 /// A service has said that it has succeeded, and then not sent all of its answer.
 #[derive(Debug, thiserror::Error)]
 #[error("the answer was broken off")]
 pub(crate) struct BrokenOff(#[source] reqwest::Error);
 
-<<<<<<< main
 /// All who connect through it share its connections.
 #[derive(Clone, Debug)]
 pub(crate) struct Connector(pub(crate) HttpClient);
-||||||| base
-=======
-/// All who connect through it share its connections.
-#[derive(Clone, Debug)]
-pub(crate) struct Connector {
-    client: HttpClient,
-    connections: Arc<AtomicU64>,
-}
->>>>>>> shelf
 
 impl Connector {
     pub(crate) fn new(trust: Trust) -> io::Result<Connector> {
-        Service::new(trust, PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector)
-    }
-}
-
-impl Connector {
-    pub(crate) fn new(trust: Trust) -> io::Result<Connector> {
-        let service = Service::new(PATIENCE, MAX_PATIENCE, trust).map_err(with_causes)?;
-        Ok(Connector { connections: service.connections.clone(), client: HttpClient::new(service) })
-    }
-
-    /// How many it has ever made.
-    pub(crate) fn connections(&self) -> u64 {
-        self.connections.load(SeqCst)
+        Service::new(trust, PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector).map_err(with_causes)
     }
 }
 
@@ -111,14 +76,13 @@ impl Resolve for Shuffled {
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(self.client.clone())
+        Ok(self.0.clone())
     }
 }
 
 #[derive(Debug)]
 struct Service {
     client: reqwest::Client,
-    connections: Arc<AtomicU64>,
     patience: Duration,
     max_patience: Duration,
     /// The patience for the next try of each request that has been given up.
@@ -126,7 +90,7 @@ struct Service {
 }
 
 impl Service {
-    fn new(trust: Trust, patience: Duration, max_patience: Duration, trust: Trust) -> reqwest::Result<Service> {
+    fn new(trust: Trust, patience: Duration, max_patience: Duration) -> reqwest::Result<Service> {
         // Fails only if the process has a provider already, which serves as well.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
@@ -134,13 +98,7 @@ impl Service {
             Trust::Nobody => reqwest::Client::builder().tls_certs_only([]),
             Trust::SystemAnd(others) => reqwest::Client::builder().tls_certs_merge(others),
         };
-        let connections = Arc::new(AtomicU64::new(0));
-        let count = connections.clone();
         let client = builder
-            .connector_layer(MapResponseLayer::new(move |connection| {
-                count.fetch_add(1, SeqCst);
-                connection
-            }))
             .dns_resolver(Shuffled)
             .connect_timeout(CONNECT_TIMEOUT)
             .tcp_keepalive(PROBE_INTERVAL)
@@ -149,9 +107,9 @@ impl Service {
             // One connection would carry every pack.
             .http1_only()
             // It would follow an upload with a GET, and hand back the success of that.
-            .redirect(reqwest::redirect::Policy::none());
-        let client = if trust == Trust::Nobody { client.tls_certs_only([]) } else { client }.build()?;
-        Ok(Service { client, connections, patience, max_patience, given_up: Mutex::default() })
+            .redirect(reqwest::redirect::Policy::none())
+            .build()?;
+        Ok(Service { client, patience, max_patience, given_up: Mutex::default() })
     }
 
     /// Sends `request` and reads all of the response. Tells `moved` whenever either gets further.
@@ -175,11 +133,7 @@ impl Service {
         if let Some(flaw) = asked.flaw(incoming.status(), &body) {
             return Err(HttpError::new(HttpErrorKind::Request, io::Error::other(flaw)));
         }
-        let status = incoming.status();
-        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
-            let error = io::Error::other(format!("{status}: {}", reason(&body)));
-            return Err(HttpError::new(HttpErrorKind::Request, error));
-        } else if !status.is_success() {
+        if !incoming.status().is_success() {
             body = reason(&body).into();
         }
         // The cache of packs counts only its length.
@@ -287,7 +241,7 @@ mod tests {
             listener.incoming().flatten().for_each(|it| _ = thread::spawn(move || serve(&it, step, silent)))
         });
         let (service, body) =
-            (Service::new(Trust::Nobody, patience, max_patience, Trust::Nobody).unwrap(), vec![0; BODY_BYTES as usize]);
+            (Service::new(Trust::Nobody, patience, max_patience).unwrap(), vec![0; BODY_BYTES as usize]);
         let (runtime, payload) = (tokio::runtime::Runtime::new().unwrap(), PutPayload::from(body));
         (0..10).any(|number| {
             let url = if number == 0 { url.clone() } else { format!("{url}{TRIES}/{number}") };

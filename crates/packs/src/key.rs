@@ -126,11 +126,6 @@ pub(crate) fn nonce() -> u64 {
     RandomState::new().hash_one(())
 }
 
-/// Whether a `name` below the cluster's root is one of session 0. Those only test the store, even before the cluster is formed.
-pub(crate) fn is_for_a_test(name: &str) -> bool {
-    name.split_once('/').is_some_and(|(shard, rest)| shard.parse::<u16>().is_ok() && rest.starts_with("0-"))
-}
-
 #[cfg(test)]
 mod tests {
     use deputy_proto::{Seq, SessionId};

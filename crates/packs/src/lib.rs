@@ -15,9 +15,9 @@ mod census;
 mod collector;
 mod damage;
 mod directory;
+mod disk_cache;
 mod endorsements;
 mod endorser;
-mod disk_cache;
 mod exchange;
 mod fetch;
 pub mod format;
@@ -33,12 +33,7 @@ mod packs;
 mod parts;
 mod places;
 mod read_back;
-<<<<<<< main
 mod relay;
-||||||| base
-=======
-pub mod relay;
->>>>>>> shelf
 mod requests;
 mod retry;
 mod rewrite;
@@ -58,11 +53,10 @@ mod tries;
 mod unreadable;
 mod upload;
 mod verdicts;
-mod voucher;
 mod whole;
 
-pub use beacons::{Beacon, Site};
 pub use assembly::ReadError;
+pub use beacons::{Beacon, Site};
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;
@@ -72,7 +66,7 @@ pub use key::{Key, TryId};
 pub use listing::{Listing, Stored, TempFile};
 pub use marks::{MarksName, MarksObject, MarksWriter};
 pub use noticeboard::Noticeboard;
-pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, UploadNews, Uploader};
+pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs};
 pub use requests::requests_made;
 pub use round::{Reach, Round, Settled, SettledPacks, ShardSnapshot, Shelves, Source, delete_dead_packs};
 pub use scrub::{Condition, Depth, Fault};
@@ -83,4 +77,3 @@ pub use tally::Tally;
 pub use tester::StoreTester;
 pub use tokens::{Lookers, PeerTokens, TokenFinder};
 pub use verdicts::Stage;
-pub use voucher::Voucher;

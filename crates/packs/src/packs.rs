@@ -12,61 +12,32 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-<<<<<<< main
 use deputy_net::StoreNews;
 use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, TokenVerdict};
 use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
 use futures_util::{FutureExt, StreamExt, stream};
-||||||| base
-use deputy_proto::{PackId, Seq, SessionId, ShardId};
-use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
-use futures_util::{FutureExt, StreamExt, stream};
-=======
-use deputy_proto::{PackId, Seq, SessionId, ShardId, Timestamp};
-use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Either, Shared, select, try_join_all};
->>>>>>> shelf
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::Store;
 use crate::assembly::{Held, ReadError, assemble, assemble_held, part_in, segments_of};
 use crate::cache::{Ahead, Cache};
-<<<<<<< main
-use crate::fetch::{self, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
-use crate::format::{BLOCK_BYTES, Block, Damage, blocks_of};
-||||||| base
-use crate::fetch::{self, Place, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
-use crate::format::{BLOCK_BYTES, Block, blocks_of};
-=======
 use crate::disk_cache::{DiskCache, DiskCacheSettings, pieces_of};
-use crate::fetch::{self, Place, Scope, Segment, SegmentId};
->>>>>>> shelf
+use crate::fetch::{self, Scope, Segment, SegmentId};
+use crate::format::Damage;
 use crate::hedge::Hedge;
 use crate::key::{Key, NewKey, TryId};
-<<<<<<< main
-use crate::parts::{Parts, join};
+use crate::parts::Parts;
 use crate::places::Places;
 use crate::relay::Relay;
-||||||| base
-use crate::parts::{Parts, join};
-=======
-use crate::parts::Parts;
->>>>>>> shelf
 use crate::retry::Outage;
-<<<<<<< main
 use crate::store::Objects;
 use crate::tokens::{Lookers, Tokens};
-||||||| base
-use crate::store::Objects;
-=======
-use crate::store::{Objects, Store, StoreError};
->>>>>>> shelf
 use crate::tries::Failure;
 use crate::upload::Encoded;
-use crate::voucher::Voucher;
 
 pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// Uploads beyond this many wait their turn, and so do fetches.
@@ -74,7 +45,6 @@ const MAX_UPLOADS: usize = 48;
 const MAX_FETCHES: usize = 64;
 /// Those that another client is waiting for have a queue of their own.
 const MAX_URGENT_UPLOADS: usize = 48;
-<<<<<<< main
 /// They have turns of their own too, since stuck uploads may hold all others.
 const MAX_REPEATS: usize = 48;
 /// A try is stuck if it has taken this many times as long as a repeat of any pack took, for each byte if it has more.
@@ -83,38 +53,8 @@ const STUCK_FACTOR: u32 = 4;
 const RELAYED_AHEAD: usize = 4;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
-||||||| base
-/// An upload that has only just had its turn was slow for want of that, and is not repeated.
-const REPEAT_AFTER: Duration = Duration::from_millis(200);
-/// Packs whose places are remembered, unless they are whole in their first tries.
-const MAX_PLACES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
-=======
-/// Packs whose places are remembered, unless they are whole in their first tries.
-const MAX_PLACES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
->>>>>>> shelf
 /// Uploads whose confirmed tries are remembered. One that is forgotten is written again in a new era.
 const MAX_CONFIRMED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum UploadNews {
-    /// The store has failed it twice. It is tried until it works all the same.
-    Refused,
-    Durable,
-}
-
-/// Whoever has asked for an upload.
-pub trait Uploader: Send + Sync + 'static {
-    fn tell(&self, news: UploadNews);
-
-    /// A try has been written. This may have a server look at the marker.
-    fn vouch(&self, _: Voucher) {}
-}
-
-impl<F: Fn(UploadNews) + Send + Sync + 'static> Uploader for F {
-    fn tell(&self, news: UploadNews) {
-        self(news);
-    }
-}
 
 /// Totals since the start, and two gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -130,7 +70,7 @@ pub struct Counters {
     pub blocking_fetches: u64,
     /// Attempts that failed because the store was away or full.
     pub retries: u64,
-    /// Slow fetches that were made again beside the first.
+    /// Slow uploads and fetches that were made again beside the first.
     pub repeats: u64,
     pub damaged_reads: u64,
     pub pending_uploads: u64,
@@ -164,17 +104,11 @@ impl Packs {
             queued: BTreeMap::new(),
             fetching: FxHashMap::default(),
             cache: Cache::new(cache_bytes),
-<<<<<<< main
-            places: Places::new(),
-||||||| base
-            places: LruCache::new(MAX_PLACES),
-=======
             keeps_all: false,
-            places: LruCache::new(MAX_PLACES),
->>>>>>> shelf
+            places: Places::new(),
             confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
-            era_began: None,
+            era: None,
             past_eras: 0,
         };
         Packs::with_state(store, Arc::new(Mutex::new(state)), disk)
@@ -201,28 +135,11 @@ impl Packs {
             state,
             disk,
         };
-<<<<<<< main
-        Packs { inner: Arc::new(inner), store }
-||||||| base
-        Packs { inner: Arc::new(inner), _store: store }
-=======
         Packs { inner: Arc::new(inner), store }
     }
 
     pub fn store(&self) -> &Store {
         &self.store
-    }
-
-    /// Tries the store out in the background: now, and again whenever it fails or is late.
-    pub fn watch_store(&self) {
-        let inner = self.inner.clone();
-        self.inner.runtime.spawn(async move { inner.outage.watch(&inner.objects).await });
-    }
-
-    /// Why the store fails those trials, if it does.
-    pub fn trouble(&self) -> Option<StoreError> {
-        self.inner.outage.trouble()
->>>>>>> shelf
     }
 
     /// Runs `job`, which keeps a processor busy, on a thread that nothing else waits for. Jobs start in order.
@@ -234,9 +151,8 @@ impl Packs {
         });
     }
 
-    /// Stores `parts`, end to end, and tells the `uploader` how that goes. Until they are durable they are the caller's to read.
+    /// Stores `parts`, end to end, and calls `done` once they are durable. Until then they are the caller's to read.
     ///
-<<<<<<< main
     /// A pack may come again, with the same bytes, only after that, and must say that it `was_stored`. It is then written
     /// only if the try that was confirmed is not found whole.
     pub fn upload(
@@ -247,57 +163,22 @@ impl Packs {
         done: impl FnOnce() + Send + 'static,
     ) {
         let (inner, orders) = (self.inner.clone(), Arc::<Orders>::default());
-||||||| base
-    /// A pack may come again, with the same bytes, only after that, and must say that it `was_stored`. It is then written
-    /// only if the try that was confirmed is not found whole.
-    pub fn upload(
-        &self,
-        pack: PackId,
-        parts: Vec<Bytes>,
-        was_stored: bool,
-        done: impl FnOnce() + Send + 'static,
-    ) {
-        let (inner, repeat) = (self.inner.clone(), Arc::new(Notify::new()));
-=======
-    /// A pack may come again, with the same bytes, only after that or after it was cancelled, and must say that it `was_stored`.
-    /// It is then written only if the try that was confirmed here is not found whole.
-    pub fn upload(&self, pack: PackId, parts: Vec<Bytes>, was_stored: bool, uploader: impl Uploader) {
-        let (inner, cancel) = (self.inner.clone(), Arc::new(Notify::new()));
->>>>>>> shelf
         let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
-<<<<<<< main
         let parts = Parts::new(parts);
         state.uploading.insert(pack, Upload { orders: orders.clone(), bytes: parts.len(), tried_at: None });
-||||||| base
-        state.uploading.insert(pack, repeat.clone());
-=======
-        state.uploading.insert(pack, cancel.clone());
->>>>>>> shelf
         state.queued.insert(pack, is_urgent.clone());
         let era = state.past_eras;
         drop(state);
         self.inner.runtime.spawn(async move {
-<<<<<<< main
-            inner.upload(pack, parts, was_stored, &orders, &is_urgent).await;
+            inner.upload((pack, era), parts, was_stored, &orders, &is_urgent).await;
             done();
-||||||| base
-            inner.upload(pack, Parts::new(parts), was_stored, &repeat, &is_urgent).await;
-            done();
-=======
-            let parts = Parts::new(parts);
-            let upload = pin!(inner.upload((pack, era), &parts, was_stored, &is_urgent, &uploader));
-            match select(pin!(cancel.notified()), upload).await {
-                // A client that lacks the store could not fetch it.
-                Either::Left(_) => inner.keep(era, Encoded::new(&inner.objects, Key::first(pack), &parts)),
-                Either::Right(_) => uploader.tell(UploadNews::Durable),
-            }
->>>>>>> shelf
         });
     }
 
-    /// Gives an upload up. Its try may land at any later time, even after the collector has compacted or deleted the pack. It has a
+    /// Writes a pack that is still uploading once more, beside the first try. Whichever ends first counts.
+    ///
+    /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has a
     /// key of its own, so it is only garbage.
-<<<<<<< main
     ///
     /// If the repeat ends first, all other uploads that it shows to be stuck are repeated too. After an outage there may be dozens.
     pub fn upload_again(&self, pack: PackId) {
@@ -340,16 +221,6 @@ impl Packs {
     /// Why some upload or fetch has been waiting for a while, if one has.
     pub fn trouble(&self) -> Option<String> {
         self.inner.outage.trouble()
-||||||| base
-    pub fn upload_again(&self, pack: PackId) {
-        self.inner.state.lock().uploading.get(&pack).iter().for_each(|repeat| repeat.notify_waiters());
-=======
-    pub fn cancel_upload(&self, pack: PackId) {
-        self.inner.outage.suspect();
-        let mut state = self.inner.state.lock();
-        state.queued.remove(&pack);
-        state.uploading.remove(&pack).into_iter().for_each(|cancel| cancel.notify_one());
->>>>>>> shelf
     }
 
     /// Lets one session's uploads overtake the others that are waiting their turn.
@@ -396,17 +267,17 @@ impl Packs {
         assemble_held(&held?, offset, len).ok()
     }
 
-    /// Lets the disk cache be used, for the history in which the first shard's era began then, unless that is unknown.
-    /// Forgets what is in memory from another, in which packs may have had the same names.
-    pub fn enter_era(&self, began: Option<Timestamp>) {
+    /// Lets the disk cache be used, for the history in which the first shard's era has this `name`. Forgets what is in memory from
+    /// another, in which packs may have had the same names.
+    pub fn enter_era(&self, name: u64) {
         let mut state = self.inner.state.lock();
-        if std::mem::replace(&mut state.era_began, began) != began || began.is_none() {
+        if state.era.replace(name) != Some(name) {
             state.past_eras += 1;
             state.cache.clear();
-            state.places.clear();
+            state.places = Places::new();
             state.fetching.clear();
         }
-        self.inner.disk.iter().for_each(|disk| disk.enter_era(began));
+        self.inner.disk.iter().for_each(|disk| disk.enter_era(name));
     }
 
     /// Gives the disk cache `parts`, which a pack is known to have from `offset` on.
@@ -460,31 +331,19 @@ struct Inner {
 }
 
 struct State {
-<<<<<<< main
     uploading: FxHashMap<PackId, Upload>,
-||||||| base
-    /// Each with the signal that has it written once more.
-    uploading: FxHashMap<PackId, Arc<Notify>>,
-=======
-    /// Each with the signal that cancels it.
-    uploading: FxHashMap<PackId, Arc<Notify>>,
->>>>>>> shelf
     /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
     queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
     fetching: FxHashMap<SegmentId, Fetch>,
     cache: Cache,
-<<<<<<< main
-    places: Places,
-||||||| base
-    places: LruCache<PackId, Place>,
-=======
     keeps_all: bool,
-    places: LruCache<PackId, Place>,
->>>>>>> shelf
+    places: Places,
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
-<<<<<<< main
+    era: Option<u64>,
+    /// What an upload or fetch brings is kept only if this has not risen since it began.
+    past_eras: u64,
 }
 
 impl State {
@@ -515,12 +374,6 @@ struct Upload {
     bytes: usize,
     /// When it had its turn, or its latest repeat began.
     tried_at: Option<Instant>,
-||||||| base
-=======
-    era_began: Option<Timestamp>,
-    /// What an upload or fetch brings is kept only if this has not risen since it began.
-    past_eras: u64,
->>>>>>> shelf
 }
 
 struct Fetch {
@@ -533,16 +386,10 @@ impl Inner {
     async fn upload(
         &self,
         (pack, era): (PackId, u64),
-        parts: &Parts,
+        parts: Parts,
         was_stored: bool,
-<<<<<<< main
         orders: &Orders,
-||||||| base
-        repeat: &Notify,
-=======
->>>>>>> shelf
         is_urgent: &Notify,
-        uploader: &impl Uploader,
     ) {
         // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
         let urgent_turn = is_urgent.notified().then(|()| self.urgent_turns.acquire());
@@ -554,79 +401,45 @@ impl Inner {
         // Any other that is found may be one that the store has yet to drop.
         let confirmed = self.state.lock().confirmed.get(&pack).copied().filter(|_| was_stored);
         let found = match confirmed {
-            Some(id) => Encoded::find(&self.objects, Key { pack, id }, parts).await,
+            Some(id) => Encoded::find(&self.objects, Key { pack, id }, &parts).await,
             None => None,
         };
         let stored = match found {
             Some(found) => found,
             None => {
                 let new = if was_stored { NewKey::later(pack, &[]) } else { NewKey::first(pack) };
-<<<<<<< main
                 let (put, again) =
                     (pin!(self.put(new, &parts, orders)), pin!(self.put_again(pack, &parts, orders)));
                 let direct = select(put, again).map(|either| either.factor_first().0);
                 let relayed = pin!(self.put_through_a_server(pack, &parts, &orders.relay));
                 select(direct, relayed).await.factor_first().0
-||||||| base
-                let (put, again) = (pin!(self.put(new, &parts)), pin!(self.put_again(pack, &parts, repeat)));
-                select(put, again).await.factor_first().0
-=======
-                self.put(new, parts, uploader).await
->>>>>>> shelf
             }
         };
-        let key = stored.key;
-        self.keep(era, stored);
-        let mut state = self.state.lock();
-        state.confirmed.put(pack, key.id);
-        state.uploading.remove(&pack);
-        state.counters.uploads += 1;
-        state.counters.uploaded_bytes += parts.len() as u64;
-    }
-
-<<<<<<< main
-    async fn put(&self, mut new: NewKey, parts: &Parts, orders: &Orders) -> Encoded {
-        let (pack, mut wait) = (new.key().pack, self.outage.begin_wait());
-||||||| base
-    async fn put(&self, mut new: NewKey, parts: &Parts) -> Encoded {
-        let (pack, mut failures) = (new.key().pack, 0);
-=======
-    fn keep(&self, era: u64, pack: Encoded) {
-        let segments = pack.into_segments(&self.objects);
+        let (key, segments) = (stored.key, stored.into_segments(&self.objects));
         let mut state = self.state.lock();
         if era == state.past_eras {
             segments
                 .into_iter()
                 .for_each(|(id, segment)| self.remember(&mut state, id, Arc::new(segment), 0));
         }
+        state.confirmed.put(pack, key.id);
+        state.uploading.remove(&pack);
+        state.counters.uploads += 1;
+        state.counters.uploaded_bytes += parts.len() as u64;
     }
 
-    async fn put(&self, mut new: NewKey, parts: &Parts, uploader: &impl Uploader) -> Encoded {
-        let (pack, mut failures) = (new.key().pack, 0);
->>>>>>> shelf
+    async fn put(&self, mut new: NewKey, parts: &Parts, orders: &Orders) -> Encoded {
+        let (pack, mut wait) = (new.key().pack, self.outage.begin_wait());
         loop {
-<<<<<<< main
             let mut result = match Encoded::put(&self.objects, self.tokens.get(), new, parts).await {
-||||||| base
-            let mut result = match Encoded::put(&self.objects, new, parts).await {
-=======
-            let mut result = match Encoded::put(&self.objects, new, parts, |it| uploader.vouch(it)).await {
->>>>>>> shelf
                 Ok(stored) => return stored,
                 Err(error) => Err(error),
             };
             // Each try has to be encoded anew, so none is made while the store is away.
             while let Err(error) = result {
-<<<<<<< main
                 if self.tokens.get().is_some_and(|tokens| tokens.are_missed()) {
                     orders.relay.notify_one();
                 }
-||||||| base
-=======
-                if failures == 1 {
-                    uploader.tell(UploadNews::Refused);
-                }
->>>>>>> shelf
                 self.state.lock().counters.retries += 1;
                 wait.pause_after(error).await;
                 result = self.objects.probe().await;
@@ -635,7 +448,6 @@ impl Inner {
         }
     }
 
-<<<<<<< main
     /// Tries once each time that it is asked, if there is a free turn. Returns when one of those tries has worked.
     async fn put_again(&self, pack: PackId, parts: &Parts, orders: &Orders) -> Encoded {
         tokio::time::sleep(REPEAT_AFTER).await;
@@ -669,24 +481,11 @@ impl Inner {
         drop(state);
         // Nothing has this key, so in a new era the pack is written again.
         Encoded::new(&self.objects, NewKey::later(pack, &[]).key(), parts)
-||||||| base
-    /// Tries once each time that it is `asked`, if there is a free turn. Returns when one of those tries has worked.
-    async fn put_again(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
-        tokio::time::sleep(REPEAT_AFTER).await;
-        let try_once = |()| async {
-            let _turn = self.urgent_turns.try_acquire().ok()?;
-            self.state.lock().counters.repeats += 1;
-            Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await.ok()
-        };
-        let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
-        let mut stored =
-            requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).filter_map(ready).boxed();
-        stored.next().await.expect("requests never end")
-=======
+    }
+
     fn remember(&self, state: &mut State, id: SegmentId, segment: Arc<Segment>, window: u32) {
         self.disk.iter().for_each(|disk| disk.keep_segment(id, segment.clone()));
         state.cache.insert(id, segment, window);
->>>>>>> shelf
     }
 
     fn cached(self: &Arc<Inner>, state: &mut State, id: SegmentId) -> Option<Arc<Segment>> {

@@ -123,20 +123,8 @@ pub fn delete_dead_packs<S: Shelves>(
     let (mut settled, mut census, mut shards) = (FxHashMap::default(), None, 0);
     if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() {
         let Some(snapshot) = source.snapshot() else { return Ok(None) };
-<<<<<<< main
-        update(tally, &snapshot);
-||||||| base
-        if snapshot.is_whole() {
-            tally.restart();
-        }
-        tally.add(snapshot.references(), !snapshot.is_whole());
-=======
         shards = snapshot.shards();
-        if snapshot.is_whole() {
-            tally.restart();
-        }
-        tally.add(snapshot.references(), !snapshot.is_whole());
->>>>>>> shelf
+        update(tally, &snapshot);
         settled = match reach {
             Reach::All => {
                 timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.packs()), tally))

@@ -9,43 +9,25 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
-<<<<<<< main
 use deputy_net::Credentials;
-use deputy_proto::{PackId, ShardId, Stamp};
+use deputy_proto::{PackId, PackStamp, ShardId, Stamp};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-||||||| base
-use deputy_proto::{PackId, ShardId};
-=======
-use deputy_proto::{PackId, ShardId, Stamp};
->>>>>>> shelf
 use tokio::runtime::{Builder, Runtime};
 
-<<<<<<< main
 use crate::access;
 use crate::backend::{
     DISCARD_PATIENCE, LISTING_INTERVAL, Location, MAX_LISTING_LAG, Slice, is_needed_by_files,
 };
-||||||| base
-use crate::backend::Slice;
-=======
-use crate::access;
-use crate::backend::Slice;
->>>>>>> shelf
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
 use crate::key::{Key, NewKey};
 use crate::listing::Listing;
-<<<<<<< main
 use crate::notary::Notary;
 use crate::read_back::ReadBack;
 use crate::verdicts::Verdicts;
-||||||| base
-=======
-use crate::voucher::Voucher;
->>>>>>> shelf
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -72,10 +54,6 @@ pub struct StoreError {
 impl StoreError {
     fn new(store: impl Display, why: impl Display) -> StoreError {
         StoreError { store: store.to_string().into(), why: why.to_string().into() }
-    }
-
-    pub fn why(&self) -> &str {
-        &self.why
     }
 }
 
@@ -115,16 +93,8 @@ impl Store {
             }
             deputy_cluster::Store::S3 { endpoint, region, bucket } => {
                 let name = format!("{}/{bucket}", endpoint.as_deref().unwrap_or("s3:/"));
-<<<<<<< main
                 let bucket = access::configure(cluster, endpoint, region, bucket)
                     .and_then(|service| Bucket::new(service, &id))
-||||||| base
-                let keys = cluster.store_keys().map_err(|error| StoreError::new(&name, error))?;
-                let bucket = Bucket::new(endpoint, region, bucket, keys, &id)
-=======
-                let bucket = access::configure(cluster, endpoint, region, bucket)
-                    .and_then(|access| Bucket::new(access, &id))
->>>>>>> shelf
                     .map_err(|error| StoreError::new(&name, error))?;
                 (name, Backend::Bucket(bucket))
             }
@@ -157,22 +127,6 @@ impl Store {
     /// Whether the store answers, and is this cluster's. Blocks.
     pub fn probe(&self) -> Result<(), StoreError> {
         self.runtime().block_on(self.objects.in_time(self.objects.probe()))?
-    }
-
-    /// Calls `begin` in the background after a `pause`, and then probes. Only if that succeeds, it calls what `begin` has returned.
-    pub fn probe_after<F: FnOnce() + Send>(
-        &self,
-        pause: Duration,
-        begin: impl FnOnce() -> F + Send + 'static,
-    ) {
-        let objects = self.objects.clone();
-        self.runtime().spawn(async move {
-            tokio::time::sleep(pause).await;
-            let on_seen = begin();
-            if objects.in_time(objects.probe()).await.flatten().is_ok() {
-                on_seen();
-            }
-        });
     }
 
     /// Fails only if an S3 service says that this node may not do what a mount must, and not if it is away or full. Blocks briefly.
@@ -241,8 +195,7 @@ pub(crate) struct Objects {
     backend: Backend,
     pub(crate) verdicts: Verdicts,
     name: String,
-<<<<<<< main
-    cluster: String,
+    pub(crate) cluster: String,
     credentials: Option<Credentials>,
     has_stored_contents: AtomicBool,
     pub(crate) expected: ExpectedStamp,
@@ -260,11 +213,6 @@ pub(crate) struct ExpectedStamp {
     pub(crate) stamp: Mutex<Option<Stamp>>,
     /// When the latest look began, if it found the stamp.
     pub(crate) found_at: Mutex<Option<Instant>>,
-||||||| base
-    cluster: String,
-=======
-    pub(crate) cluster: String,
->>>>>>> shelf
 }
 
 enum Backend {
@@ -292,18 +240,7 @@ impl Objects {
     /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-        self.put_with(new, parts, drop).await
-    }
-
-    /// The same, but it may `ask` for a look at the marker once the bytes are written.
-    pub(crate) async fn put_with(
-        &self,
-        new: NewKey,
-        parts: Vec<Bytes>,
-        ask: impl FnOnce(Voucher),
-    ) -> Result<Key, StoreError> {
         let key = new.key();
-<<<<<<< main
         let location = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
         let has_contents = is_needed_by_files(key.pack);
         self.check_overlay(location, has_contents).await?;
@@ -368,19 +305,6 @@ impl Objects {
                 written.and(checked).map(|()| Location::default())
             }
         }
-||||||| base
-        let written = match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await,
-            Backend::Bucket(bucket) => bucket.put(key, parts).await,
-        };
-        self.name_in_error(written.map(|()| key))
-=======
-        let written = match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await,
-            Backend::Bucket(bucket) => bucket.put(key, parts, ask).await,
-        };
-        self.name_in_error(written.map(|()| key))
->>>>>>> shelf
     }
 
     /// Deletes, if it can, the caller's own try that has failed, on which nobody relies. A store may keep every write and confirm
@@ -454,7 +378,7 @@ impl Objects {
     }
 
     /// What a listing shows of the first try of each of these shared `packs`, which must be in order.
-    pub(crate) async fn stamps(&self, packs: Vec<PackId>) -> Result<Vec<Option<Stamp>>, StoreError> {
+    pub(crate) async fn stamps(&self, packs: Vec<PackId>) -> Result<Vec<Option<PackStamp>>, StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.stamps(&packs)).await,
             Backend::Bucket(bucket) => bucket.stamps(&packs).await,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{INDEX_SHARD, PackId, ShardId};
+use deputy_proto::{CENSUS_SHARD, PackId, ShardId};
 use futures_util::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,7 +38,6 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    
     pub fn new(store: Store, shard: ShardId) -> Sweeper {
         let (tally, sparse, damaged, garbage, damaged_packs, endorser) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
@@ -70,7 +69,7 @@ impl Sweeper {
     pub(crate) fn stand_by(&mut self) {
         self.damaged_packs.forget();
         self.endorser = Endorser::default();
-        if self.shard == INDEX_SHARD && self.store.endorsement_stage() == Stage::Renewing {
+        if self.shard == CENSUS_SHARD && self.store.endorsement_stage() == Stage::Renewing {
             self.store.look_for_roll();
         }
     }

@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
-use deputy_proto::PackId;
 
 use crate::StoreError;
 use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::Layout;
 use crate::key::{Key, NewKey};
 use crate::parts::Parts;
-use crate::store::{Objects, Store};
-use crate::voucher::Voucher;
+use crate::store::Objects;
 use crate::tokens::Tokens;
 
 /// A whole pack, as it is stored under one key.
@@ -39,21 +37,13 @@ impl Encoded {
         tokens: Option<&Arc<Tokens>>,
         new: NewKey,
         parts: &Parts,
-        ask: impl FnOnce(Voucher),
     ) -> Result<Encoded, StoreError> {
         let check = |location| async move {
             if let Some(tokens) = tokens { tokens.check(location).await } else { Ok(()) }
         };
         check(None).await?;
         let encoded = Encoded::new(objects, new.key(), parts);
-        let upload = objects
-<<<<<<< main
-            .upload(new, encoded.object.clone(), ask).and_then(|location| check(Some(location)));
-||||||| base
-            .put(new, encoded.object.clone(), ask).and_then(|location| check(Some(location)));
-=======
-            .put_with(new, encoded.object.clone(), ask).and_then(|location| check(Some(location)));
->>>>>>> shelf
+        let upload = objects.upload(new, encoded.object.clone()).and_then(|location| check(Some(location)));
         upload.await.inspect_err(|_| objects.discard(encoded.key))?;
         Ok(encoded)
     }
@@ -70,17 +60,5 @@ impl Encoded {
         let (seed, pack) = (objects.checksum_seed(self.key), self.key.pack);
         let stored = (0..).map(|index| SegmentId { pack, index }).zip(self.object.into_iter().skip(1));
         stored.map(|(id, stored)| (id, Segment::decode(seed, id, &self.layout, stored))).collect()
-    }
-}
-
-impl Store {
-    /// Makes one later try at a client's `pack`, in the background, and tells `done` whether that is durable.
-    pub fn write_relayed(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce(bool) + Send + 'static) {
-        let objects = self.objects.clone();
-        self.runtime().spawn(async move {
-            let is_durable =
-                Encoded::put(&objects, NewKey::later(pack, &[]), &Parts::new(parts), drop).await.is_ok();
-            done(is_durable);
-        });
     }
 }

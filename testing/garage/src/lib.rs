@@ -41,53 +41,35 @@ impl Garage {
         Garage::of_nodes(1, 1)
     }
 
-<<<<<<< main
     /// Returns once they serve. With three `copies` of each object, a listing may show one that has just been deleted.
     pub fn of_nodes(count: usize, copies: usize) -> Garage {
-        Garage::with((count, copies), Metadata::Synced)
+        Garage::with((count, copies), Disks::Synced)
     }
-||||||| base
-=======
-    /// Returns once they serve. With three `copies` of each object, a listing may show one that has just been deleted.
-    pub fn of_nodes(count: usize, copies: usize) -> Garage {
-        Garage::with_room(count, copies, None)
-    }
->>>>>>> shelf
 
     /// One node that has both of Garage's settings for syncs, but no `chattr +S`. Its SQLite database is in `dir`.
     pub fn with_plain_metadata_in(dir: &Path) -> Garage {
-        Garage::with((1, 1), Metadata::Plain(dir))
+        Garage::with((1, 1), Disks::PlainMetadata(dir))
     }
 
     /// One node, whose disk for contents takes only so many `bytes`. Mounting that takes root.
     pub fn on_a_small_disk(bytes: u32) -> Garage {
-        Garage::with_room(1, 1, Some(bytes))
+        Garage::with((1, 1), Disks::Small(bytes))
     }
 
-<<<<<<< main
-     fn with((count, copies): (usize, usize), metadata: Metadata<'_>) -> Garage {
-||||||| base
-     fn of_nodes(count: usize, copies: usize) -> Garage {
-=======
-     fn with_room(count: usize, copies: usize, room: Option<u32>) -> Garage {
->>>>>>> shelf
+    fn with((count, copies): (usize, usize), disks: Disks<'_>) -> Garage {
         let dir = tempfile::Builder::new().prefix("deputy-garage-").tempdir().unwrap();
         let ports = deputy_local::reserve_ports(dir.path(), 2 * count).unwrap();
         let start = |(number, ports): (usize, &[SocketAddr])| {
-<<<<<<< main
-            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies), metadata)
-||||||| base
-            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies))
-=======
-            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], copies, room)
->>>>>>> shelf
+            Node::start(dir.path().join(number.to_string()), ports[0], ports[1], (count, copies), disks)
         };
         let garage = Garage {
             nodes: ports.chunks(2).enumerate().map(start).collect(),
             excused: Mutex::default(),
             _dir: dir,
         };
-        garage.join_nodes();
+        if count > 1 {
+            garage.join_nodes();
+        }
         garage
     }
 
@@ -163,8 +145,9 @@ impl Garage {
 
     /// Starts it again after [`kill`](Garage::kill), on the same data and address.
     pub fn restart(&mut self) {
+        let is_alone = self.nodes.len() == 1;
         let node = &mut self.nodes[0];
-        node.process = launch(&node.dir, node.address, None);
+        node.process = launch(&node.dir, node.address, is_alone, None);
     }
 }
 
@@ -184,9 +167,11 @@ impl Drop for Garage {
 }
 
 #[derive(Clone, Copy)]
-enum Metadata<'a> {
+enum Disks<'a> {
     Synced,
-    Plain(&'a Path),
+    PlainMetadata(&'a Path),
+    /// With room for so many bytes of contents.
+    Small(u32),
 }
 
 struct Node {
@@ -199,17 +184,17 @@ impl Node {
     fn start(
         dir: PathBuf,
         address: SocketAddr,
-        rpc: SocketAddr, copies: usize,
-        room: Option<u32>,
-        metadata: Metadata<'_>,
+        rpc: SocketAddr,
+        (nodes, copies): (usize, usize),
+        disks: Disks<'_>,
     ) -> Node {
         fs::create_dir(&dir).unwrap();
-        let engine = match metadata {
-            Metadata::Synced => {
+        let engine = match disks {
+            Disks::Synced | Disks::Small(_) => {
                 sync_every_write(&dir.join("meta"));
                 "lmdb"
             }
-            Metadata::Plain(place) => {
+            Disks::PlainMetadata(place) => {
                 symlink(place, dir.join("meta")).unwrap();
                 "sqlite"
             }
@@ -231,7 +216,8 @@ impl Node {
             "#
         );
         fs::write(dir.join("garage.toml"), config).unwrap();
-        Node { process: launch(&dir, address, room), dir, address }
+        let room = if let Disks::Small(bytes) = disks { Some(bytes) } else { None };
+        Node { process: launch(&dir, address, nodes == 1, room), dir, address }
     }
 
     /// Runs Garage's own command line until that works, since news takes a while to reach each node. Returns its output.
@@ -271,7 +257,7 @@ fn sync_every_write(dir: &Path) {
     let _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags | IFlags::SYNC));
 }
 
-fn launch(dir: &Path, address: SocketAddr, room: Option<u32>) -> Child {
+fn launch(dir: &Path, address: SocketAddr, is_alone: bool, room: Option<u32>) -> Child {
     let log = dir.join("log");
     let mut command = Command::new("setpriv");
     command.args(["--pdeathsig", "KILL"]);
@@ -281,6 +267,10 @@ fn launch(dir: &Path, address: SocketAddr, room: Option<u32>) -> Child {
     }
     let mut process = command
         .args("garage --config garage.toml server".split(' '))
+        .args(if is_alone { &["--single-node", "--default-bucket"][..] } else { &[] })
+        .env("GARAGE_DEFAULT_BUCKET", BUCKET)
+        .env("GARAGE_DEFAULT_ACCESS_KEY", ACCESS_KEY_ID)
+        .env("GARAGE_DEFAULT_SECRET_KEY", SECRET_ACCESS_KEY)
         .env("RUST_LOG", "warn,garage_api_common::generic_server=info")
         .env("NO_COLOR", "1")
         .current_dir(dir)
