@@ -129,7 +129,6 @@ impl Rig {
             let reply = match request {
                 Request::Hello { sent, .. } => Reply::Welcome {
                     era: 0,
-                    era_began: Default::default(),
                     sent,
                     session: SessionId(1),
                     saved,

@@ -13,7 +13,6 @@
 //! | `runtime` | The current time, the timer, outgoing events, and the queue in which calls sleep |
 //! | `stream` | One session's unsaved batches and handbacks |
 //! | `session` | For each shard: the link to its leader, the lease, inode numbers and the stream. Open queries and transactions |
-//! | `relay` | The uploads that are under way, and their tries through servers |
 //! | `cache` | Inodes, and the rights on them |
 //! | `handles` | Open files, and their pins and locks |
 //! | `loss` | What has been lost, until that is accepted |
@@ -39,7 +38,6 @@ mod ops;
 mod predict;
 mod recall;
 mod reclaim;
-mod relay;
 mod runtime;
 mod session;
 mod stream;
@@ -47,4 +45,3 @@ mod writeback;
 
 pub use api::*;
 pub use client::Client;
-pub use runtime::Ticks;

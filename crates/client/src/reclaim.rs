@@ -191,7 +191,6 @@ fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Option<Ino>) {
 #[cfg(test)]
 mod tests {
     use deputy_proto::{EarlyGrantId, Grant, Seq, Span};
-    use deputy_proto::{Seq, Span};
 
     use super::*;
     use crate::fixtures::*;

@@ -1,7 +1,7 @@
 //! What the core asks of its surroundings.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, Instant, LockCheck, PackId, Refusal, Request, ServerId, SessionId, ShardId, Timestamp};
+use deputy_proto::{Ino, Instant, LockCheck, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
@@ -18,28 +18,20 @@ pub enum Event {
     Send { server: ServerId, shard: ShardId, request: Request },
     /// Run this on a thread that serves no calls, then call `on_hashed`.
     Hash(HashJob),
-    /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and call `on_upload_refused` if tries fail.
+    /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works.
     /// A pack comes again only after it `was_stored`. Then it is enough to find it whole, so that a full store holds up nothing.
     Upload { pack: PackId, parts: Vec<Bytes>, was_stored: bool },
-    /// Give that upload up, and call neither of those for it. A server has stored the pack, or nothing needs it any more.
-    CancelUpload { pack: PackId },
-<<<<<<< main
+    /// Write a pack that is still uploading once more, beside the first try. Call `on_uploaded` when either has worked.
+    UploadAgain { pack: PackId },
     /// The same, but hand it to `relay` in parts, for its leader to write, unless that is under way.
     Relay { pack: PackId },
-||||||| base
-=======
-    /// Like `Send`, but on a second connection, so that nothing else waits behind it. Its end is not to be reported.
-    Relay { server: ServerId, shard: ShardId, request: Request },
->>>>>>> shelf
-    /// Close all such connections.
-EndRelaying,
     /// Another client is waiting for this session's uploads, so those that are queued should go first.
     Expedite { shard: ShardId, session: SessionId },
     /// For the disk cache: a saved batch has found these bytes, end to end, in a shared pack.
     Keep { pack: PackId, offset: u32, parts: Vec<Bytes> },
-    /// For the caches: when the first shard's era began, unless that may have changed. In another history, the names of
+    /// For the caches: the name of the first shard's era, unless that may have changed. In another history, the names of
     /// packs may stand for other bytes.
-    Era { began: Option<Timestamp> },
+    Era { name: Option<u64> },
     /// The right on an open file is going. Have the kernel drop its pages, then call `on_purged`. Let none be filled from now on.
     Purge(Purge),
     /// They may be filled again.
@@ -63,14 +55,8 @@ EndRelaying,
 pub struct Purge {
     pub ino: Ino,
     pub number: u64,
-<<<<<<< main
     /// Set it to tell `on_purged` that only a further part of the pages has gone. The right is then kept for longer.
     pub has_more: bool,
-||||||| base
-=======
-    /// It is open only as a program or a library. That may keep its pages, unless somebody has a descriptor to read them with.
-    pub is_only_run: bool,
->>>>>>> shelf
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,8 +93,6 @@ pub struct Counters {
     pub resident_bytes: u64,
     /// All contents that were still there when their batch was sealed.
     pub sealed_bytes: u64,
-    /// Bytes of contents that were sent through a server.
-    pub relayed_bytes: u64,
     /// Lost, and not yet accepted. At least 1 while there is any loss.
     pub lost_records: u64,
     pub unsaved_records: u64,

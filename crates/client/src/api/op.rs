@@ -105,8 +105,6 @@ operations! {
     } -> Vec<Piece>;
     /// Writes all of `data`, which may be at most a few megabytes.
     Write { handle: Handle, position: Position, data: Bytes } -> ();
-    /// A write-back can't be made, which is a loss. Never waits.
-    LoseStores { handle: Handle } -> ();
     /// `None` if the file ends first.
     Seek { handle: Handle, offset: u64, sought: args::Sought } -> Option<u64>;
     Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();

@@ -63,20 +63,14 @@ pub(crate) struct Cache {
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
-<<<<<<< main
     unfinished: FxHashMap<Ino, (Instant, u64)>,
     /// Those of them in which it has ignored a grant to write names. The shard counts it as a writer until it releases the whole.
     ignored_names: FxHashSet<Ino>,
     /// Numbers those events, since several can come at one instant.
     name_writings: u64,
-||||||| base
-    unfinished: FxHashMap<Ino, (Instant, u64)>,
-=======
-    unfinished: FxHashMap<Ino, (Instant, u64)>,
     earlier_times: EarlierTimes,
     /// The directories that a shard may have in doubt, since a session ended in the middle of a transaction there.
     left_in_doubt: FxHashSet<Ino>,
->>>>>>> shelf
     /// When the latest `syncfs` began that has saved its work.
     synced_at: Instant,
     /// Each with its end, oldest first.

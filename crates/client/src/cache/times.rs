@@ -16,13 +16,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-<<<<<<< main
-use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Seq, Timestamp};
-||||||| base
-use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Timestamp};
-=======
 use deputy_proto::{Attr, CHANGING_FOR, Ino, Instant, Mode, Seq, ShardId, Timestamp};
->>>>>>> shelf
 
 use super::Cache;
 use super::node::Node;
@@ -93,30 +87,12 @@ impl Cache {
     /// Its shard has answered a query to finish it, for which this client had stopped after so many `name_writings`.
     pub(crate) fn note_finished(&mut self, dir: Ino, name_writings: u64) {
         self.doubt_changing(dir);
-<<<<<<< main
-        if self.unfinished.get(&dir).is_some_and(|&(_, number)| number <= name_writings) {
-||||||| base
-        if self.unfinished.get(&dir).is_some_and(|&at| at <= asked) {
-=======
-        // It may have got names again in the very instant in which it asked.
         let writes = self.get(dir).is_some_and(Node::writes_names);
-        if !writes && self.unfinished.get(&dir).is_some_and(|&at| at <= asked) {
->>>>>>> shelf
+        if !writes && self.unfinished.get(&dir).is_some_and(|&(_, number)| number <= name_writings) {
             self.unfinished.remove(&dir);
         }
     }
 
-<<<<<<< main
-    pub(crate) fn forget_finished(&mut self, now: Instant) {
-        self.unfinished.retain(|dir, (at, _)| {
-            now.since(*at) < FINISHED_AFTER
-                || self.ignored_names.contains(dir)
-                || self.nodes.get(dir).is_some_and(|node| node.writes_names())
-||||||| base
-    pub(crate) fn forget_finished(&mut self, now: Instant) {
-        self.unfinished.retain(|dir, at| {
-            now.since(*at) < FINISHED_AFTER || self.nodes.get(dir).is_some_and(|node| node.writes_names())
-=======
     /// The session with `shard` is ending, perhaps with a batch after `saved` prepared.
     pub(crate) fn note_left_in_doubt(&mut self, shard: ShardId, saved: Seq) {
         let is_involved = |node: &Node| node.is_dir() && node.holds(Mode::Write) && node.last_batch() > saved;
@@ -137,7 +113,7 @@ impl Cache {
 
     /// Others wrote names in `dir` when the last release by this client was saved.
     pub(crate) fn leave_finishing_to_others(&mut self, dir: Ino) {
-        if !self.get(dir).is_some_and(Node::writes_names) {
+        if !self.get(dir).is_some_and(Node::writes_names) && !self.has_ignored_names(dir) {
             self.unfinished.remove(&dir);
         }
     }
@@ -155,9 +131,10 @@ impl Cache {
     }
 
     pub(crate) fn forget_finished(&mut self, rt: &mut Runtime) {
-        let finished = self.unfinished.extract_if(|dir, at| {
-            rt.now().since(*at) >= FINISHED_AFTER && !self.nodes.get(dir).is_some_and(|it| it.writes_names())
->>>>>>> shelf
+        let finished = self.unfinished.extract_if(|dir, (at, _)| {
+            rt.now().since(*at) >= FINISHED_AFTER
+                && !self.ignored_names.contains(dir)
+                && !self.nodes.get(dir).is_some_and(|node| node.writes_names())
         });
         for (dir, _) in Vec::from_iter(finished) {
             rt.waiters_mut().wake(Wait::Confirmation(self.home_of(dir)));
@@ -199,29 +176,14 @@ impl Node {
     /// The time for a change of entries in this directory.
     pub(crate) fn next_change_time(&self, rt: &Runtime) -> Timestamp {
         let earliest = self.attr.ctime.next();
-        if earliest <= rt.file_time() {
-            return rt.file_time();
+        if earliest <= rt.wall_time() {
+            return rt.wall_time();
         }
         // A faster clock stamped the last change. With a fixed step, a change that an eviction loses would have the
         // same time as the one that takes its place. This one varies, and is small enough for the clock to catch up.
         let extra = rt.now().since(self.changed_at).as_nanos() / 2 % MAX_EXTRA_NANOS;
         Timestamp(earliest.0.saturating_add(extra as i64))
     }
-<<<<<<< main
-||||||| base
-}
-
-/// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
-/// which stands for the directory without them, and will again if they are lost.
-pub(super) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
-    own.max(Timestamp(saved.0.saturating_add(Timestamp::STEP_NANOS / 2)))
-=======
-}
-
-/// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
-/// which stands for the directory without them, and will again if they are lost.
-pub(super) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
-    own.max(Timestamp(saved.0.saturating_add(Timestamp::STEP_NANOS / 2)))
 }
 
 #[cfg(test)]
@@ -234,8 +196,7 @@ mod tests {
     fn a_directory_stays_unfinished_if_names_came_in_the_instant_of_a_syncs_question() {
         let mut rig = Rig::holding(dir_grant(Mode::Write, Span::Names(only("late")), &[]));
         let wb = rig.writeback();
-        wb.cache.note_finished(DIR, wb.rt.now());
+        wb.cache.note_finished(DIR, wb.cache.name_writings());
         assert!(wb.cache.is_unfinished(DIR));
     }
->>>>>>> shelf
 }

@@ -17,11 +17,10 @@ pub(crate) enum Stage {
 pub(crate) struct Finishing {
     /// The queries for names that it has withdrawn, and that may be granted all the same.
     pub(crate) withdrawn: Vec<QueryId>,
-    /// Once those are answered, the directories whose shards have yet to say so.
-    pub(crate) dirs: Option<Vec<Ino>>,
+    /// Once those are answered, the directories whose shards have yet to say so, and the cache's count of `name_writings`
+    /// when it had given their names back.
+    pub(crate) dirs: Option<(Vec<Ino>, u64)>,
     pub(crate) began: Instant,
-    /// The cache's count, once it had given those names back.
-    pub(crate) name_writings: u64,
 }
 
 /// A call that waits for everything which was unsaved when it began.

@@ -15,7 +15,6 @@ use crate::loss::OpenLosses;
 use crate::predict::{Findings, Prefixes, ReadAhead, Spreading};
 use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
-use crate::relay::Relay;
 use crate::runtime::{OpError, Runtime};
 use crate::session::Sessions;
 use crate::writeback::Writeback;
@@ -24,7 +23,6 @@ use crate::writeback::Writeback;
 pub struct Client {
     base: Base,
     recalls: Recalls,
-    relay: Relay,
     calls: Calls,
     losses: OpenLosses,
     prefixes: Prefixes,
@@ -66,7 +64,6 @@ impl Client {
         Client {
             base: Base { rt: Runtime::default(), sessions, cache, handles: Handles::default() },
             recalls: Recalls::default(),
-            relay: Relay::default(),
             calls: Calls::default(),
             losses: OpenLosses::default(),
             prefixes: Prefixes::default(),
@@ -79,10 +76,6 @@ impl Client {
             closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
         }
-    }
-
-    pub fn ticks(&mut self) -> &mut crate::runtime::Ticks {
-        self.base.rt.ticks()
     }
 
     /// Takes on a loss that an earlier client has left. It must be accepted like any other. Call before any change.
@@ -203,19 +196,12 @@ impl Client {
 
     pub fn on_uploaded(&mut self, now: Now, pack: PackId) {
         self.base.rt.set_now(now);
-        self.end_upload(pack);
+        self.base.sessions.on_uploaded(&mut self.base.rt, pack);
         self.resume_waiters();
     }
 
-    pub fn on_upload_refused(&mut self, now: Now, pack: PackId) {
-        self.base.rt.set_now(now);
-        self.relay.on_refused(pack);
-        self.poll_relay();
-    }
-
-    /// Where to send a request that is for no shard. A revoked client sends none.
-    pub fn any_server(&self) -> Option<ServerId> {
-        (!self.base.sessions.is_revoked()).then(|| self.base.sessions.any_server())
+    pub fn is_revoked(&self) -> bool {
+        self.base.sessions.is_revoked()
     }
 
     pub fn on_purged(&mut self, now: Now, purge: Purge) {
@@ -248,11 +234,7 @@ impl Client {
     /// Sends `part` to the leader of its pack's shard, if there is one. The answer is not for the core.
     pub fn relay(&mut self, part: deputy_proto::RelayPart) {
         let shard = part.contents.pack.shard;
-        self.base.sessions.send_if_attached(
-            &mut self.base.rt,
-            shard,
-            deputy_proto::Request::Relay(part.into()),
-        );
+        self.base.sessions.send_if_attached(&mut self.base.rt, shard, Request::Relay(part.into()));
     }
 
     pub fn on_timer(&mut self, now: Now) {
@@ -269,7 +251,6 @@ impl Client {
             !self.recalls.is_empty() || handles.has_any_on(shard) || cache.has_any_from(shard)
         });
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
-        self.poll_relay();
         self.resume_waiters();
     }
 
@@ -287,8 +268,6 @@ impl Client {
             }
             let due = self.base.sessions.on_leaving(self.base.rt.now(), *shard, request);
             due.into_iter().for_each(|shard| self.renew_if_due(shard));
-        } else if let Event::Upload { pack, parts, .. } = &event {
-            self.relay.on_upload(self.base.rt.now(), *pack, parts);
         }
         Some(event)
     }

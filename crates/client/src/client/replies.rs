@@ -1,7 +1,7 @@
 //! Routing what a shard says to the parts that it concerns.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Intent, PackId, Progress, Record, Reply, Seq, ServerId, ShardId, Span};
+use deputy_proto::{Answer, Ino, Intent, Progress, Record, Reply, Seq, ServerId, ShardId, Span};
 
 use super::Client;
 use crate::api::{Event, Loss, LossCause};
@@ -13,13 +13,6 @@ use crate::session::{Inbound, OpenQuery, Subject};
 
 impl Client {
     pub(super) fn route_reply(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
-        if let Reply::Relay { id, answer } = reply {
-            if let Some(pack) = self.relay.on_answer(&mut self.base.rt, (server, shard), id, answer) {
-                self.end_upload(pack);
-                self.poll_relay();
-            }
-            return;
-        }
         if matches!(reply, Reply::Renewed { .. }) {
             self.wake_all_now_and_then();
         }
@@ -65,17 +58,6 @@ impl Client {
             Inbound::Resize { ino, number, saved } => {
                 self.base.writeback().resize(ino, Some((number, &saved)))
             }
-<<<<<<< main
-            Inbound::CheckLock(check) if self.closes_late && check.ino.origin() == shard => {
-                self.base.rt.emit(Event::CheckLock(Box::new(check)));
-||||||| base
-            Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
-            Inbound::GivenUp => {
-                let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
-                let loss = Loss { cause, at, changes: 0, locks: 0, paths: Vec::new() };
-                self.losses.add(&mut self.base.rt, loss);
-=======
-            Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
             Inbound::LeftToOthers(dirs) => {
                 let wb = self.base.writeback();
                 for dir in dirs {
@@ -84,11 +66,8 @@ impl Client {
                     }
                 }
             }
-            Inbound::GivenUp => {
-                let (cause, at) = (LossCause::GivenUp { shard }, self.base.rt.wall_time());
-                let loss = Loss { cause, at, changes: 0, locks: 0, paths: Vec::new() };
-                self.losses.add(&mut self.base.rt, loss);
->>>>>>> shelf
+            Inbound::CheckLock(check) if self.closes_late && check.ino.origin() == shard => {
+                self.base.rt.emit(Event::CheckLock(Box::new(check)));
             }
             Inbound::CheckLock(check) => self.base.writeback().check_lock(shard, check),
             Inbound::LockTurn { ino, call } => self.calls.end_pause(&mut self.base.rt, ino, call),
@@ -97,6 +76,11 @@ impl Client {
             Inbound::Forfeited(number) => {
                 self.recalls.purges.begin_all(&mut self.base.writeback(), shard);
                 recall::on_forfeit(&mut self.base.writeback(), shard, number);
+            }
+            Inbound::Overtaken(older_than) => {
+                for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
+                    self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);
+                }
             }
         }
     }
@@ -114,24 +98,6 @@ impl Client {
     pub(super) fn renew_if_due(&mut self, shard: ShardId) {
         let progress = self.progress(shard);
         self.base.sessions[shard].renew_if_due(&mut self.base.rt, progress);
-    }
-
-    pub(super) fn end_upload(&mut self, pack: PackId) {
-        self.relay.on_uploaded(pack);
-        self.base.sessions.on_uploaded(&mut self.base.rt, pack);
-    }
-
-    pub(super) fn poll_relay(&mut self) {
-        let (sessions, now) = (&self.base.sessions, self.base.rt.now());
-        if self.relay.is_idle() {
-            return;
-        }
-        let is_held_up = |&shard: &ShardId| {
-            matches!(self.recalls.progress(shard, sessions, now), Progress::Uploading { .. })
-        };
-        let askers = sessions.shards().filter(is_held_up);
-        let urgent = Vec::from_iter(askers.flat_map(|asker| self.recalls.awaited_streams(asker, sessions)));
-        self.relay.poll(&mut self.base.rt, sessions, &urgent, !self.calls.is_empty());
     }
 
     pub(super) fn poll_session(&mut self, shard: ShardId) {
@@ -218,15 +184,11 @@ impl Client {
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
         }
-<<<<<<< main
         self.recalls.purges.begin_all(wb, shard);
-||||||| base
-=======
         if wb.stream(shard).records_from(Seq(0)).any(|it| matches!(it, Record::Prepare { .. })) {
             wb.cache.note_left_in_doubt(shard, wb.sessions[shard].stream().saved());
         }
         wb.cache.retain_earlier_times(|of, _| of != shard);
->>>>>>> shelf
         let mut stream = wb.sessions.remove(wb.rt, shard);
         wb.repoint(stream.take_saved_diversions());
         let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
@@ -314,15 +276,7 @@ mod tests {
                 &mut client.base.rt,
                 server,
                 shard,
-                Reply::Welcome {
-                    sent,
-                    session,
-                    saved,
-                    lease,
-                    term: Default::default(),
-                    era: 0,
-                    era_began: Default::default(),
-                },
+                Reply::Welcome { sent, session, saved, lease, term: Default::default(), era: 0 },
             );
             while client.poll_event().is_some() {}
         }

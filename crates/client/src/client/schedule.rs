@@ -159,30 +159,15 @@ mod tests {
         client.call(at(0), CallId(1), Caller::default(), Call::GetAttr { ino: FILE });
         client.audit_waits();
         let lease = Duration::from_secs(5);
-        let welcome = Reply::Welcome {
-            sent: ms(0),
-            session: SessionId(1),
-            saved: Seq(0),
-            lease,
-            term: 1,
-            era: 0,
-            era_began: Default::default(),
-        };
+        let welcome =
+            Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 };
         client.base.sessions.on_reply(&mut client.base.rt, ServerId(0), SHARD, welcome);
         client.audit_waits();
     }
 
     fn welcome() -> Reply {
         let lease = Duration::from_secs(5);
-        Reply::Welcome {
-            sent: ms(0),
-            session: SessionId(1),
-            saved: Seq(0),
-            lease,
-            term: 1,
-            era: 0,
-            era_began: Default::default(),
-        }
+        Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 }
     }
 
     #[test]
@@ -230,15 +215,9 @@ mod tests {
             loop {
                 let reply = match client.poll_event()? {
                     Event::Done { result, .. } => return Some((now, result.err())),
-                    Event::Send { request: Request::Hello { sent, .. }, .. } => Reply::Welcome {
-                        sent,
-                        session: SessionId(1),
-                        saved,
-                        lease,
-                        term: 1,
-                        era: 0,
-                        era_began: Default::default(),
-                    },
+                    Event::Send { request: Request::Hello { sent, .. }, .. } => {
+                        Reply::Welcome { sent, session: SessionId(1), saved, lease, term: 1, era: 0 }
+                    }
                     Event::Send { request: Request::Renew { sent, .. }, .. } => {
                         Reply::Renewed { sent, lease }
                     }
@@ -265,15 +244,7 @@ mod tests {
         let lock = Lock { owner, mode: Mode::Write, first: 0, last: u64::MAX, pid: 1 };
         client.call(at(0), CallId(1), Caller::default(), Call::Lock { handle, lock, wait: false });
         let (saved, lease) = (Seq(0), Duration::from_secs(5));
-        let welcome = Reply::Welcome {
-            sent: ms(0),
-            session: SessionId(1),
-            saved,
-            lease,
-            term: 1,
-            era: 0,
-            era_began: Default::default(),
-        };
+        let welcome = Reply::Welcome { sent: ms(0), session: SessionId(1), saved, lease, term: 1, era: 0 };
         client.on_reply(at(0), ServerId(0), SHARD, welcome);
         while client.poll_event().is_some() {}
 

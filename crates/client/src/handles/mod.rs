@@ -200,17 +200,17 @@ impl Handles {
         self.files.contains_key(&ino)
     }
 
-    pub(crate) fn is_only_run(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| file.modes.iter().all(|(it, _)| self.descriptors[it].runs))
+    /// Whether it is open for anything but to be run. A program must keep the bytes that it began with.
+    pub(crate) fn needs_fresh_pages(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.modes.iter().any(|(it, _)| !self.descriptors[it].runs))
     }
 
-    /// Whether another client could change it while it is open. Nobody changes a reserved file, but a reader's pages may outlast
-    /// the reservation.
+    /// Whether it does so even under a lease. Nobody changes a reserved file, but a reader's pages may outlast the reservation.
     pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| match file.mode().reserves() {
-            true => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
-            false =>  file.modes.iter().any(|(_, mode)| !mode.executes) || self.unprotected_programs(ino).next().is_some(),
-        })
+        match self.files.get(&ino).filter(|file| file.mode().reserves()) {
+            Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
+            None => self.needs_fresh_pages(ino) || self.unprotected_programs(ino).next().is_some(),
+        }
     }
 
     /// The descriptors that run it and keep no writer out, as from an eviction until its right is back.

@@ -398,15 +398,9 @@ impl<'a> Attempt<'a> {
             | Intent::List
             | Intent::Whole(_)
             | Intent::Open(_)
-<<<<<<< main
             | Intent::Finish
-            | Intent::Flush => Span::Whole,
-||||||| base
-            | Intent::Finish => Span::Whole,
-=======
-            | Intent::Finish
+            | Intent::Flush
             | Intent::Move => Span::Whole,
->>>>>>> shelf
         })
     }
 }

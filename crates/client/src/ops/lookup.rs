@@ -66,13 +66,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
 
 pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Departure {
     let is_valid = || at.wb.sessions[at.wb.cache.home_of(place.dir)].ensure_lease(at.now()).is_ok();
-<<<<<<< main
     match at.wb.cache.departed(place) {
-||||||| base
-    match at.wb.cache.has_departed(place) {
-=======
-    match at.wb.cache.departed_from(place) {
->>>>>>> shelf
         _ if at.other_calls.is_without_effect(rename) => Departure::NotYet,
         Some(dir) if is_valid() => Departure::Unseen(dir),
         _ => Departure::Unknown,
@@ -82,7 +76,7 @@ pub(super) fn departure(at: &Attempt<'_>, rename: CallId, place: &Place) -> Depa
 pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
     if at.lost_names(ino).is_some() {
         probe::reached("showed a directory beside a lost transaction");
-        return Ok(held_as_changing(at, ino));
+        return stat_beside_loss(at, ino);
     }
     if at.wb.cache.was_left_in_doubt(ino) {
         super::times::learn(at, ino)?;
@@ -102,37 +96,22 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
     let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
-<<<<<<< main
-    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(dir), |glimpse| glimpse.birth);
-||||||| base
-    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(ino), |glimpse| glimpse.birth);
-=======
-    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[dir].birth(), |glimpse| glimpse.birth);
->>>>>>> shelf
+    let birth = at.call.glimpse(ino).map_or_else(|| at.wb.cache[ino].birth(), |glimpse| glimpse.birth);
     Ok(Stat { holes, birth, acl: acl.unwrap_or_default(), ..unheld(at, ino, attr, ino) })
 }
 
-fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
-<<<<<<< main
-    let stat = at.wb.cache[dir].stat(dir);
-    Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat }
-||||||| base
-    probe::reached("showed a directory beside a lost transaction");
-    let stat = at.wb.cache[ino].stat(ino);
-    return Ok(Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat });
-=======
-    probe::reached("showed a directory beside a lost transaction");
-    return stat_beside_loss(at, ino);
->>>>>>> shelf
-}
 /// For a directory that has [lost names](Attempt::lost_names). Its earlier transactions may yet be saved, and so count.
 fn stat_beside_loss(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Stat> {
     let (stat, shard) = (at.wb.cache[dir].stat(dir), at.wb.cache[dir].home());
     at.call.also_wake_on(Wait::Ready);
     at.wb.sessions.ensure_partners_stand(at.now(), shard)?;
     let known = at.wb.cache.attr_without(dir, at.wb.stream(shard).holds().aborted());
-    let attr = known.unwrap_or_else(|| at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()));
-    Ok(Stat { attr, ..stat })
+    Ok(known.map_or_else(|| held_as_changing(at, dir), |attr| Stat { attr, ..stat }))
+}
+
+fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
+    let stat = at.wb.cache[dir].stat(dir);
+    Stat { attr: at.wb.cache.show_as_changing(stat.attr, at.wb.rt.wall_time()), ..stat }
 }
 
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
@@ -161,6 +140,7 @@ pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
                 && let Err(unsaved) = at.wb.ensure_saved(shard, seq)
             {
                 at.wb.sessions.hurry_for_reader(at.wb.rt, Some((shard, seq)), at.wb.rt.now());
+                at.call.also_wake_on(Wait::Time(at.wb.sessions[shard].repeat_late_upload(at.wb.rt)));
                 return Err(unsaved);
             }
             Err(at.query(dir, Intent::List))

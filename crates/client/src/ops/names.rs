@@ -128,12 +128,12 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     let is_charged = room::ensure_for_entry(at, place.dir)?;
     let is_named = !place.is_nameless();
     let top = if is_named { relocate::spread(at, place.dir, kind)? } else { None };
-    let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.file_time() };
+    let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.wall_time() };
     let parent = &at.wb.cache[place.dir];
     let shard = parent.home();
     let was_empty = parent.holds(Mode::Write) && parent.dir().is_some_and(|dir| dir.entries().is_empty());
     let (xattrs, perm) = xattrs::inherit(parent.xattrs(), kind, perm, at.call.caller().umask)?;
-    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.file_time());
+    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
     at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
@@ -358,22 +358,8 @@ fn ensure_no_cycle(at: &mut Attempt<'_>, moved: Ino, from: Ino, to: Ino) -> OpRe
     Err(FsError::Invalid.into())
 }
 
-fn change_time(at: &mut Attempt<'_>, dir: Ino) -> Timestamp {
-    let (node, present) = (&at.wb.cache[dir], at.wb.rt.file_time());
-    let (time, open_batch) = (node.next_change_time(at.wb.rt), at.wb.stream(node.home()).open_seq());
-    let ticks = at.wb.rt.ticks();
-    if time == present {
-        ticks.note_first(dir, open_batch);
-    } else if node.attr().ctime == present
-        && node.last_batch() == open_batch
-        && ticks.may_repeat(dir, open_batch)
-    {
-        return present;
-    } else if node.holds(Mode::Read) {
-        // Otherwise it shows the present, whatever its stamp.
-        ticks.note_ahead(at.call.id(), time);
-    }
-    time
+fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
+    at.wb.cache[dir].next_change_time(at.wb.rt)
 }
 
 /// Makes a change for which every right is held.

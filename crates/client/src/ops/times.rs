@@ -54,18 +54,8 @@ pub(super) fn ensure_finished(at: &mut Attempt<'_>, sync: &mut Syncing) -> OpRes
         at.call.also_wake_on(Wait::Answer(query));
         return Err(Wait::Time(*began + PATIENCE).into());
     }
-<<<<<<< main
-    let Finishing { dirs, began, name_writings } = sync.finishing.get_or_insert_with(|| Finishing {
-        dirs: finish_dirs(at, &sync.purpose),
-        began: now,
-        name_writings: at.wb.cache.name_writings(),
-    });
-||||||| base
-    let Finishing { dirs, began } =
-        sync.finishing.get_or_insert_with(|| Finishing { dirs: finish_dirs(at, &sync.purpose), began: now });
-=======
-    let dirs = dirs.get_or_insert_with(|| finish_dirs(at, &sync.purpose));
->>>>>>> shelf
+    let (dirs, name_writings) =
+        dirs.get_or_insert_with(|| (finish_dirs(at, &sync.purpose), at.wb.cache.name_writings()));
     dirs.retain(|&dir| {
         let is_answered = at.call.answers_about(dir).any(|it| matches!(it, Answer::Finished | Answer::Gone));
         // A lookup that was under way may have brought a name since.

@@ -107,13 +107,12 @@ impl ReadAhead {
         match intent {
             // It is a directory that others are using.
             _ if node.is_some_and(|node| node.whole().is_none()) => None,
-<<<<<<< main
-            Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish | Intent::Flush => None,
-||||||| base
-            Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish => None,
-=======
-            Intent::Anchor | Intent::Open(_) | Intent::ExactStat | Intent::Finish | Intent::Move => None,
->>>>>>> shelf
+            Intent::Anchor
+            | Intent::Open(_)
+            | Intent::ExactStat
+            | Intent::Finish
+            | Intent::Flush
+            | Intent::Move => None,
             Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Whole(Mode::Read) => {
                 Some(Need::Read)
             }

@@ -96,14 +96,8 @@ impl Recalls {
             && let Some(holdup) = sessions.holdup(shard, now, now)
         {
             holdup
-<<<<<<< main
         } else if open().any(|open| self.purges.is_advancing(open.recall.ino, now)) {
             Progress::Purging
-||||||| base
-=======
-        } else if open().any(|open| self.purges.holds_up(open.recall.ino)) {
-            Progress::Purging
->>>>>>> shelf
         } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
         } else {

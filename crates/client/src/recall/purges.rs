@@ -15,19 +15,12 @@ use crate::writeback::Writeback;
 
 /// How long pages are kept from being filled for the sake of a purge that no recall waits for.
 const UNASKED_WAIT: Duration = Duration::from_secs(1);
-/// However long the lease.
+/// However long the lease. A page that is being read stays locked throughout an outage of the store.
 const MAX_WAIT: Duration = Duration::from_secs(10);
-const NEVER: Instant = Instant(u64::MAX);
 
 #[derive(Default)]
 pub(crate) struct Purges {
-<<<<<<< main
     open: BTreeMap<Ino, OpenPurge>,
-||||||| base
-    open: BTreeMap<Ino, (u64, Instant)>,
-=======
-    open: BTreeMap<Ino, Open>,
->>>>>>> shelf
     last: u64,
     /// For each shard, the end of the last lease that has run out.
     lapses: BTreeMap<ShardId, Instant>,
@@ -42,16 +35,8 @@ struct OpenPurge {
     /// It has done so since `until` was set.
     has_advanced: bool,
 }
-struct Open {
-    number: u64,
-    /// Until when it is waited for.
-    until: Instant,
-    /// A recall has needed it.
-    is_asked: bool,
-}
 
 impl Purges {
-<<<<<<< main
     /// Begins one if need be, and returns until when the right on `ino` must be kept for it.
     ///
     /// A starved thread can keep a page locked for any time. No deadline comes before the lease's end, so to wait for half
@@ -66,46 +51,11 @@ impl Purges {
         }
         self.begin(wb.rt, ino, now + wait)
     }
-||||||| base
-    /// Begins one if need be, and returns until when the right on `ino` must be kept for it.
-    ///
-    /// A starved thread can keep a page locked for any time. No deadline comes before the lease's end, so to wait for half
-    /// of what is left gets nobody evicted.
-    pub(super) fn ensure(&mut self, wb: &mut Writeback<'_>, shard: ShardId, ino: Ino) -> Instant {
-        let now = wb.rt.now();
-        let wait = MAX_WAIT.min(wb.sessions[shard].lease_expires_at().since(now) / 2);
-        self.begin(wb.rt, ino, now + wait)
-    }
-=======
-    /// Begins one if need be, and returns whether the right on `ino` must be kept for it.
-    ///
-    /// A starved thread can keep a page locked for any time, and that is waited out. Not so if the file is reserved, since nobody
-    /// can change it then. Nor if stores are to be written back and a call `is_waiting` for the file, which may be in their way.
-    pub(super) fn ensure(
-        &mut self,
-        wb: &mut Writeback<'_>,
-        shard: ShardId,
-        ino: Ino,
-        is_waiting: bool,
-    ) -> bool {
-        let now = wb.rt.now();
-        let until = match wb.handles.is_reserved(ino) || is_waiting && wb.handles.may_have_stores_in(ino) {
-            true => now + MAX_WAIT.min(wb.sessions[shard].lease_expires_at().since(now) / 2),
-            false => NEVER,
-        };
-        let open = self.begin(wb, ino, until);
-        // One that no recall had waited for has only a short time.
-        let is_first = !std::mem::replace(&mut open.is_asked, true) && open.until != Instant::default();
-        open.until = if is_first { until } else { until.min(open.until) };
-        open.until > now
-    }
->>>>>>> shelf
 
     pub(super) fn is_advancing(&self, ino: Ino, now: Instant) -> bool {
         self.open.get(&ino).is_some_and(|open| open.is_long && open.until > now)
     }
 
-<<<<<<< main
     fn begin(&mut self, rt: &mut Runtime, ino: Ino, until: Instant) -> Instant {
         let new = || {
             self.last += 1;
@@ -116,27 +66,6 @@ impl Purges {
         open.until = until.min(open.until);
         open.until
     }
-||||||| base
-    fn begin(&mut self, rt: &mut Runtime, ino: Ino, until: Instant) -> Instant {
-        let new = || {
-            self.last += 1;
-            rt.emit(Event::Purge(Purge { ino, number: self.last }));
-            (self.last, until)
-        };
-        let (_, end) = self.open.entry(ino).or_insert_with(new);
-        *end = until.min(*end);
-        *end
-    }
-=======
-    fn begin(&mut self, wb: &mut Writeback<'_>, ino: Ino, until: Instant) -> &mut Open {
-        self.open.entry(ino).or_insert_with(|| {
-            self.last += 1;
-            let (number, is_only_run) = (self.last, wb.handles.is_only_run(ino));
-            wb.rt.emit(Event::Purge(Purge { ino, number, is_only_run }));
-            Open { number, until, is_asked: false }
-        })
-    }
->>>>>>> shelf
 
     /// The rights from `shard` may be taken, or have been, with no recall. Call before its session is forgotten.
     pub(crate) fn begin_all(&mut self, wb: &mut Writeback<'_>, shard: ShardId) {
@@ -148,11 +77,13 @@ impl Purges {
         let saved = wb.stream(shard).saved();
         let may_change =
             |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes || node.last_batch() > saved;
-        for ino in Vec::from_iter(wb.handles.open_files()) {
+        for ino in wb.handles.open_files() {
             // A file that was reserved has kept its pages without a right.
             let has_kept_pages = || ino.origin() == shard && wb.handles.may_have_stores_in(ino);
-            if wb.cache.get_from(shard, ino).map_or_else(has_kept_pages, may_change) {
-                self.begin(wb, ino, until);
+            if wb.handles.needs_fresh_pages(ino)
+                && wb.cache.get_from(shard, ino).map_or_else(has_kept_pages, may_change)
+            {
+                self.begin(wb.rt, ino, until);
             }
         }
     }
@@ -163,11 +94,6 @@ impl Purges {
         for ino in wb.handles.take_outdated().into_iter().filter(|_| wb.cache.has_kernel()) {
             self.begin(wb.rt, ino, until);
         }
-    }
-
-    /// Whether a recall of `ino` waits for one, however long that takes.
-    pub(super) fn holds_up(&self, ino: Ino) -> bool {
-        self.open.get(&ino).is_some_and(|open| open.until == NEVER)
     }
 
     /// Purges all for each lease that has run out. A mount that is cut off hears of nothing else.
@@ -186,38 +112,17 @@ impl Purges {
     }
 
     pub(crate) fn on_purged(&mut self, purge: Purge) {
-<<<<<<< main
         let Some(open) = self.open.get_mut(&purge.ino).filter(|it| it.number == purge.number) else { return };
-||||||| base
-        let Some(open) = self.open.get_mut(&purge.ino).filter(|(number, _)| *number == purge.number) else { return };
-=======
-        let Some(open) = self.open.get_mut(&purge.ino).filter(|open| open.number == purge.number) else { return };
->>>>>>> shelf
         (open.is_long, open.has_advanced) = (purge.has_more, purge.has_more);
-<<<<<<< main
         if !purge.has_more {
             open.until = Instant::default();
-||||||| base
-        if let Some((_, until)) = self.open.get_mut(&purge.ino).filter(|(number, _)| *number == purge.number)
-        {
-            *until = Instant::default();
-=======
-        if let Some(open) = self.open.get_mut(&purge.ino).filter(|open| open.number == purge.number) {
-            open.until = Instant::default();
->>>>>>> shelf
         }
     }
 
     /// Ends those that are waited for no longer, unless their file `is_recalled`.
     pub(super) fn end_finished(&mut self, rt: &mut Runtime, is_recalled: impl Fn(Ino) -> bool) {
-<<<<<<< main
         self.open.retain(|&ino, &mut OpenPurge { until, .. }| {
-||||||| base
-        self.open.retain(|&ino, &mut (_, until)| {
-=======
-        self.open.retain(|&ino, &mut Open { until, .. }| {
->>>>>>> shelf
-            if until > rt.now() && until != NEVER {
+            if until > rt.now() {
                 rt.set_timer(until);
             } else if !is_recalled(ino) {
                 rt.emit(Event::PurgeOver { ino });

@@ -150,7 +150,7 @@ impl<'a> Responder<'a> {
         let ino = open.recall.ino;
         if self.needs_purge(ino)
             && self.decide(open, ino) == GiveUp::Everything
-            && purges.ensure(&mut self.wb, open.shard, ino, self.calls.needs(ino))
+            && purges.ensure(&mut self.wb, open.shard, ino) > now
         {
             // Dirty pages are written back first.
             if std::mem::take(&mut open.awaits_batch) {

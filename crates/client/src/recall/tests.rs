@@ -47,7 +47,7 @@ fn a_recall_that_waits_for_an_upload_blocks_further_changes_and_says_why() {
     let (recalls, wb) = (recall(&mut rig, RecallKind::Revoke), rig.writeback());
     assert_eq!(outgoing(wb.rt), ["upload 4"]);
     assert!(recalls.blocks_change(FILE, None, || &wb.cache[FILE]));
-    assert!(matches!(recalls.progress(SHARD, wb.sessions, ms(0)), Progress::Uploading { .. }));
+    assert!(matches!(recalls.progress(SHARD, wb.sessions, ms(0)), Progress::Uploading { bytes: 4, .. }));
 }
 
 fn with_an_open_file() -> Rig {
@@ -56,25 +56,20 @@ fn with_an_open_file() -> Rig {
     rig
 }
 
-const PURGE: Purge = Purge { ino: FILE, number: 1, has_more: false, is_only_run: false };
+const PURGE: Purge = Purge { ino: FILE, number: 1, has_more: false };
 
 /// The lease ends after 60 s.
 #[test]
-fn the_last_right_on_an_open_file_waits_for_its_pages_and_on_a_reserved_one_for_half_of_the_lease() {
+fn the_last_right_on_an_open_file_goes_once_its_pages_have_or_half_of_the_lease_has() {
     let cases = [
-        (false, 0, 0, Some(1), true),
-        (false, 0, 0, Some(2), false),
-        (false, 0, 59_000, None, false),
-        (true, 0, 10_000, None, true),
-        (true, 58_000, 58_999, None, false),
-        (true, 58_000, 59_000, None, true),
+        (0, 0, Some(1), true),
+        (0, 0, Some(2), false),
+        (0, 10_000, None, true),
+        (58_000, 58_999, None, false),
+        (58_000, 59_000, None, true),
     ];
-    for (is_reserved, recalled_at, millis, purged, goes) in cases {
+    for (recalled_at, millis, purged, goes) in cases {
         let mut rig = with_an_open_file();
-        if is_reserved {
-            rig.writeback().handles.open_file(FILE, OpenMode::MAP_WRITE);
-            rig.writeback().handles.reserve(FILE);
-        }
         rig.writeback().rt.set_now(at(recalled_at));
         let mut recalls = recall(&mut rig, RecallKind::Revoke);
         assert!(
@@ -90,8 +85,6 @@ fn the_last_right_on_an_open_file_waits_for_its_pages_and_on_a_reserved_one_for_
         let is_over =
             std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::PurgeOver { .. }));
         assert_eq!([!wb.cache.contains(FILE), is_over], [goes; 2]);
-        let says_so = recalls.progress(SHARD, wb.sessions, wb.rt.now()) == deputy_proto::Progress::Purging;
-        assert_eq!(says_so, !goes && !is_reserved);
     }
 }
 
@@ -136,7 +129,7 @@ fn a_program_keeps_its_pages_and_so_does_a_removed_file_that_nobody_writes() {
         modes.iter().for_each(|&mode| _ = wb.handles.open_file(FILE, mode));
         wb.handles.on_session_end(SHARD, ms(0));
         Recalls::default().purges.begin_all(wb, SHARD);
-        std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::Purge(it) if !it.is_only_run))
+        std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::Purge(_)))
     };
     assert!(!is_purged(1, OpenMode::READ, &[OpenMode::EXECUTE]));
     assert!(is_purged(1, OpenMode::READ, &[OpenMode::EXECUTE, OpenMode::MAP_READ]));

@@ -1,7 +1,6 @@
 //! What every part of the core shares: the time, the timer, outgoing events, counters and wake-ups.
 
 mod starvation;
-mod ticks;
 mod wait;
 mod wait_queue;
 
@@ -11,7 +10,6 @@ use std::time::Duration;
 use deputy_proto::{Instant, Progress, Timestamp};
 
 use self::starvation::Starvation;
-pub use self::ticks::Ticks;
 pub(crate) use self::wait::{OpError, OpResult, Wait};
 pub(crate) use self::wait_queue::{Ticket, WaitQueue};
 use crate::api::{Counters, Event, Now};
@@ -20,7 +18,6 @@ use crate::api::{Counters, Event, Now};
 pub(crate) struct Runtime {
     /// The time of the input that is being handled.
     now: Now,
-    ticks: Ticks,
     deadline: Option<Instant>,
     starvation: Starvation,
     events: VecDeque<Event>,
@@ -35,15 +32,6 @@ impl Runtime {
 
     pub(crate) fn wall_time(&self) -> Timestamp {
         self.now.wall
-    }
-
-    /// What a change is stamped with.
-    pub(crate) fn file_time(&self) -> Timestamp {
-        self.ticks.latest().unwrap_or(self.now.wall)
-    }
-
-    pub(crate) fn ticks(&mut self) -> &mut Ticks {
-        &mut self.ticks
     }
 
     pub(crate) fn set_now(&mut self, now: Now) {

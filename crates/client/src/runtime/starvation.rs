@@ -1,6 +1,6 @@
 //! For how long this client has lately had to wait for a processor, or been paused. It can tell by its timer being late.
 //!
-//! Another shard's answer is then late through no fault of that shard's, so it reports only the rest of the wait.
+//! What it waits for is then slow through no fault of the store's or another shard's, so it reports only the rest of the wait.
 //! Nor is it a server's fault that a welcome has not been read yet.
 
 use std::time::Duration;
@@ -31,7 +31,7 @@ impl Starvation {
     }
 
     pub(super) fn discount(&self, now: Instant, mut progress: Progress) -> Progress {
-        if let Progress::AwaitingShard { age, .. } = &mut progress {
+        if let Progress::Uploading { age, .. } | Progress::AwaitingShard { age, .. } = &mut progress {
             *age = age.saturating_sub(self.at(now));
         }
         progress

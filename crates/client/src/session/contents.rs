@@ -161,26 +161,6 @@ impl Sessions {
         self.reminders = reminders;
     }
 
-<<<<<<< main
-    fn send_to_index(&self, rt: &mut Runtime, request: Request) {
-        self.send_if_attached(rt, INDEX_SHARD, request);
-    }
-||||||| base
-=======
-    fn send_to_index(&self, rt: &mut Runtime, partition: ShardId, request: Request) {
-        if let Some(server) = self.partitions.server(partition) {
-            rt.emit(Event::Send { server, shard: partition, request });
-        }
-    }
->>>>>>> shelf
-
-    pub(crate) fn send_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {
-        let link = &self[shard].link;
-        if link.is_attached() {
-            rt.emit(Event::Send { server: link.server(), shard, request });
-        }
-    }
-
     /// Offers each partition its own chunks.
     fn offer(&mut self, rt: &mut Runtime, offer: Request) {
         let Request::Offer { pack, mut chunks } = offer else { return };
@@ -190,6 +170,19 @@ impl Sessions {
                 (self.partitions.of(own[0].len), Request::Offer { pack, chunks: own.into() });
             self.offers[usize::from(partition.0)].push(offer.clone());
             self.send_to_index(rt, partition, offer);
+        }
+    }
+
+    fn send_to_index(&self, rt: &mut Runtime, partition: ShardId, request: Request) {
+        if let Some(server) = self.partitions.server(partition) {
+            rt.emit(Event::Send { server, shard: partition, request });
+        }
+    }
+
+    pub(crate) fn send_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {
+        let link = &self[shard].link;
+        if link.is_attached() {
+            rt.emit(Event::Send { server: link.server(), shard, request });
         }
     }
 

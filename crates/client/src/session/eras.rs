@@ -1,47 +1,36 @@
 //! Which history the cached packs belong to.
 //!
-//! If the servers and the store are restored together, eras come again, and with them the ids of sessions and packs. Only
-//! their dates differ. Caches go by the first shard's date, which all clients share. But any other shard may be the first to
-//! serve again, so its news of an era suspends them until the first shard has answered a later request.
+//! If the servers and the store are restored together, the ids of sessions and packs come again, in eras with other names.
+//! Caches go by the name of the first shard's era, which all clients share. But any other shard may be the first to serve
+//! again, so its news of an era suspends them until the first shard has answered a later request.
 
 use std::collections::BTreeMap;
 
-use deputy_proto::{Ino, Instant, ShardId, Timestamp};
+use deputy_proto::{Ino, Instant, ShardId};
 
 use crate::api::Event;
 use crate::runtime::Runtime;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Era {
-    pub(super) number: u64,
-    pub(super) began: Timestamp,
-}
-
 #[derive(Default)]
 pub(super) struct Eras {
     /// As each shard last gave it.
-    known: BTreeMap<ShardId, Era>,
-    announced: Timestamp,
+    known: BTreeMap<ShardId, u64>,
+    announced: Option<u64>,
     suspended_at: Option<Instant>,
 }
 
 impl Eras {
-    /// Whether `era` can't have followed what `shard` gave before. The session that it resumes is then another client's.
-    pub(super) fn has_come_again(&self, shard: ShardId, era: Era) -> bool {
-        self.known.get(&shard).is_some_and(|known| era.number <= known.number && era.began != known.began)
-    }
-
     /// A shard that is new to this client shows no change. It is suspect only if the first one `is_away`.
-    pub(super) fn on_welcome(&mut self, rt: &mut Runtime, shard: ShardId, era: Era, is_away: bool) {
+    pub(super) fn on_welcome(&mut self, rt: &mut Runtime, shard: ShardId, era: u64, is_away: bool) {
         let is_away = is_away && self.known.contains_key(&Ino::ROOT.origin());
-        let is_suspect = self.known.insert(shard, era).map_or(is_away, |known| known.began != era.began);
+        let is_suspect = self.known.insert(shard, era).map_or(is_away, |known| known != era);
         if shard == Ino::ROOT.origin() {
-            if std::mem::replace(&mut self.announced, era.began) != era.began {
+            if self.announced.replace(era) != Some(era) {
                 self.announce(rt);
             }
         } else if is_suspect {
             self.suspended_at = Some(rt.now());
-            rt.emit(Event::Era { began: None });
+            rt.emit(Event::Era { name: None });
         }
     }
 
@@ -54,7 +43,7 @@ impl Eras {
 
     fn announce(&mut self, rt: &mut Runtime) {
         self.suspended_at = None;
-        rt.emit(Event::Era { began: Some(self.announced) });
+        rt.emit(Event::Era { name: self.announced });
     }
 }
 
@@ -83,8 +72,8 @@ mod tests {
             self.0.on_reply(&mut self.1, old, ShardId(shard), redirect);
         }
 
-        /// Returns the dates that the caches are given.
-        fn welcome(&mut self, shard: u16, era: u64, began: i64) -> Vec<Option<i64>> {
+        /// Returns the names that the caches are given.
+        fn welcome(&mut self, shard: u16, era: u64) -> Vec<Option<u64>> {
             let (Mount(sessions, rt), shard) = (self, ShardId(shard));
             let _ = sessions.ensure_attached(rt, shard);
             sessions.poll(rt, shard, Progress::Done);
@@ -93,13 +82,11 @@ mod tests {
                 _ => None,
             };
             let (server, sent) = std::iter::from_fn(|| rt.poll_event()).find_map(hello).unwrap();
-            let (session, saved, lease, era_began) =
-                (SessionId(1), Seq(0), Duration::from_secs(5), Timestamp(began));
-            let welcome = Reply::Welcome { sent, session, saved, lease, term: 1, era, era_began };
+            let (session, saved, lease) = (SessionId(1), Seq(0), Duration::from_secs(5));
+            let welcome = Reply::Welcome { sent, session, saved, lease, term: 1, era };
             sessions.on_reply(rt, server, shard, welcome);
-            let date =
-                |event| if let Event::Era { began } = event { Some(began.map(|it| it.0)) } else { None };
-            std::iter::from_fn(|| rt.poll_event()).filter_map(date).collect()
+            let name = |event| if let Event::Era { name } = event { Some(name) } else { None };
+            std::iter::from_fn(|| rt.poll_event()).filter_map(name).collect()
         }
     }
 
@@ -107,33 +94,33 @@ mod tests {
     fn cached_packs_are_not_used_while_only_another_shard_than_the_first_serves_after_a_restore() {
         for was_used_before in [false, true] {
             let mut mount = Mount::new();
-            assert_eq!(mount.welcome(0, 1, 10), [Some(10)]);
+            assert_eq!(mount.welcome(0, 10), [Some(10)]);
             if was_used_before {
-                assert_eq!(mount.welcome(1, 1, 11), []);
+                assert_eq!(mount.welcome(1, 11), []);
                 mount.lose_leader(1);
             }
             mount.lose_leader(0);
-            assert_eq!(mount.welcome(1, 2, 21), [None]);
-            assert_eq!(mount.welcome(0, 2, 20), [Some(20)]);
+            assert_eq!(mount.welcome(1, 21), [None]);
+            assert_eq!(mount.welcome(0, 20), [Some(20)]);
         }
     }
 
     #[test]
     fn cached_packs_are_used_again_once_the_first_shard_shows_that_its_era_goes_on() {
         let mut mount = Mount::new();
-        mount.welcome(0, 1, 10);
+        mount.welcome(0, 10);
         mount.lose_leader(0);
-        assert_eq!([mount.welcome(1, 1, 11), mount.welcome(0, 1, 10)], [[None], [Some(10)]]);
+        assert_eq!([mount.welcome(1, 11), mount.welcome(0, 10)], [[None], [Some(10)]]);
     }
 
+    /// Names are hashes, and so in no order.
     #[test]
-    fn a_session_is_not_resumed_in_an_era_that_a_restore_has_begun_again() {
-        for (era, began, goes_on) in [(1, 10, true), (2, 20, true), (1, 20, false)] {
-            let mut mount = Mount::new();
-            mount.welcome(0, 1, 10);
+    fn a_session_goes_on_through_cold_starts_whatever_their_eras_are_named() {
+        let mut mount = Mount::new();
+        for era in [50, 20, 70, 1 << 59, 10] {
+            assert_eq!(mount.welcome(0, era), [Some(era)]);
+            assert!(mount.0[ShardId(0)].link.is_attached() && mount.0.ended.is_empty());
             mount.lose_leader(0);
-            mount.welcome(0, era, began);
-            assert_eq!([mount.0[ShardId(0)].link.is_attached(), mount.0.ended.is_empty()], [goes_on; 2]);
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Distance, Instant, Request, Seen, SessionId, cut_label, Opening, ShardId, encode, stable_hash, };
+    Distance, Instant, Opening, Request, Seen, SessionId, ShardId, cut_label, encode, stable_hash,
+};
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
 const LONGEST_GAP: Duration = Duration::from_secs(2);

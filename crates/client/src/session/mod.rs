@@ -32,7 +32,7 @@ use deputy_proto::{
     Refusal, Reply, Request, Seq, ServerId, ShardId,
 };
 
-use self::eras::{Era, Eras};
+use self::eras::Eras;
 use self::greeting::Greeting;
 use self::link::LinkState;
 use self::offers::Offers;
@@ -76,17 +76,13 @@ pub(crate) struct Sessions {
     /// False only if no stream has a hold, a transaction, or an unsaved change to a remote file. That spares most calls a search.
     are_entangled: bool,
     is_closing: bool,
-<<<<<<< main
     /// The inode numbers that it knows may be other files' now, so it opens no session again.
     is_disowned: bool,
-||||||| base
-=======
     /// No shard will give this client another session.
     is_revoked: bool,
     /// The servers whose last word was that they have no format in common with this client.
     of_other_formats: Vec<ServerId>,
     eras: Eras,
->>>>>>> shelf
 }
 
 /// What is left of a reply for the rest of the client to act on.
@@ -119,6 +115,8 @@ pub(crate) enum Inbound {
     LeftToOthers(Vec<Ino>),
     /// The shard has taken the session's read rights, for this many times now.
     Forfeited(u64),
+    /// The shard's leader has overtaken the uploads that are older than this.
+    Overtaken(Duration),
     /// The shard has lost work that it had confirmed.
     GivenUp,
     /// The cluster has another history than this client knows, with the same ids. Every session has ended.
@@ -193,18 +191,6 @@ impl Sessions {
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {
         self.partitions.set_servers(servers.clone());
         self.servers = servers;
-    }
-
-    /// The server that comes so many `turns` after the one that `shard` is sought at.
-    pub(crate) fn server_after_leader(&self, shard: ShardId, turns: usize) -> ServerId {
-        let leader = self[shard].link.server();
-        let first = self.servers.iter().position(|&server| server == leader);
-        first.map_or(leader, |first| self.servers[(first + turns) % self.servers.len()])
-    }
-
-    /// One that is known to answer, if there is any.
-    pub(crate) fn any_server(&self) -> ServerId {
-        self[self.shards().find(|&shard| self[shard].link.is_attached()).unwrap_or(ShardId(0))].link.server()
     }
 
     pub(crate) fn is_revoked(&self) -> bool {
@@ -320,13 +306,7 @@ impl Sessions {
 
     /// Asks for a right on a file that no call is waiting for, unless that would be a repeat or crowd out calls.
     pub(crate) fn query_in_background(&mut self, rt: &mut Runtime, home: ShardId, ino: Ino, intent: Intent) {
-<<<<<<< main
-        if self[home].link.is_attached(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
-||||||| base
-        if self[file.origin()].link.is_attached(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
-=======
-        if self.may_query_ahead(file.origin()) && self.queries.find_right(ino, &intent).is_none() {
->>>>>>> shelf
+        if self.may_query_ahead(home) && self.queries.find_right(ino, &intent).is_none() {
             let (also, prefetch, call_age) = Default::default();
             let query = Query::Right { ino, intent, also, prefetch, call_age };
             self.send_query(rt, home, None, query);
@@ -389,20 +369,14 @@ impl Sessions {
                 probe::reached("ignored the welcome of a deposed leader");
                 session.link.forget_hello(server);
             }
-            Reply::Welcome { sent, session: id, saved, lease, term, era, era_began }
+            Reply::Welcome { sent, session: id, saved, lease, term, era }
                 if session.link.awaits_welcome(server, sent) && session.id().is_none_or(|own| own == id) =>
             {
                 self.queries.cancel(rt, shard);
                 self.residences.on_welcome(shard);
-                let dated = Era { number: era, began: era_began };
-                let is_anothers = session.id().is_some() && self.eras.has_come_again(shard, dated);
-                self.eras.on_welcome(rt, shard, dated, !self[Ino::ROOT.origin()].link.is_attached());
+                self.eras.on_welcome(rt, shard, era, !self[Ino::ROOT.origin()].link.is_attached());
                 self.eras.on_lease(rt, shard, sent);
                 let session = &mut self.sessions[usize::from(shard.0)];
-                if is_anothers {
-                    self.disown(rt, shard);
-                    return None;
-                }
                 session.on_welcome(rt, (server, term), (id, saved), sent, lease);
                 self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
                 session.on_saved(rt, saved);
@@ -465,7 +439,7 @@ impl Sessions {
                     rt.emit(Event::Refused { server, refusal });
                 }
             }
-            Reply::Refused(Refusal::NotYours(id)) if session.id() == Some(id) => self.disown(rt, shard),
+            Reply::Refused(Refusal::NotYours(id)) if session.id() == Some(id) => self.give_up_id(rt, shard),
             // That server has been away, and has yet to hear of it. The connection's end sends this client to the next.
             Reply::Refused(Refusal::NoSuchShard(added)) if added.0 >= self.config.shards => {}
             Reply::Refused(Refusal::Version { .. }) if self.of_other_formats.contains(&server) => {}
@@ -499,7 +473,7 @@ impl Sessions {
     }
 
     /// Ends a session of a history that was given up, whose id another client has got since.
-    fn disown(&mut self, rt: &mut Runtime, shard: ShardId) {
+    fn give_up_id(&mut self, rt: &mut Runtime, shard: ShardId) {
         if self.ended.iter().all(|it| it.0 != shard) {
             self[shard].link.detach();
             self.queries.cancel(rt, shard);
@@ -562,6 +536,7 @@ impl Sessions {
                     }
                 }
             }
+            Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
             Reply::Remote { dir, inodes } => return Some(Inbound::Remote(dir, inodes)),
@@ -720,20 +695,15 @@ fn asks_for_something(reply: &Reply) -> bool {
     use Reply::*;
     matches!(
         reply,
-<<<<<<< main
         Recall(_)
             | Urge { .. }
+            | Remote { .. }
             | Inquiry(_)
             | CheckLock(_)
             | LockTurn { .. }
             | Overtaken { .. }
             | Hail
             | Resize { .. }
-||||||| base
-        Recall(_) | Urge { .. } | Inquiry(_) | CheckLock(_) | Overtaken { .. } | Hail | Resize { .. }
-=======
-        Recall(_) | Urge { .. } | Remote { .. } | Inquiry(_) | CheckLock(_) | Hail | Resize { .. }
->>>>>>> shelf
     )
 }
 

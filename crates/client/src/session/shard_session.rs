@@ -21,8 +21,12 @@ const LONGEST_TRICKLE: Duration = Duration::from_secs(1);
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const NEAR: Duration = Duration::from_millis(250);
+/// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
+const MAX_REPEATS: usize = 2;
 /// By then a first repeat has usually ended, unless this client's own way to the store is at fault.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
+/// No shard tells a client to repeat an upload that only its own reader waits for. It does so by itself after this long.
+const LATE_UPLOAD: Duration = Duration::from_secs(2);
 
 /// Without an `id` it has no lease, no numbers and nothing in its stream.
 pub(crate) struct Session {
@@ -49,6 +53,7 @@ pub(crate) struct Session {
     space: Option<(Space, Instant)>,
     /// It has said goodbye.
     has_left: bool,
+    last_repeated: Option<PackId>,
 }
 
 impl Session {
@@ -72,6 +77,7 @@ impl Session {
             probe_at: None,
             space: None,
             has_left: false,
+            last_repeated: None,
         }
     }
 
@@ -221,7 +227,6 @@ impl Session {
         }
     }
 
-<<<<<<< main
     /// Sends the oldest uploads again, if they are `older_than` this.
     pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
         let now = rt.now();
@@ -248,31 +253,6 @@ impl Session {
         rt.now() + LATE_UPLOAD / 2
     }
 
-||||||| base
-    /// Sends the oldest uploads again, if they are `older_than` this.
-    pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
-        let now = rt.now();
-        let slow = self.stream.uploads().filter(|upload| now.since(upload.since) >= older_than);
-        for pack in slow.filter_map(|upload| upload.pack).take(MAX_REPEATS) {
-            probe::reached("repeated a slow upload");
-            rt.emit(Event::UploadAgain { pack });
-        }
-    }
-
-    /// Sends the oldest upload again if it is [`LATE_UPLOAD`], but only once. Returns when to look again.
-    pub(crate) fn repeat_late_upload(&mut self, rt: &mut Runtime) -> Instant {
-        let late = self.stream.oldest_upload().filter(|upload| rt.now().since(upload.since) >= LATE_UPLOAD);
-        if let Some(pack) = late.and_then(|upload| upload.pack)
-            && self.last_repeated.replace(pack) != Some(pack)
-        {
-            probe::reached("repeated an upload for a listing of its own");
-            rt.emit(Event::UploadAgain { pack });
-        }
-        rt.now() + LATE_UPLOAD / 2
-    }
-
-=======
->>>>>>> shelf
     pub(super) fn on_saved_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
         if self.stream.on_saved_elsewhere(shard, saved) {
             self.transmit(rt);
@@ -462,20 +442,12 @@ impl Session {
         lease: Duration,
     ) {
         probe::witness(|| Witness::Joined { shard: self.shard, session: id });
-<<<<<<< main
-        if self.id.replace(id).is_none() {
-            self.stream.begin_after(saved);
-        }
-||||||| base
-        self.id = Some(id);
-=======
         if self.id.is_none() {
             // The others would be welcomed into the same session, and say nothing of what it has seen by then.
             self.link.detach();
             self.stream.begin_after(saved);
         }
         (self.id, self.last_id) = (Some(id), Some(id));
->>>>>>> shelf
         self.lease.on_welcome(sent, lease);
         self.link.attach(server, term, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));

@@ -16,15 +16,7 @@ fn sent(rt: &mut Runtime) -> Vec<(u32, Request)> {
 }
 
 fn welcome_in(term: u64, sent: Instant, saved: Seq) -> Reply {
-    Reply::Welcome {
-        sent,
-        session: SessionId(1),
-        saved,
-        lease: LEASE,
-        term,
-        era: 0,
-        era_began: Default::default(),
-    }
+    Reply::Welcome { sent, session: SessionId(1), saved, lease: LEASE, term, era: 0 }
 }
 
 fn redirect(leader: Option<u32>, hello: Option<Instant>) -> Reply {
@@ -224,7 +216,7 @@ fn resume_in(era: u64, sessions: &mut Sessions, rt: &mut Runtime) {
     sessions.poll(rt, SHARD, Progress::Done);
     let [(server, Request::Hello { sent, .. })] = sent(rt)[..] else { panic!("no hello") };
     let (session, saved, lease) = (SessionId(1), Seq(0), LEASE);
-    let welcome = Reply::Welcome { sent, session, saved, lease, term: 2, era, era_began: Default::default() };
+    let welcome = Reply::Welcome { sent, session, saved, lease, term: 2, era };
     sessions.on_reply(rt, ServerId(server), SHARD, welcome);
 }
 

@@ -59,7 +59,7 @@ pub(crate) struct Upload {
 
 impl Upload {
     pub(crate) fn progress(self, now: Instant) -> Progress {
-        Progress::Uploading { age: now.since(self.since) }
+        Progress::Uploading { age: now.since(self.since), bytes: self.bytes }
     }
 }
 

@@ -68,6 +68,10 @@ impl Diversion {
         self.runs.iter().any(|run| !run.pack.is_resident())
     }
 
+    pub(super) fn has_shared_bytes(&self) -> bool {
+        self.runs.iter().any(|run| run.pack.is_shared())
+    }
+
     /// An [`Event::Keep`] for each part of the batch's `own` pack that is in a shared one.
     pub(crate) fn shared_parts(&self, own: &PackBytes) -> impl Iterator<Item = Event> {
         self.runs.iter().filter(|run| run.pack.is_shared()).map(|run| {

@@ -133,7 +133,7 @@ fn a_batch_that_bounces_again_is_sent_again_in_its_new_form() {
         stream.on_uploaded(rt, pack(Seq(1)));
         send(stream)
     };
-    stream.advance_searches(rt, Reach::Answering);
+    stream.advance_searches(rt, &mut index());
     assert_eq!(upload_and_send(stream, rt), ["batch 1"]);
     assert!(stream.on_bounced(rt, Seq(1)));
     assert_eq!(upload_and_send(stream, rt), ["batch 1"]);

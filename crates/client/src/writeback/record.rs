@@ -40,9 +40,7 @@ impl Writeback<'_> {
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
         self.cache.insert_new(self.rt.now(), target, &settings, &link, place.dir, (shard, seq, slot));
-        if kind == Kind::Dir {
-            self.rt.ticks().note_first(target.ino, seq);
-        }
+        if kind == Kind::Dir {}
         self.cache.insert_entry(self.rt, place, target, time, seq);
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
@@ -131,7 +129,7 @@ impl Writeback<'_> {
     ) {
         let node = self.cache.node_mut(ino);
         let counted = node.is_charged().then(|| Amount::of(node.attr()));
-        edit(node, self.rt.file_time());
+        edit(node, self.rt.wall_time());
         let shard = node.home();
         let stream = self.sessions[shard].append(self.rt);
         for range in written {
