@@ -94,6 +94,13 @@ pub trait Kernel {
     /// The same, and has the pages that hold `range` written back and dropped. It waits for those that are being read.
     async fn drop_pages(&self, node: NodeId, range: Range<u64>);
 
+    /// The same for the page at `offset`. The thread that does it is put in `dropper` first.
+    async fn drop_page(&self, node: NodeId, offset: u64, dropper: Arc<OnceLock<Tid>>);
+
+    /// `FUSE_NOTIFY_INVAL_ENTRY`, and drops the directory's listing. It blocks its thread until the directory's lock is free, as only
+    /// a bulk command can afford.
+    async fn forget_name(&self, dir: NodeId, name: Name);
+
     /// Has it send a file's stores, and keep the pages. It takes no lock of the inode's, and an old kernel does not wait for the answers.
     /// Fails if `thread` is being killed.
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()>;
@@ -113,16 +120,8 @@ pub trait Kernel {
     /// It has no more copies of pages that wait to be written back. `None` if that can't be told.
     fn most_copied_pages(&self) -> Option<u64>;
 
-    /// The same for the page at `offset`. The thread that does it is put in `dropper` first.
-    async fn drop_page(&self, node: NodeId, offset: u64, dropper: Arc<OnceLock<Tid>>);
-
-    /// `FUSE_NOTIFY_INVAL_ENTRY`, and drops the directory's listing. It blocks its thread until the directory's lock is free, as only
-    /// a bulk command can afford.
-    async fn forget_name(&self, dir: NodeId, name: Name);
-
     /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
-    /// The thread that does so puts its id in `raiser` first.
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64, raiser: Arc<OnceLock<Tid>>);
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64);
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
     /// Fails with `ESTALE` if the kernel has no such inode.
@@ -130,12 +129,6 @@ pub trait Kernel {
 
     /// Stats a name from a thread of the daemon's, whose requests are served as any program's. The future may be dropped.
     async fn own_lookup(&self, dentry: Dentry) -> Result<()>;
-
-    /// References to the pages that are being written back with the bytes `range`, [part by part](crate::by_page).
-    async fn keep_pages(&self, node: NodeId, range: Range<u64>) -> Result<Vec<Arc<dyn KeptPage>>>;
-
-    /// What each has by now.
-    async fn read_kept(&self, pages: Vec<Arc<dyn KeptPage>>) -> Result<Vec<Bytes>>;
 
     /// For any directory that it has under that name.
     async fn mounted_at(&self, name: Name) -> Mounted;
@@ -161,12 +154,6 @@ pub trait Kernel {
 pub trait PageHold: Send {
     /// Gives `look` the bytes that they have now in `part`. It never blocks.
     fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()>;
-}
-
-/// One of a file's pages, which the kernel may have dropped since.
-pub trait KeptPage: Send + Sync {
-    /// Only its host calls this.
-    fn read(&self) -> std::io::Result<Bytes>;
 }
 
 /// Where other file systems are mounted, as seen from one directory. The greater counts.
@@ -257,9 +244,6 @@ pub trait Callers {
     /// Whether that system call is seen to be one that starts over at `ESTALE`, and needs its second pass for nothing else.
     async fn has_pass_to_spare(&self, thread: Tid) -> bool;
 
-    /// Whether that system call is a rename, or can't be read.
-    async fn may_be_renaming(&self, thread: Tid) -> bool;
-
     /// Whether that system call has `RENAME_EXCHANGE`, if it can be read.
     async fn is_exchanging(&self, thread: Tid) -> Option<bool>;
 
@@ -308,12 +292,6 @@ pub trait Callers {
     /// files. There are none if the call is hidden. It waits until the thread is killed, and fails if the look does.
     async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Result<Vec<MappedBuffer>>;
 
-    /// Whether some process can read `ino`, which it may have merely mapped.
-    async fn may_have_descriptor(&self, ino: Ino) -> bool;
-
-    /// Of those into the pages that hold `range`, other than the ones that [`mapped_buffers`](Self::mapped_buffers) will show.
-    async fn direct_read_into(&self, ino: Ino, range: Range<u64>) -> DirectRead;
-
     /// Whether it is seen to sleep in a drop of pages, which unlike a cut changes none.
     fn is_dropping_pages(&self, thread: Tid) -> bool;
 
@@ -340,28 +318,4 @@ pub struct MappedBuffer {
     pub bytes: Range<usize>,
     pub ino: Ino,
     pub offset: u64,
-}
-
-/// What has been seen of direct reads into a file's pages. The greater counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum DirectRead {
-    /// To keep the pages would break that.
-    NoSignButLease,
-    /// There may be one all the same: `/proc` shows nothing of a thread that is awake, for one.
-    NoSign,
-    /// One may have ended a moment ago, or the mount can't see any.
-    Over,
-    /// A process has the means for one that no thread waits for.
-    MayBeSubmitted,
-    /// Its thread waits for some page's lock or write-back.
-    AwaitsPage,
-    /// Its thread is awake, so it may as well be in no such read.
-    Unseen,
-    UnderWay,
-}
-
-impl DirectRead {
-    pub(crate) fn is_sign(self) -> bool {
-        self > DirectRead::NoSign && self != DirectRead::Unseen
-    }
 }

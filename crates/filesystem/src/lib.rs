@@ -16,13 +16,11 @@ mod requests;
 
 pub use errno::{Errno, Result};
 pub use host::{
-    AppendFlag, Cached, Callers, ClientCore, DirectRead, FromEnd, Host, Job, KeptPage, Kernel, MappedBuffer, PageHold, Mounted, Pieces, Progress,
-    Runtime, Splitting,
+    AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Mounted, PageHold,
+    Pieces, Progress, Runtime, Splitting,
 };
-pub use purges::MAX_BACKGROUND_REQUESTS;
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use requests::{
     Bulk, Commander, DirEntry, Filesystem, Item, LAST_BYTE, LockRequest, Member, MemberKind, NamedAccount,
-    Opening, Origin, SetAttrRequest, StatFs, Unsent,
-    WriteRequest, by_page,
+    Opening, Origin, SetAttrRequest, StatFs, Unsent, WriteRequest,
 };

@@ -4,32 +4,16 @@
 //! and a drop that met one would wait for the read. So the drop goes around them. They hold no bytes that anybody can use.
 //!
 //! The drop waits for earlier requests, though not for long. It then *overtakes* them: a read is held after all, and must be made again.
-<<<<<<< main
 //!
 //! The kernel sends only so many reads ahead, and locks the pages of the next unseen. So only a few are held, and the rest refused.
-||||||| base
-=======
-//!
-//! Held read-ahead can fill the kernel's queue. The next then waits there with its pages locked, and no drop knows to go around
-//! those. So read-ahead is *refused* during a slow purge. The kernel asks again for each page that somebody needs.
->>>>>>> shelf
 
 use std::ops::Range;
 
 use deputy_client::{CallId, Purge};
-<<<<<<< main
 use deputy_kernel_cache::{NodeId, Tid};
-||||||| base
-=======
-use deputy_kernel_cache::Tid;
->>>>>>> shelf
 use deputy_proto::Ino;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
-
-/// How many requests the kernel may have under way that no thread waits for. Read-ahead that waits for the store must not
-/// hold up other files'.
-pub const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
 /// For one file, before those that no thread waits for are refused.
 const MAX_HELD: usize = 32;
@@ -71,8 +55,6 @@ struct File {
     last_pass: u64,
     /// The client core has been told that the pages are gone.
     is_dropped: bool,
-    /// The pages of refused read-ahead, which would be asked for again if they were dropped, and those that have been dropped since.
-    empty: RangeSet<u64>,
 }
 
 #[derive(Default)]
@@ -83,34 +65,12 @@ struct Request {
     is_in_way: bool,
     /// A read that has its bytes waits only for this machine.
     has_bytes: bool,
-    /// A write-back has none.
-    reader: Option<Tid>,
-    /// How many reads its thread has sent after it.
-    successors: u32,
-    /// A read waits until the kernel's size has come down to this.
-    awaits_size: Option<u64>,
-}
-
-impl Request {
-    fn new(pages: Range<u64>) -> Request {
-        Request { pages, is_in_way: false, has_bytes: false, reader: None, successors: 0, awaits_size: None }
-    }
 }
 
 impl File {
-<<<<<<< main
     fn overtake(&mut self, is_over: bool) {
         for request in self.requests.values_mut().filter(|it| is_over || !it.has_bytes) {
             request.is_in_way = true;
-||||||| base
-    fn overtake(&mut self, is_over: bool) {
-        for request in self.requests.values_mut().filter(|it| is_over || !it.has_bytes) {
-            self.obstacles += u64::from(!std::mem::replace(&mut request.is_in_way, true));
-=======
-    fn overtake(&mut self, all: bool) {
-        for request in self.requests.values_mut().filter(|it| all || !it.has_bytes) {
-            self.obstacles += u64::from(!std::mem::replace(&mut request.is_in_way, true));
->>>>>>> shelf
         }
     }
 }
@@ -139,7 +99,6 @@ impl Purges {
         self.with(ino, |file| {
             file.overtake(true);
             file.purge = None;
-            file.empty.clear();
         });
     }
 
@@ -147,18 +106,9 @@ impl Purges {
         self.files.get(&ino).is_some_and(|file| file.purge.is_some())
     }
 
-<<<<<<< main
     /// Returns whether that has refused others. A thread that sends a read is not waiting for its earlier ones.
     pub(crate) fn enter_read(&mut self, ino: Ino, (id, thread): (CallId, Tid), pages: Range<u64>) -> bool {
-||||||| base
-    /// Returns whether it is held.
-    pub(crate) fn enter_read(&mut self, ino: Ino, id: CallId, pages: Range<u64>) -> bool {
-=======
-    /// Returns whether it is held.
-    pub(crate) fn enter_read(&mut self, ino: Ino, id: CallId, thread: Tid, pages: Range<u64>) -> bool {
->>>>>>> shelf
         self.with(ino, |file| {
-<<<<<<< main
             let (is_in_way, reader) = (file.purge.is_some(), Some(thread));
             let refuses = is_in_way && file.requests.len() >= MAX_HELD && thread.is_visible();
             if refuses {
@@ -168,22 +118,6 @@ impl Purges {
             }
             file.requests.insert(id, Request { reader, pages, is_in_way, ..Request::default() });
             refuses
-||||||| base
-            let is_in_way = file.purge.is_some();
-            file.obstacles += u64::from(is_in_way);
-            file.requests.insert(id, Request { pages, is_in_way, has_bytes: false });
-            is_in_way
-=======
-            let is_in_way = file.purge.is_some();
-            file.obstacles += u64::from(is_in_way);
-            let mut successors = 0;
-            for (other, it) in file.requests.iter_mut().filter(|(_, it)| it.reader == Some(thread)) {
-                *if other.0 < id.0 { &mut it.successors } else { &mut successors } += 1;
-            }
-            file.requests
-                .insert(id, Request { is_in_way, reader: Some(thread), successors, ..Request::new(pages) });
-            is_in_way
->>>>>>> shelf
         })
     }
 
@@ -193,21 +127,12 @@ impl Purges {
 
     /// It is never held. It may wait all the same, for the right to write.
     pub(crate) fn enter_write_back(&mut self, ino: Ino, id: CallId, pages: Range<u64>) {
-<<<<<<< main
         self.with(ino, |file| file.requests.insert(id, Request { pages, ..Request::default() }));
-||||||| base
-        self.with(ino, |file| {
-            file.requests.insert(id, Request { pages, is_in_way: false, has_bytes: false })
-        });
-=======
-        self.with(ino, |file| file.requests.insert(id, Request::new(pages)));
->>>>>>> shelf
     }
 
     /// Whether the read may be made. A purge must then wait for it, like any that came before.
     /// One that `is_urgent` passes a purge that can still begin again.
     pub(crate) fn try_pass(&mut self, ino: Ino, id: CallId, is_urgent: bool) -> bool {
-<<<<<<< main
         let file = self.files.get_mut(&ino).expect("it has entered");
         let request = file.requests.get_mut(&id).expect("it has entered");
         if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
@@ -216,90 +141,10 @@ impl Purges {
             file.last_pass = self.passes;
         }
         !request.is_in_way
-||||||| base
-        self.with(ino, |file| {
-            let request = file.requests.get_mut(&id).expect("it has entered");
-            if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
-                (request.is_in_way, request.has_bytes) = (false, false);
-                file.obstacles += 1;
-            }
-            !request.is_in_way
-        })
-=======
-        self.with(ino, |file| {
-            let request = file.requests.get_mut(&id).expect("it has entered");
-            if request.is_in_way && (file.purge.is_none() || is_urgent && !file.is_dropped) {
-                (request.is_in_way, request.has_bytes) = (false, false);
-                file.obstacles += 1;
-                file.empty.clear();
-            }
-            !request.is_in_way
-        })
->>>>>>> shelf
     }
 
-<<<<<<< main
     pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId, has_bytes: bool) {
         self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = has_bytes));
-||||||| base
-    pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId) {
-        self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = true));
-=======
-    /// Whether a held read is to be refused. That begins with one that `is_overdue`.
-    pub(crate) fn try_refuse(&mut self, ino: Ino, id: CallId, is_overdue: bool) -> bool {
-        self.with(ino, |file| {
-            if file.purge.is_none() || file.is_dropped || !is_overdue && file.empty.is_empty() {
-                return false;
-            }
-            // Only one that was already queued can follow a read that its thread waits for.
-            let Request { pages, successors, .. } = &file.requests[&id];
-            let is_read_ahead = !pages.is_empty() && *successors > 1;
-            if is_read_ahead {
-                file.empty.insert(pages.clone());
-            }
-            is_read_ahead
-        })
-    }
-
-    pub(crate) fn has_more_requests_than(&self, ino: Ino, count: usize) -> bool {
-        self.0.get(&ino).is_some_and(|file| file.requests.len() > count)
-    }
-
-    pub(crate) fn may_fill_queue(&self) -> bool {
-        self.0.values().map(|file| file.requests.len()).sum::<usize>() >= MAX_BACKGROUND_REQUESTS.into()
-    }
-
-    pub(crate) fn note_bytes(&mut self, ino: Ino, id: CallId) {
-        self.with(ino, |file| file.requests.get_mut(&id).into_iter().for_each(|it| it.has_bytes = true));
-    }
-
-    pub(crate) fn note_awaited_size(&mut self, ino: Ino, id: CallId, size: u64) {
-        self.with(ino, |file| {
-            file.requests.get_mut(&id).into_iter().for_each(|it| it.awaits_size = Some(size))
-        });
-    }
-
-    /// Whether a read has the page at `size` locked, and will until the kernel has that size.
-    pub(crate) fn is_awaiting_size(&self, ino: Ino, size: u64) -> bool {
-        self.requests(ino).any(|it| it.awaits_size == Some(size) && it.pages.contains(&size))
-    }
-
-    pub(crate) fn is_filling(&self, ino: Ino) -> bool {
-        self.requests(ino).any(|it| it.reader.is_some())
-    }
-
-    fn requests(&self, ino: Ino) -> impl Iterator<Item = &Request> {
-        self.0.get(&ino).into_iter().flat_map(|file| file.requests.values())
-    }
-
-    /// Refused read-ahead can leave thousands of gaps, and the next drop need not go through those again.
-    pub(crate) fn note_dropped(&mut self, purge: Purge, obstacles: u64, pages: Range<u64>) {
-        if self.obstacles(purge) == Some(obstacles)
-            && let Some(file) = self.0.get_mut(&purge.ino).filter(|file| !file.empty.is_empty())
-        {
-            file.empty.insert(pages);
-        }
->>>>>>> shelf
     }
 
     /// Whether the drops that began at so many [`passes`](Self::passes) have missed nothing.
@@ -320,21 +165,12 @@ impl Purges {
         self.with(ino, |file| file.requests.remove(&id));
     }
 
-<<<<<<< main
     pub(crate) fn overtake(&mut self, purge: Purge) {
         self.files
-||||||| base
-    pub(crate) fn overtake(&mut self, purge: Purge) {
-        self.0
-=======
-    /// Reads that have their bytes are spared, unless it is to be `all`.
-    pub(crate) fn overtake(&mut self, purge: Purge, all: bool) {
-        self.0
->>>>>>> shelf
             .get_mut(&purge.ino)
             .filter(|file| file.purge == Some(purge))
             .into_iter()
-            .for_each(|file| file.overtake(all));
+            .for_each(|file| file.overtake(false));
     }
 
     /// `None` once the purge is over.
@@ -342,7 +178,6 @@ impl Purges {
         self.during(purge).map(|_| self.passes)
     }
 
-<<<<<<< main
     /// The pages of `stretch` that no request in the way has. `None` once the purge is over.
     pub(crate) fn plan(&self, purge: Purge, stretch: &Range<u64>) -> Option<Vec<Range<u64>>> {
         let in_way = self.during(purge)?.requests.values().filter(|it| it.is_in_way);
@@ -360,22 +195,6 @@ impl Purges {
 
     fn during(&self, purge: Purge) -> Option<&File> {
         self.files.get(&purge.ino).filter(|file| file.purge == Some(purge))
-||||||| base
-    /// The obstacles so far, and the pages that none of those has.
-    pub(crate) fn plan(&self, purge: Purge) -> (u64, Vec<Range<u64>>) {
-        let file = self.0.get(&purge.ino).filter(|file| file.purge == Some(purge));
-        let in_way = file.into_iter().flat_map(|file| file.requests.values()).filter(|it| it.is_in_way);
-        let locked = RangeSet::from_iter(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
-        (file.map_or(0, |file| file.obstacles), locked.gaps(&(0..u64::MAX)).collect())
-=======
-    /// The obstacles so far, and the pages that none of those has.
-    pub(crate) fn plan(&self, purge: Purge) -> (u64, Vec<Range<u64>>) {
-        let file = self.0.get(&purge.ino).filter(|file| file.purge == Some(purge));
-        let in_way = file.into_iter().flat_map(|file| file.requests.values()).filter(|it| it.is_in_way);
-        let mut spared = file.map(|file| file.empty.clone()).unwrap_or_default();
-        spared.extend(in_way.map(|it| it.pages.clone()).filter(|it| !it.is_empty()));
-        (file.map_or(0, |file| file.obstacles), spared.gaps(&(0..u64::MAX)).collect())
->>>>>>> shelf
     }
 }
 
@@ -384,49 +203,21 @@ mod tests {
     use super::*;
 
     const FILE: Ino = Ino(7);
-<<<<<<< main
     const PURGE: Purge = Purge { ino: FILE, number: 1, has_more: false };
     const ALL: &Range<u64> = &(0..u64::MAX);
-||||||| base
-    const PURGE: Purge = Purge { ino: FILE, number: 1 };
-=======
-    const PURGE: Purge = Purge { ino: FILE, number: 1, is_only_run: false };
->>>>>>> shelf
 
     #[test]
     fn a_drop_goes_around_held_reads_and_then_around_all_that_it_has_overtaken() {
         let mut purges = Purges::default();
-<<<<<<< main
         assert!(!purges.enter_read(FILE, (CallId(1), Tid(1)), 0..1));
-||||||| base
-        assert!(!purges.enter_read(FILE, CallId(1), 0..1));
-=======
-        assert!(!purges.enter_read(FILE, CallId(1), Tid(1), 0..1));
->>>>>>> shelf
         purges.begin(PURGE);
-<<<<<<< main
         assert!(
             !purges.enter_read(FILE, (CallId(2), Tid(1)), 4..5) && !purges.try_pass(FILE, CallId(2), false)
         );
-||||||| base
-        assert!(purges.enter_read(FILE, CallId(2), 4..5) && !purges.try_pass(FILE, CallId(2), false));
-=======
-        assert!(purges.enter_read(FILE, CallId(2), Tid(1), 4..5) && !purges.try_pass(FILE, CallId(2), false));
->>>>>>> shelf
         purges.enter_write_back(FILE, CallId(3), 6..7);
-<<<<<<< main
         assert_eq!(purges.plan(PURGE, ALL), Some(vec![0..4, 5..u64::MAX]));
         purges.overtake(PURGE);
         assert_eq!(purges.plan(PURGE, ALL), Some(vec![1..4, 5..6, 7..u64::MAX]));
-||||||| base
-        assert_eq!(purges.plan(PURGE), (1, vec![0..4, 5..u64::MAX]));
-        purges.overtake(PURGE);
-        assert_eq!(purges.plan(PURGE), (3, vec![1..4, 5..6, 7..u64::MAX]));
-=======
-        assert_eq!(purges.plan(PURGE), (1, vec![0..4, 5..u64::MAX]));
-        purges.overtake(PURGE, false);
-        assert_eq!(purges.plan(PURGE), (3, vec![1..4, 5..6, 7..u64::MAX]));
->>>>>>> shelf
         assert!(!purges.try_answer(FILE, CallId(1)));
         purges.end(FILE);
         for id in [1, 2].map(CallId) {
@@ -440,7 +231,6 @@ mod tests {
     fn an_urgent_read_has_a_purge_begin_again_unless_that_has_dropped_its_pages() {
         let mut purges = Purges::default();
         purges.begin(PURGE);
-<<<<<<< main
         [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, (CallId(id), Tid(1)), 0..1));
         assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, Some(0)));
         assert!(purges.try_finish(PURGE, Some(1)) && !purges.try_pass(FILE, CallId(2), true));
@@ -465,27 +255,12 @@ mod tests {
             purges.enter_read(FILE, (CallId(id), Tid(if id == 0 { 1 } else { 2 })), id..id + 1);
         }
         assert!((0..=last).filter(|&id| !purges.is_refused(FILE, CallId(id))).eq([0, last]));
-||||||| base
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
-        assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, 2));
-        assert!(purges.try_finish(PURGE, 3) && !purges.try_pass(FILE, CallId(2), true));
-=======
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), Tid(1), 0..1));
-        assert!(purges.try_pass(FILE, CallId(1), true) && !purges.try_finish(PURGE, 2));
-        assert!(purges.try_finish(PURGE, 3) && !purges.try_pass(FILE, CallId(2), true));
->>>>>>> shelf
     }
 
     #[test]
     fn a_read_is_answered_during_a_purge_that_waits_for_it_and_never_after_one() {
         let mut purges = Purges::default();
-<<<<<<< main
         [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, (CallId(id), Tid(1)), 0..1));
-||||||| base
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), 0..1));
-=======
-        [1, 2].into_iter().for_each(|id| _ = purges.enter_read(FILE, CallId(id), Tid(1), 0..1));
->>>>>>> shelf
         purges.begin(PURGE);
         assert!(purges.try_answer(FILE, CallId(1)));
         purges.end(FILE);

@@ -35,14 +35,8 @@ pub(crate) struct Departures {
     latest: Vec<Departure>,
     /// By old name and the time of the answer, for lookups that are slow to end.
     answered: BTreeMap<(Dentry, Instant), (NodeId, Ino)>,
-<<<<<<< main
     /// By each name that a late revalidation may come with, the latest, and when it was answered.
     left: BTreeMap<Dentry, ((NodeId, Ino), Instant)>,
-||||||| base
-=======
-    /// By each name that a late revalidation may come with, the latest.
-    left: BTreeMap<Dentry, (NodeId, Ino, Instant)>,
->>>>>>> shelf
 }
 
 #[derive(Clone)]
@@ -94,22 +88,9 @@ impl Departures {
     pub(crate) fn begin(&mut self, nodes: &Nodes, rename: Option<CallId>, source: &Occupants, from: &Dentry) {
         let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
-<<<<<<< main
             let elsewhere = nodes.possible_places(node).filter(|&at| at != from).cloned().collect();
-            let departure =
-                Departure { from: from.clone(), dir: (node, ino), elsewhere, stage: Stage::Asked(rename) };
-            self.latest.insert(from.parent, departure);
-||||||| base
-            let departure = Departure { from: from.clone(), dir: (node, ino), stage: Stage::Asked(rename) };
-            self.latest.insert(from.parent, departure);
-=======
-            let departure = Departure {
-                from: from.clone(),
-                dir: (node, ino),
-                stage: rename.map_or(Stage::Exchanging, Stage::Asked),
-            };
-            self.latest.push(departure);
->>>>>>> shelf
+            let stage = rename.map_or(Stage::Exchanging, Stage::Asked);
+            self.latest.push(Departure { from: from.clone(), dir: (node, ino), elsewhere, stage });
         }
     }
 
@@ -123,34 +104,16 @@ impl Departures {
     }
 
     /// The rename is about to be answered.
-<<<<<<< main
-    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
-        self.refill(to);
-        if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
-||||||| base
-    pub(crate) fn answer(&mut self, now: Instant, from: &Dentry) {
-        if let Some(departure @ Departure { stage: Stage::Shut, .. }) = self.latest.get_mut(&from.parent) {
-=======
     pub(crate) fn answer(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
         self.refill(to);
         if let Some(departure @ Departure { stage: Stage::Shut, .. }) =
             self.latest.iter_mut().find(|it| it.from == *from)
         {
->>>>>>> shelf
             departure.stage = Stage::Answered;
             self.answered.insert((from.clone(), now), departure.dir);
-<<<<<<< main
             let names = [from.clone(), Dentry { parent: from.parent, name: to.name.clone() }];
             let names = names.into_iter().filter(|it| it != to && !departure.elsewhere.contains(it));
             self.left.extend(names.map(|it| (it, (departure.dir, now))));
-||||||| base
-=======
-            let (node, ino) = departure.dir;
-            let torn = Dentry { parent: from.parent, name: to.name.clone() };
-            self.left.extend(
-                [from.clone(), torn].into_iter().filter(|it| it != to).map(|it| (it, (node, ino, now))),
-            );
->>>>>>> shelf
         }
     }
 
@@ -166,22 +129,17 @@ impl Departures {
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.answered.retain(|&(_, answered), _| now.since(answered) < SILENCE);
-<<<<<<< main
         self.left.retain(|_, &mut (_, answered)| now.since(answered) < SILENCE);
-||||||| base
-=======
-        self.left.retain(|_, &mut (.., answered)| now.since(answered) < SILENCE);
->>>>>>> shelf
     }
 
-<<<<<<< main
     pub(crate) fn shut(
         &mut self,
         recipients: &Recipients,
         from: &Dentry,
         moved: Ino,
     ) -> Option<Vec<Recipient>> {
-        let departure = self.latest.get_mut(&from.parent).filter(|it| matches!(it.stage, Stage::Asked(_)))?;
+        let departure = self.latest.iter_mut().find(|it| it.from == *from);
+        let departure = departure.filter(|it| matches!(it.stage, Stage::Asked(_) | Stage::Exchanging))?;
         // Another mount had put something else under that name, so the dentry is stale and must go.
         if departure.dir.1 != moved {
             self.fail(from);
@@ -189,31 +147,6 @@ impl Departures {
         }
         departure.stage = Stage::Shut;
         Some(recipients.searching(from.parent))
-||||||| base
-    pub(crate) fn shut(&mut self, recipients: &Recipients, from: &Dentry) -> Option<Vec<Recipient>> {
-        let departure = self.latest.get_mut(&from.parent)?;
-        matches!(departure.stage, Stage::Asked(_)).then(|| {
-            departure.stage = Stage::Shut;
-            recipients.searching(from.parent)
-        })
-=======
-    pub(crate) fn shut(
-        &mut self,
-        recipients: &Recipients,
-        from: &Dentry,
-        moved: Ino,
-    ) -> Option<Vec<Recipient>> {
-        let departure = self.latest.iter_mut().find(|it| it.from == *from)?;
-        // Another mount had put something else under that name, so the dentry is stale and must go.
-        if departure.dir.1 != moved {
-            self.fail(from);
-            return None;
-        }
-        matches!(departure.stage, Stage::Asked(_) | Stage::Exchanging).then(|| {
-            departure.stage = Stage::Shut;
-            recipients.searching(from.parent)
-        })
->>>>>>> shelf
     }
 
     pub(crate) fn admission(&self, recipients: &Recipients, dir: NodeId) -> Admission {
@@ -231,14 +164,7 @@ impl Departures {
     }
 
     pub(crate) fn lately_left(&self, dentry: &Dentry) -> Option<(NodeId, Ino)> {
-<<<<<<< main
         self.left.get(dentry).map(|&(dir, _)| dir)
-||||||| base
-        let all = self.answered.range((dentry.clone(), Instant::default())..);
-        all.take_while(|((from, _), _)| from == dentry).last().map(|(_, &dir)| dir)
-=======
-        self.left.get(dentry).map(|&(node, ino, _)| (node, ino))
->>>>>>> shelf
     }
 
     pub(crate) fn old_name(&self, dentry: &Dentry, read: Instant) -> OldName {

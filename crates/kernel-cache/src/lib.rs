@@ -35,11 +35,9 @@ mod reply;
 mod request;
 mod settle;
 mod sizes;
-mod walks;
 
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use checks::Check;
-pub use cycles::Cycle;
 pub use departures::{Admission, OldName};
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;

@@ -45,8 +45,6 @@ pub(crate) struct Pairs {
     firsts: FxHashMap<Tid, (Source, Instant)>,
     /// The source of each thread whose latest lookup was a rename's second, and the directory that that lookup was in.
     sources: FxHashMap<Tid, (Source, NodeId, Instant)>,
-    /// The threads whose renames are to be refused at their second lookups, if the first has found that node.
-    barred: FxHashMap<Tid, (NodeId, Instant)>,
 }
 
 impl Pairs {
@@ -75,27 +73,16 @@ impl Pairs {
         self.sources.get(&thread).map(|(source, parent, _)| (source, *parent))
     }
 
-    pub(crate) fn bar(&mut self, now: Instant, thread: Tid, source: NodeId) {
-        self.barred.insert(thread, (source, now));
-    }
-
-    pub(crate) fn is_barred(&self, thread: Tid, dentry: &Dentry) -> bool {
-        let is_source = |node| self.source(thread, dentry).is_some_and(|source| source.node == node);
-        self.barred.get(&thread).is_some_and(|&(node, _)| is_source(node))
-    }
-
     pub(crate) fn arrived(&mut self, thread: Tid) {
         self.sources.remove(&thread);
     }
 
     pub(crate) fn asked_for_attributes(&mut self, thread: Tid) {
         self.firsts.remove(&thread);
-        self.barred.remove(&thread);
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.firsts.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
-        self.barred.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
         self.sources.retain(|_, (.., asked)| now.since(*asked) < SILENCE);
     }
 }

@@ -9,7 +9,6 @@ use deputy_kernel_cache::{Hold, KernelCache, Tid};
 use deputy_proto::MAX_CHUNK_BYTES;
 
 use super::files::{ANYWHERE, WriteRequest};
-use super::mapped::ANYWHERE;
 use super::vectors::{MAX_WHOLE_APPEND, refuse_later_part};
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, NOT_AT_END, Result};
@@ -55,7 +54,10 @@ impl<H: Host> Filesystem<H> {
         let len = write.data.len() as u64;
         len <= MAX_WHOLE_APPEND
             && (write.offset + 1).next_multiple_of(MAX_CHUNK_BYTES.into()) < write.offset + len
-            && matches!(Box::pin(self.host.append_flag(thread)).await, AppendFlag::Set | AppendFlag::Hidden)
+            && !matches!(
+                Box::pin(self.host.append_flag(thread)).await,
+                AppendFlag::Absent | AppendFlag::Waived
+            )
     }
 
     async fn append_flag(&self, origin: Origin, write: &WriteRequest) -> AppendFlag {

@@ -82,8 +82,7 @@ impl<H: Host> Filesystem<H> {
             }
             (stat, _) => stat?,
         };
-        let has_looked = stat.attr.kind == Kind::Dir
-            && self.undo_false_cycles(origin, node).await? | self.follow_claim(origin, node).await?;
+        let has_looked = stat.attr.kind == Kind::Dir && self.follow_claim(origin, node).await?;
         if self.learn_times(origin, node, &stat).await?
             || self.look_ahead(origin, node, &stat).await?
             || has_looked
@@ -123,12 +122,6 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
-        if let Some(size) = request.set.size {
-            self.overwrite_kept(self.ino(request.node), size..u64::MAX).await;
-        }
-        if self.is_claimed() {
-            return Box::pin(self.claimed_setattr(origin, request)).await.map(Cacheable::untracked);
-        }
         let SetAttrRequest { node, handle, set, drops_privileges } = request;
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, true)).await;
@@ -139,6 +132,9 @@ impl<H: Host> Filesystem<H> {
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));
         if set.mtime.is_some() && set.size.is_none() {
             Box::pin(self.follow_stores(origin, ino)).await?;
+        }
+        if self.is_claimed() {
+            return Box::pin(self.claimed_setattr(origin, ino, handle, set)).await.map(Cacheable::untracked);
         }
         let _truncating = set.size.map(|_| self.sizes.truncating(origin, ino));
         let before = match set.size.is_some() && self.inspect_cache(|cache| cache.may_hide_data(ino)) {
@@ -167,11 +163,8 @@ impl<H: Host> Filesystem<H> {
             }
             stat?
         };
-        if let Some(size) = set.size {
-            Box::pin(self.drop_before_cut(ino, size)).await;
-        }
         Box::pin(self.let_readers_pass(ino)).await;
-        let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat))).await;
+        let known = Box::pin(self.size_for_setattr(node, set.size.is_none().then_some(stat.attr.size))).await;
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
             cache.setattr(node, &stat);

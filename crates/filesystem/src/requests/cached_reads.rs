@@ -6,14 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
-use std::pin::pin;
 use std::time::Duration;
 
 use deputy_client::Handle;
-use deputy_kernel_cache::{NodeId, Tid};
+use deputy_kernel_cache::Tid;
 use deputy_proto::Ino;
 use deputy_proto::probe::Defence;
-use futures_util::future::select;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -37,14 +35,8 @@ struct File {
 #[must_use]
 pub struct Unsent(Arc<()>);
 
-/// Those of one descriptor.
-#[derive(Default)]
-struct Readers {
-    /// How often each thread has read.
-    reads: FxHashMap<Tid, u64>,
-    /// It or a copy of it has been closed.
-    has_closed: bool,
-}
+/// Each thread that has read through one descriptor, and how often.
+type Readers = FxHashMap<Tid, u64>;
 
 impl CachedReads {
     pub(super) fn opened(&self, ino: Ino, handle: Handle) {
@@ -63,18 +55,8 @@ impl CachedReads {
     pub(super) fn begin(&self, ino: Ino, handle: Handle, thread: Tid) {
         if let Some(readers) = self.0.lock().get_mut(&ino).and_then(|file| file.descriptors.get_mut(&handle))
         {
-            *readers.reads.entry(thread).or_default() += 1;
+            *readers.entry(thread).or_default() += 1;
         }
-    }
-
-    fn closed(&self, ino: Ino, handle: Handle) {
-        if let Some(readers) = self.0.lock().get_mut(&ino).and_then(|open| open.get_mut(&handle)) {
-            readers.has_closed = true;
-        }
-    }
-
-    pub(super) fn has_unclosed(&self, ino: Ino) -> bool {
-        self.0.lock().get(&ino).is_some_and(|open| open.values().any(|it| !it.has_closed))
     }
 
     /// A fill has its bytes, and waits for nothing but the processor.
@@ -94,31 +76,12 @@ impl CachedReads {
     fn latest(&self, ino: Ino) -> BTreeSet<(Handle, Tid, u64)> {
         let files = self.0.lock();
         let open = files.get(&ino).into_iter().flat_map(|file| &file.descriptors);
-        open.flat_map(|(&handle, readers)| readers.reads.iter().map(move |(&thread, &n)| (handle, thread, n)))
+        open.flat_map(|(&handle, readers)| readers.iter().map(move |(&thread, &n)| (handle, thread, n)))
             .collect()
     }
 }
 
 impl<H: Host> Filesystem<H> {
-    /// For each `close`. A mapping keeps its file open after the last.
-    pub fn note_close(&self, ino: Ino, handle: Handle) {
-        self.cached_reads.closed(ino, handle);
-    }
-
-    /// Before a truncation is answered. The kernel would zero the rest of the last page under a reader, who goes by the old size.
-    pub(super) async fn drop_before_cut(&self, ino: Ino, size: u64) {
-        // A truncation holds write-backs up.
-        if size == 0 || !self.cached_reads.0.lock().contains_key(&ino) || self.storers.has(ino) {
-            return;
-        }
-        let is_empty = async {
-            while !self.purges.lock().is_awaiting_size(ino, size) {
-                self.host.sleep(LOOK_INTERVAL).await;
-            }
-        };
-        select(pin!(self.host.drop_pages(NodeId::of(ino), size..size + 1)), pin!(is_empty)).await;
-    }
-
     /// Returns when each reader has slept, run for a moment, or begun another read. This has no limit.
     pub(super) async fn let_readers_pass(&self, ino: Ino) {
         // A reader whose page is on its way sleeps, but will wake with that in hand.

@@ -25,7 +25,7 @@ impl<H: Host> Filesystem<H> {
         let prepared = async {
             self.save_landed_in(origin, source, read.offset..read.offset.saturating_add(read.len.into()))
                 .await?;
-            self.prepare_copy(origin, source, &read, ino).await
+            self.prepare_copy(origin, source, read.handle, ino).await
         };
         if let Err(errno) = prepared.await {
             return Cacheable { reply: Err(errno), receipt: Receipt::default() };
@@ -74,7 +74,6 @@ impl<H: Host> Filesystem<H> {
         }
         let data = join(self.call(origin, read).await?);
         let len = data.len() as u32;
-        self.overwrite_kept(ino, offset..offset.saturating_add(len.into())).await;
         self.call(
             self.as_unflagged_write(origin),
             op::Write { handle, position: Position::At(offset), data },
@@ -84,9 +83,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// The kernel ends a copy at the size that it has, and does not ask for that.
-    async fn prepare_copy(&self, origin: Origin, ino: Ino, read: &op::Read, target: Ino) -> Result<()> {
-        let op::Read { handle, offset, len, .. } = *read;
-        self.save_late_reads(origin, ino, offset..offset.saturating_add(len.into())).await?;
+    async fn prepare_copy(&self, origin: Origin, ino: Ino, handle: Handle, target: Ino) -> Result<()> {
         let stat = self.call(origin, op::GetAttr { ino }).await?;
         self.call(origin, op::Flush { handle }).await?;
         let Some(ticket) = self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await

@@ -10,7 +10,7 @@ use deputy_client::{Created, Handle, Opened, Piece, Sought, Stat, op};
 use deputy_kernel_cache::{Access, Dentry, EntryFor, NodeId, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
-use super::mapped::{ANYWHERE, hull};
+use super::mapped::hull;
 use super::names::entry_reply;
 use super::pieces::total_length;
 use super::vectors::Part;
@@ -148,32 +148,20 @@ impl<H: Host> Filesystem<H> {
         if opening.has(libc::O_DSYNC) {
             self.syncing.lock().insert(handle);
         }
-        OpenReply {
-            handle,
-            skips_flush: false,
-            is_direct: !is_cached,
-            keeps_pages: cache.open(stat, opening.access()),
-        }
+        let keeps_pages = cache.open(stat, opening.access());
+        OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: false }
     }
 
     /// The last descriptor of an open file has been closed.
-    pub async fn release(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) {
-        if opening.mode(true).reserves() {
-            self.release_storer(origin, ino, handle).await;
-        }
+    pub async fn release(&self, ino: Ino, handle: Handle, opening: Opening) {
+        self.cached_reads.released(ino, handle);
+        self.storers.released(ino, handle);
+        self.openers.released(ino, handle);
         if self.is_claimed() {
             return self.claimed_release(ino, handle, opening);
         }
         self.note_flock(handle, None);
         self.with(|cache| cache.close(ino, opening.access())).await;
-        self.cached_reads.released(ino, handle);
-<<<<<<< main
-        self.storers.released(ino, handle);
-        self.openers.released(ino, handle);
-||||||| base
-        self.storers.released(ino, handle);
-=======
->>>>>>> shelf
         self.syncing.lock().remove(&handle);
         self.sizes.released(ino, handle);
         self.vectors.tails.released(ino, handle);
@@ -184,17 +172,13 @@ impl<H: Host> Filesystem<H> {
 
     /// One that bypasses the page cache.
     pub async fn read(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
-        self.save_late_reads(origin, ino, call.offset..call.offset.saturating_add(call.len.into())).await?;
-        if self.is_claimed() {
-            return Box::pin(self.call(origin, call)).await;
-        }
         let offset = call.offset;
         self.save_landed_in(origin, ino, offset..offset.saturating_add(call.len.into())).await?;
         let handle = self.reader_for(origin, ino, call.handle, offset).await?;
         let pieces = self.call(origin, op::Read { handle, ..call }).await?;
         self.write_through(origin, offset, &pieces).await?;
         let got = total_length(&pieces);
-        if got > 0 && offset + got > self.inspect_cache(|cache| cache.size(ino)) {
+        if got > 0 && !self.is_claimed() && offset + got > self.inspect_cache(|cache| cache.size(ino)) {
             // A mapping or a `splice` may follow, which goes by the kernel's size.
             let _ = Box::pin(self.bring_size(origin, ino)).await;
         }
@@ -213,12 +197,6 @@ impl<H: Host> Filesystem<H> {
     pub async fn write(&self, origin: Origin, mut request: WriteRequest) -> Cacheable<Result<usize>> {
         let WriteRequest { ino, handle, offset, flags, .. } = request;
         let (thread, sent) = (origin.request.thread, request.data.len());
-        if !request.is_mapped_page {
-            self.overwrite_kept(ino, offset..offset + sent as u64).await;
-        }
-        if self.is_claimed() {
-            return Cacheable::untracked(Box::pin(self.claimed_write(origin, request)).await);
-        }
         if request.is_mapped_page {
             return Cacheable {
                 reply: Box::pin(self.write_back(origin, ino, handle, offset, request.data))
@@ -226,6 +204,9 @@ impl<H: Host> Filesystem<H> {
                     .and(Ok(sent)),
                 receipt: Receipt::default(),
             };
+        }
+        if self.is_claimed() {
+            return Cacheable::untracked(Box::pin(self.claimed_write(origin, request)).await);
         }
         // Should the wait be cut short, the change is made or fails like any other.
         let _ = self.follow_write_backs(origin).await;
@@ -275,12 +256,7 @@ impl<H: Host> Filesystem<H> {
         bypassed: Range<u64>,
     ) -> Cacheable<Result<()>> {
         self.changed(origin, ino);
-<<<<<<< main
         let may_be_elsewhere = bypassed == ANYWHERE;
-||||||| base
-=======
-        let has_moved = bypassed == ANYWHERE;
->>>>>>> shelf
         self.drop_bypassed(ino, bypassed).await;
         let write = match outcome {
             Ok(write) => write,
@@ -289,29 +265,16 @@ impl<H: Host> Filesystem<H> {
                 return Cacheable { reply: Err(errno), receipt: Receipt::default() };
             }
         };
-<<<<<<< main
         let is_settled = self.settle_append(origin, ino, write, may_be_elsewhere).await;
         let overshoots = is_settled
             && self.inspect_cache(|it| it.has_read_pages(ino) && it.size(ino) < write.offset + write.len);
         if overshoots {
             Box::pin(self.drop_short_pages(ino)).await;
         }
-||||||| base
-=======
-        if !write.appends {
-            self.await_announced_sizes(origin, ino).await;
-        }
->>>>>>> shelf
-<<<<<<< main
         let reply = match is_settled {
-||||||| base
-        let reply = match self.settle_append(origin, ino, write).await {
-=======
-        let reply = match self.settle_append(origin, ino, write, has_moved).await {
->>>>>>> shelf
-        true => self.reply(origin, |cache| cache.settled_append(ino, write)).await,
-        false => self.reply(origin, |cache| cache.written(ino, write)).await,
-    };
+            true => self.reply(origin, |cache| cache.settled_append(ino, write)).await,
+            false => self.reply(origin, |cache| cache.written(ino, write)).await,
+        };
         if overshoots {
             Box::pin(self.let_readers_pass(ino)).await;
         }
@@ -321,8 +284,7 @@ impl<H: Host> Filesystem<H> {
 
     /// Any hole may be reported as data, and so it is if there is a doubt.
     pub async fn seek(&self, origin: Origin, ino: Ino, call: op::Seek) -> Result<u64> {
-        let found = if self.may_have_claimed_stores(ino) || self.with(|cache| cache.may_hide_data(ino)).await
-        {
+        let found = if self.may_hide_data(ino) {
             let size = self.call(origin, op::GetAttr { ino }).await?.attr.size;
             (call.offset < size).then_some(if call.sought == Sought::Data { call.offset } else { size })
         } else {
@@ -332,15 +294,14 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Cacheable<Result<()>> {
+        let _unstable = self.sizes.unstable(origin, ino);
+        let (offset, len) = if call.how.extend { (call.offset, call.len) } else { (0, 0) };
         let zeroed = call.offset..call.offset.saturating_add(if call.how.zero { call.len } else { 0 });
-        self.overwrite_kept(ino, zeroed.clone()).await;
+        let _ = self.follow_write_backs(origin).await;
+        self.outdate_reads(origin, ino, zeroed.clone()).await;
         if self.is_claimed() {
             return Cacheable::untracked(Box::pin(self.call(self.as_unflagged_write(origin), call)).await);
         }
-        let _unstable = self.sizes.unstable(origin, ino);
-        let (offset, len) = if call.how.extend { (call.offset, call.len) } else { (0, 0) };
-        let _ = self.follow_write_backs(origin).await;
-        self.outdate_reads(origin, ino, zeroed.clone()).await;
         let bypassed = hull(zeroed, self.await_cuts(origin, ino, offset.saturating_add(len)).await);
         let outcome = self.call(self.as_unflagged_write(origin), call).await;
         self.end_write(origin, ino, outcome.map(|()| Write { offset, len, appends: false }), bypassed).await
@@ -354,12 +315,7 @@ impl<H: Host> Filesystem<H> {
 
     /// Of a file or a directory. `fdatasync` saves the name and the attributes too.
     pub async fn fsync(&self, origin: Origin, node: NodeId, handle: Handle) -> Result<()> {
-<<<<<<< main
         self.save_landed(origin, self.ino(node)).await?;
-||||||| base
-=======
-        self.save_late_reads(origin, self.ino(node), ANYWHERE).await?;
->>>>>>> shelf
         self.call(origin, op::Fsync { handle }).await?;
         self.report_lost_read(self.ino(node))?;
         // Another mount may have changed it since this one last looked. Whatever has been seen is saved.
@@ -370,12 +326,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub async fn syncfs(&self, origin: Origin) -> Result<()> {
-<<<<<<< main
         self.save_all_landed(origin).await?;
-||||||| base
-=======
-        self.save_all_late_reads(origin).await?;
->>>>>>> shelf
         self.call(origin, op::SyncAll {}).await
     }
 }

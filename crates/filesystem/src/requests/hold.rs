@@ -18,7 +18,7 @@ use crate::host::{Host, Job};
 use crate::reply::{AttrReply, Cacheable};
 
 /// How often a held request sees whether its thread is being killed.
-pub(super) const HOLD_INTERVAL: Duration = Duration::from_millis(10);
+const HOLD_INTERVAL: Duration = Duration::from_millis(10);
 /// Between one `stat` that the kernel has discarded and the next.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const FAILURE_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,7 +75,6 @@ impl<H: Host> Filesystem<H> {
             self.let_readers_pass(self.ino(node)).await;
         }
         self.await_recipients(&round.overwriters).await;
-        self.await_raises(node).await;
         if round.sets_essentials && !self.stat_is_taken(node).await {
             let stats = pin!(async {
                 self.host.sleep(RETRY_INTERVAL).await;

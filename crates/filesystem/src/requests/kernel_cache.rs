@@ -24,13 +24,9 @@ impl<H: Host> Filesystem<H> {
             Job::Purge(purge) => self.purge(purge).await,
             Job::Resize(resize) => self.resize(*resize).await,
             Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,
-<<<<<<< main
             Job::Witness(node, locker) => _ = self.host.pass_lock_in_turn(node, locker).await,
-||||||| base
-=======
             Job::EndUnlink(ino) => self.end_unlink(ino).await,
             Job::EndAppend(ino) => self.end_append(ino).await,
->>>>>>> shelf
             Job::WatchRecipients => self.watch_recipients().await,
         }
     }

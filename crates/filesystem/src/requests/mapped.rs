@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Handle, Piece, Position, Stat, op};
+use deputy_client::{Handle, Piece, Position, op};
 use deputy_kernel_cache::{NodeId, Recipient, Tid};
 use deputy_proto::probe::{self, Defence};
 use deputy_proto::{Ino, Instant};
@@ -23,9 +23,6 @@ use super::pieces::total_length;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
-
-/// What an append has bypassed if it may not have landed at the kernel's offset.
-pub(super) const ANYWHERE: Range<u64> = 0..u64::MAX;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
@@ -49,38 +46,19 @@ impl<H: Host> Filesystem<H> {
         call: op::Read,
         reserves: bool,
     ) -> Result<(Vec<Piece>, Unsent)> {
-<<<<<<< main
         let op::Read { handle, offset, len, .. } = call;
-||||||| base
-        let op::Read { handle, offset, len, fills_pages } = call;
-=======
-        let replace_kept = || self.replace_kept(origin, ino, self.pages(call.offset, call.len.into()));
-        if self.is_claimed() {
-            replace_kept().await?;
-            return Box::pin(self.call(origin, op::Read { fills_pages: false, ..call })).await;
-        }
-        let op::Read { handle, offset, len, fills_pages } = call;
->>>>>>> shelf
-        self.with(|cache| cache.begin_read(ino)).await;
         self.storers.fill(ino);
+        if self.is_claimed() {
+            return Box::pin(self.claimed_fill(origin, ino, call)).await;
+        }
+        self.with(|cache| cache.begin_read(ino)).await;
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
         let read = || async {
-<<<<<<< main
             self.await_copy(origin, ino).await?;
             self.save_landed_for_fill(origin, ino, self.pages(offset, len.into())).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
             let pieces = self.read_for_pages(origin, ino, op::Read { handle, ..call }).await?;
             Ok((pieces, self.cached_reads.filled(ino)))
-||||||| base
-            let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
-            self.purges.lock().note_bytes(ino, origin.id);
-            self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
-=======
-            replace_kept().await?;
-            let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
-            self.purges.lock().note_bytes(ino, origin.id);
-            self.await_size(origin, ino, offset + total_length(&pieces), end).await.map(|()| pieces)
->>>>>>> shelf
         };
         let (pieces, unsent) = self.between_purges(origin, (ino, pages), reserves, read).await?;
         let got = total_length(&pieces);
@@ -161,13 +139,6 @@ impl<H: Host> Filesystem<H> {
         let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
         let mut has_invalidated = false;
         while stuck < PATIENCE && stats <= MAX_STATS {
-<<<<<<< main
-||||||| base
-            let is_copied_to = self.copy_targets.lock().contains(&ino);
-=======
-            self.await_raises(node).await;
-            let is_copied_to = self.copy_targets.lock().contains(&ino);
->>>>>>> shelf
             let stat = self.call(origin, op::GetAttr { ino }).await?;
             // With that size the kernel would show zeros in place of a write that has come since.
             if filled < stat.attr.size.min(read.offset.saturating_add(read.len.into())) {
@@ -179,16 +150,13 @@ impl<H: Host> Filesystem<H> {
                 // A reply that is on its way could bring a size that the file no longer has.
                 self.host.invalidate_attributes(node).await;
             }
-            // The kernel would fill up with zeros to the size that it had before this mount's own truncation.
-            let may_precede_cut = filled < end
-                && (self.sizes.is_unstable(ino) || self.inspect_cache(|cache| cache.has_unfiled_change(ino)));
-            let known = match (may_lack || may_precede_cut) && Defence::AwaitSizeForPages.is_on() {
+            let known = match may_lack && Defence::AwaitSizeForPages.is_on() {
                 true => self.host.cached_size(node).await?,
                 false => stat.attr.size,
             };
             // One that is too small must cover the bytes, which a setattr would zero, and any stores, which it would crop.
-            let is_wrong = known > stat.attr.size
-                || may_lack && known < stat.attr.size && (known < filled || self.storers.has(ino));
+            let is_wrong =
+                known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
             if lacks_size && self.sizes.is_truncating(ino) {
                 return Err(Errno::INPROGRESS);
@@ -203,7 +171,6 @@ impl<H: Host> Filesystem<H> {
             if !self.keep_cutters(&mut cutters).await && !lacks_size {
                 return Ok(());
             }
-            self.purges.lock().note_awaited_size(ino, origin.id, stat.attr.size);
             // One that is dropping pages has made its cut, or will drop the last page before it does.
             let is_dropping =
                 |it: &Recipient| self.are_stuck(&[*it]) && self.host.is_dropping_pages(it.thread);
@@ -239,21 +206,15 @@ impl<H: Host> Filesystem<H> {
             self.before_raising_size(ino, size.get()).await;
             // Behind a truncation it would show zeros.
             if !self.sizes.is_truncating(ino) && self.inspect_cache(|cache| cache.size(ino)) >= size.get() {
-                self.raise_size(node, || size.get()).await;
+                self.raise_size(node, size).await;
             }
         }
         let _ = self.host.own_stat(node).await;
     }
 
-<<<<<<< main
     /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages, or get some. That is raised to `least` first,
-||||||| base
-    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages. That is raised to `least` first,
-=======
-    /// Before the answer to a setattr. Returns the size that the kernel has, if it may have pages. That is raised to the one in `least` first,
->>>>>>> shelf
     /// or the caller would wait to zero the last page, whose fill would have to be refused.
-    pub(super) async fn size_for_setattr(&self, node: NodeId, least: Option<Stat>) -> Option<u64> {
+    pub(super) async fn size_for_setattr(&self, node: NodeId, least: Option<u64>) -> Option<u64> {
         let ino = self.ino(node);
         self.has_lock(node);
         let has_pages = self.inspect_cache(|cache| cache.may_have_pages(ino));
@@ -261,19 +222,20 @@ impl<H: Host> Filesystem<H> {
             return None;
         }
         let known = self.host.cached_size(node).await.ok()?;
-<<<<<<< main
-        let Some(stat) = least.filter(|&it| has_pages && it > known).and_then(NonZeroU64::new) else {
-||||||| base
-        let Some(stat) = least.filter(|&it| it > known).and_then(NonZeroU64::new) else {
-=======
-        let Some(stat) = least.filter(|it| it.attr.size > known) else {
->>>>>>> shelf
+        let Some(size) = least.filter(|&it| has_pages && it > known).and_then(NonZeroU64::new) else {
             return Some(known);
         };
-        self.raise_size(node, || self.inspect_cache(|cache| cache.up_to_date(node, stat)).attr.size).await;
+        self.raise_size(node, size).await;
         // That has waited for the last page, and the answer may bring a later size than its reader's.
         self.let_readers_pass(ino).await;
         self.host.cached_size(node).await.ok()
+    }
+
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        self.cache.lock().doubt_size(node, size.get());
+        self.host.raise_size(node, size).await;
+        // It may have come after a truncation.
+        self.cache.lock().doubt_size(node, size.get());
     }
 
     /// Before a change that may make the file reach `end`. A later fill would wait too, but might be in the cutter's way.
@@ -329,27 +291,16 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
-<<<<<<< main
         let reads = self.hold_written_pages(origin, ino, offset, &data).await;
-        let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
-        let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
-||||||| base
-        let outcome = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await;
-=======
-        let outcome = match self.after_direct_reads(ino, offset, data).await {
-            Ok(written) => {
-                self.supersede_kept(ino, offset..offset + len).await;
-                let write =
-                    op::Write { handle, position: Position::Mapped(offset), data: written.data.clone() };
-                let outcome = self.call(origin, write).await;
-                if outcome.is_ok() && !written.pages.is_empty() {
-                    self.keep_pages(origin, ino, offset, written).await;
+        let write = async {
+            match self.is_claimed() {
+                true => self.claimed_write_back(origin, (ino, handle), offset, data).await,
+                false => {
+                    self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await
                 }
-                outcome
             }
-            Err(errno) => self.call(origin, op::LoseStores { handle }).await.and(Err(errno)),
         };
->>>>>>> shelf
+        let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
         self.purges.lock().leave(ino, origin.id);
         if let Err(errno) = outcome {
             // The program may never call msync.

@@ -6,12 +6,10 @@ mod bulk;
 mod cached_reads;
 mod claimed;
 mod copies;
-mod cycles;
 mod exchanges;
 mod fifos;
 mod files;
 mod hold;
-mod kept_pages;
 mod kernel_cache;
 mod last_creates;
 mod late_reads;
@@ -24,7 +22,6 @@ mod names;
 mod openers;
 mod pieces;
 mod purge;
-mod raises;
 mod read_buffers;
 mod recipients;
 mod revalidations;
@@ -59,15 +56,12 @@ pub use self::files::{Opening, WriteRequest};
 use self::hold::Holds;
 use self::last_creates::LastCreates;
 use self::libraries::LateLibraries;
-use self::kept_pages::KeptPages;
-pub use self::kept_pages::by_page;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
 use self::locks::Sharers;
 pub use self::locks::{LAST_BYTE, LockRequest};
 use self::look_ahead::LookedAhead;
 use self::openers::Openers;
-use self::raises::Raises;
 use self::read_buffers::Storers;
 use self::second_passes::SecondPasses;
 use self::sizes::Sizes;
@@ -111,29 +105,17 @@ pub struct Filesystem<H> {
     vectors: Vectors,
     write_backs: WriteBacks,
     cached_reads: CachedReads,
-<<<<<<< main
     /// Counts the reads for pages that have met the end of their files.
     short_fills: AtomicU64,
-||||||| base
-=======
-    raises: Raises,
->>>>>>> shelf
     storers: Storers,
-<<<<<<< main
     held_pages: BusyMutex<HeldPages>,
     /// The files to which reads that have landed are being written.
     saving_reads: BusyMutex<FxHashSet<Ino>>,
-||||||| base
-=======
-    kept_pages: KeptPages,
->>>>>>> shelf
     /// The descriptors that are open with `O_SYNC` or `O_DSYNC`.
     syncing: BusyMutex<FxHashSet<Handle>>,
     /// The files that the daemon is copying to. None of their pages is filled meanwhile.
     copy_targets: BusyMutex<FxHashSet<Ino>>,
     purges: BusyMutex<Purges>,
-    /// How many programs and libraries have just begun one.
-    doubted_libraries: AtomicU64,
     /// By file, since all open files may be purged at once.
     purge_waiters: BusyMutex<FxHashMap<Ino, Arc<Holds>>>,
     /// The targets of the copies whose sources are being brought up to date.
@@ -231,15 +213,12 @@ impl<H: Host> Filesystem<H> {
             write_backs: WriteBacks::default(),
             cached_reads,
             short_fills: AtomicU64::default(),
-            raises: Raises::default(),
             storers: Storers::default(),
             held_pages: BusyMutex::default(),
             saving_reads: BusyMutex::default(),
-            kept_pages: KeptPages::default(),
             syncing,
             copy_targets,
             purges,
-            doubted_libraries: AtomicU64::new(0),
             purge_waiters,
             copies,
         }
@@ -313,15 +292,12 @@ impl<H: Host> Filesystem<H> {
         let (Origin { id, request, node, .. }, call) = (origin, operation.into());
         let (is_lock, is_flush) =
             (matches!(call, Call::Lock { .. } | Call::Unlock { .. }), matches!(call, Call::Flush { .. }));
-        let (kind, is_setattr) = (
-            if origin.is_walking { CallKind::PathWalk } else { CallKind::of(&call) },
-            matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. }),
-        );
+        let kind = if origin.is_walking { CallKind::PathWalk } else { CallKind::of(&call) };
+        let is_setattr = matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. });
         if kind == CallKind::Change {
             self.follow_write_backs(origin).await?;
         }
         self.admit(origin, &call)?;
-        let may_lock_pages = matches!(call, Call::Read { .. } | Call::Write { .. } | Call::GetAttr { .. });
         let unreserved = self.second_passes.follow(request.began, request.thread, &call);
         let creating = if let Call::Create { place, .. } = &call { Some(place.clone()) } else { None };
         let makes_name = matches!(call, Call::Create { .. } | Call::Make { .. });
@@ -343,9 +319,6 @@ impl<H: Host> Filesystem<H> {
             self.last_creates.add(self.host.now(), created.found.stat.ino);
         }
         self.calls.lock().remove(&id);
-        if !may_lock_pages && self.doubted_libraries.load(Ordering::SeqCst) > 0 {
-            Box::pin(self.await_libraries()).await;
-        }
         let error = outcome.as_ref().err().copied();
         if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
             self.streaks.made_name(request, dir);
@@ -444,7 +417,6 @@ fn only_finishes(call: &Call) -> bool {
     matches!(
         call,
         Call::Write { position: Position::Mapped(_), .. }
-            | Call::LoseStores { .. }
             | Call::Flush { .. }
             | Call::Unlock { .. }
             | Call::Fsync { .. }

@@ -32,9 +32,6 @@ impl<H: Host> Filesystem<H> {
         if self.is_claimed() {
             return Box::pin(self.claimed_lookup(origin, dentry)).await.map(Cacheable::untracked);
         }
-        if self.cache.lock().refuses_target(origin.request, &dentry) {
-            return Err(Errno::STALE);
-        }
         let read = origin.request.began;
         loop {
             let result = self.look_up(origin, &dentry).await;
@@ -93,29 +90,6 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
-    /// Whether `target` would have the kernel decide a rename wrongly: see `pairs.rs` in `deputy_kernel_cache`.
-    async fn must_hide(&self, origin: Origin, dentry: &Dentry, target: &Stat) -> Result<bool> {
-        let source = self.inspect_cache(|cache| cache.source_to_check(origin.request.thread, dentry, target));
-        let Some(source) = source.filter(|_| Defence::HideTargets.is_on()) else { return Ok(false) };
-        let again = self.now_at(origin, &source.dentry).await?;
-        Ok(again.is_none_or(|again| !source.stood_beside(target, &again)))
-    }
-
-    /// What has a name that the kernel remembers. Its directory may have been removed, and then gives `ENOENT` until it is freed.
-    async fn now_at(
-        &self,
-        origin: Origin,
-        mut source: Source,
-        dentry: &Dentry,
-        mut target: Found,
-    ) -> Result<Option<Stat>> {
-        match Box::pin(self.call(origin, op::Lookup { place: self.place(dentry) })).await {
-            Ok(LookupResult::Found(found)) => Ok(Some(found.stat)),
-            Ok(LookupResult::Absent) | Err(Errno::NOENT | Errno::STALE) => Ok(None),
-            Err(errno) => Err(errno),
-        }
-    }
-
     /// What to show of `target`, which may have the kernel decide a rename wrongly: see `pairs.rs` in `deputy_kernel_cache`.
     async fn as_target(&self, origin: Origin, dentry: &Dentry, target: Found) -> Result<LookupResult> {
         let source =
@@ -126,7 +100,43 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
-<<<<<<< main
+    async fn check_target(
+        &self,
+        origin: Origin,
+        mut source: Source,
+        dentry: &Dentry,
+        mut target: Found,
+    ) -> Result<LookupResult> {
+        for _ in 0..MAX_LOOKS_AT_A_PAIR {
+            let Some(again) = self.now_at(origin, &source.dentry).await? else {
+                return Ok(LookupResult::Absent);
+            };
+            if source.stood_beside(&target.stat, &again) {
+                return Ok(LookupResult::Found(target));
+            }
+            let is_sure = match self.host.is_exchanging(origin.request.thread).await {
+                Some(false) => return Ok(LookupResult::Absent),
+                is_exchanging => is_exchanging.is_some(),
+            };
+            if let Some(stat) = self.stand_in(origin, (&source, dentry), [target.stat, again], is_sure) {
+                return Ok(LookupResult::Found(Found { stat }));
+            }
+            source.stat.attr.ctime = again.attr.ctime;
+            let Some(stat) = self.now_at(origin, dentry).await? else { return Ok(LookupResult::Absent) };
+            target = Found { stat };
+        }
+        Err(Errno::STALE)
+    }
+
+    /// What has a name that the kernel remembers. Its directory may have been removed, and then gives `ENOENT` until it is freed.
+    pub(super) async fn now_at(&self, origin: Origin, dentry: &Dentry) -> Result<Option<Stat>> {
+        match Box::pin(self.call(origin, op::Lookup { place: self.place(dentry) })).await {
+            Ok(LookupResult::Found(found)) => Ok(Some(found.stat)),
+            Ok(LookupResult::Absent) | Err(Errno::NOENT | Errno::STALE) => Ok(None),
+            Err(errno) => Err(errno),
+        }
+    }
+
     /// Keeps the kernel from refusing a rename for a cycle that another mount has undone: see `cycles.rs` in `deputy_kernel_cache`.
     async fn break_false_cycles(&self, origin: Origin, dentry: &Dentry, dir: Ino) -> Result<()> {
         let origin = Origin { is_exempt: true, ..origin };
@@ -136,53 +146,9 @@ impl<H: Host> Filesystem<H> {
                     self.with(|cache| cache.break_cycle(&cycle)).await;
                     break;
                 }
-||||||| base
-    /// Keeps the kernel from refusing a rename for a cycle that another mount has undone: see `cycles.rs` in `deputy_kernel_cache`.
-    async fn break_false_cycles(&self, origin: Origin, dentry: &Dentry) -> Result<()> {
-        let origin = Origin { is_exempt: true, ..origin };
-        for cycle in self.inspect_cache(|cache| cache.cycles(origin.request.thread, dentry)) {
-            for (step, ino) in &cycle.steps {
-                match Box::pin(self.call(origin, op::Lookup { place: self.place(step) })).await {
-                    Ok(LookupResult::Found(found)) if found.stat.ino == *ino => continue,
-                    Ok(_) | Err(Errno::STALE) => self.with(|cache| cache.break_cycle(&cycle)).await,
-                    Err(errno) => return Err(errno),
-                }
-                break;
-=======
-    async fn check_target(
-        &self,
-        origin: Origin,
-        mut source: Source,
-        dentry: &Dentry,
-        mut target: Found,
-    ) -> Result<LookupResult> {
-        let look_up =
-            async |dentry: Dentry| match self.call(origin, op::Lookup { place: self.place(&dentry) }).await {
-                Err(Errno::STALE) => Ok(LookupResult::Absent),
-                outcome => outcome,
-            };
-        for _ in 0..MAX_LOOKS_AT_A_PAIR {
-            let LookupResult::Found(again) = look_up(source.dentry.clone()).await? else {
-                return Ok(LookupResult::Absent);
-            };
-            if source.stood_beside(&target.stat, &again.stat) {
-                return Ok(LookupResult::Found(target));
->>>>>>> shelf
             }
-            let is_sure = match self.host.is_exchanging(origin.request.thread).await {
-                Some(false) => return Ok(LookupResult::Absent),
-                is_exchanging => is_exchanging.is_some(),
-            };
-            if let Some(stat) = self.stand_in(origin, (&source, dentry), [target.stat, again.stat], is_sure) {
-                return Ok(LookupResult::Found(Found { stat }));
-            }
-            source.stat.attr.ctime = again.stat.attr.ctime;
-            let LookupResult::Found(next) = look_up(dentry.clone()).await? else {
-                return Ok(LookupResult::Absent);
-            };
-            target = next;
         }
-        Err(Errno::STALE)
+        Ok(())
     }
 
     /// A removed directory has no names. `ESTALE` would say so too, but use up the second pass that a rename may need for a decoy.
@@ -320,22 +286,10 @@ impl<H: Host> Filesystem<H> {
         };
         self.cache.lock().begin_removal();
         let outcome = self.call_sparing(origin, rename.victim, call).await;
-<<<<<<< main
         if let Ok(Unnamed { ino, .. }) = outcome
-            && self.host.drops_names_at_once() {
-||||||| base
-        if outcome.is_ok() && self.host.drops_names_at_once() {
-=======
-        if let Ok(unnamed) = outcome
-            && self.host.drops_names_at_once() {
->>>>>>> shelf
-<<<<<<< main
+            && self.host.drops_names_at_once()
+        {
             Box::pin(self.clear_the_way(&rename, ino)).await;
-||||||| base
-            Box::pin(self.clear_the_way(&rename)).await;
-=======
-            Box::pin(self.clear_the_way(&rename, unnamed.ino)).await;
->>>>>>> shelf
         }
         if let Ok(Unnamed { replaced: Some(ino), has_links_left: true, .. }) = outcome {
             Box::pin(self.recount(origin, ino)).await;

@@ -8,15 +8,9 @@ use std::time::Duration;
 
 use deputy_client::Purge;
 use deputy_kernel_cache::{NodeId, Tid};
+use deputy_proto::Ino;
 use deputy_proto::probe::{self, Defence};
-<<<<<<< main
 use futures_util::future::{Either, select, select_all};
-||||||| base
-use futures_util::future::{Either, select};
-=======
-use deputy_proto::{Ino, Instant};
-use futures_util::future::{Either, maybe_done, select};
->>>>>>> shelf
 
 use super::hold::Holds;
 use super::{Filesystem, Origin};
@@ -25,9 +19,8 @@ use crate::host::{Host, Job};
 
 /// How often a request that waits sees whether its thread is being killed.
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a drop waits for a request that has pages locked.
+/// How long a drop waits for a request that has pages locked. It is well within what the client core waits for the drop.
 const PATIENCE: Duration = Duration::from_millis(100);
-<<<<<<< main
 /// After this long a drop is begun again around the requests that have got in its way. Each may leave a thread waiting, so this doubles.
 const FIRST_LOOK: Duration = Duration::from_micros(200);
 /// A large file's pages are dropped a stretch at a time. The client core goes on waiting while those are being finished.
@@ -42,19 +35,6 @@ fn stretches(size: u64) -> impl Iterator<Item = Range<u64>> {
     let last = size.saturating_sub(1) / len;
     (0..=last).rev().map(move |n| n * len..if n == last { u64::MAX } else { (n + 1) * len })
 }
-||||||| base
-/// Each leaves a thread or two waiting in the kernel. After so many the right goes, and the last drop ends when it can.
-const MAX_DETOURS: u32 = 256;
-=======
-/// The same for threads that have no page locked, and for the reads that wait for those. The next round waits for them again.
-const PATIENCE_WITH_THREADS: Duration = Duration::from_millis(800);
-/// Hundreds of threads can fill the kernel's queue with reads that can't be refused. After so long those pass, and the purge begins again.
-const PATIENCE_WITH_FULL_QUEUE: Duration = Duration::from_secs(2);
-/// Each leaves a thread or two waiting in the kernel. So after this many, they are made slowly.
-const QUICK_DETOURS: u64 = 256;
-const CROWD: usize = 64;
-const DETOUR_INTERVAL: Duration = Duration::from_secs(1);
->>>>>>> shelf
 
 impl<H: Host> Filesystem<H> {
     /// For [`Event::Purge`](deputy_client::Event::Purge).
@@ -89,97 +69,16 @@ impl<H: Host> Filesystem<H> {
         self.purge_waiters.lock().get(&ino).cloned().unwrap_or_default()
     }
 
-<<<<<<< main
     /// It goes on to its end even if the client core stops waiting.
-||||||| base
-=======
-    /// That wakes all the held reads too. Beside a crowd of those, the purge finds out at its next look.
-    fn tell_of_obstacle(&self, ino: Ino) {
-        if !self.purges.lock().has_more_requests_than(ino, CROWD) {
-            self.waiters_for_purge(ino).wake_all();
-        }
-    }
-
->>>>>>> shelf
     pub(super) async fn purge(&self, purge: Purge) {
-<<<<<<< main
         let all = pin!(self.drop_all_pages(purge));
         if !self.storers.has(purge.ino) {
             all.await;
         } else if let Either::Right((_, all)) = select(all, pin!(self.drop_clean_pages(purge.ino))).await {
             all.await;
-||||||| base
-        let node = NodeId::of(purge.ino);
-        for _ in 0..MAX_DETOURS {
-            let (obstacles, free) = self.purges.lock().plan(purge);
-            let dropped = async {
-                for pages in free {
-                    self.host.drop_pages(node, pages).await;
-                }
-                self.let_readers_pass(purge.ino).await;
-                // After another mount's change, their sizes would be old ones.
-                self.await_cutters(purge.ino, Tid(0), u64::MAX).await;
-            };
-            if let Either::Left(_) = select(pin!(dropped), pin!(self.next_obstacle(purge, obstacles))).await
-                && self.purges.lock().try_finish(purge, obstacles)
-            {
-                return self.host.purged(purge);
-            }
-            probe::reached("mount: a purge went around a request");
-=======
-        let mut dropped = pin!(maybe_done(self.drop_around_requests(purge)));
-        if purge.is_only_run {
-            self.doubted_libraries.fetch_add(1, Ordering::SeqCst);
-            select(dropped.as_mut(), pin!(self.host.sleep(PATIENCE_WITH_THREADS))).await;
-            self.doubted_libraries.fetch_sub(1, Ordering::SeqCst);
-        }
-        dropped.await;
-    }
-
-    /// A `read` of a library sends no request. So a mount that was stopped shows no sign of life until those pages have gone.
-    pub(super) async fn await_libraries(&self) {
-        while self.doubted_libraries.load(Ordering::SeqCst) > 0 {
-            self.host.sleep(WAIT_INTERVAL).await;
         }
     }
 
-    async fn drop_around_requests(&self, purge: Purge) {
-        let (node, patient_until) = (NodeId::of(purge.ino), self.host.now() + PATIENCE_WITH_THREADS);
-        if purge.is_only_run
-            && !self.cached_reads.has_unclosed(purge.ino)
-            && !self.host.may_have_descriptor(purge.ino).await
-        {
-            return self.finish_purge_now(purge);
-        }
-        for detours in 0_u64.. {
-            if detours > QUICK_DETOURS {
-                self.host.sleep(DETOUR_INTERVAL).await;
-            }
-            let (obstacles, free) = self.purges.lock().plan(purge);
-            let dropped = async {
-                for pages in free {
-                    self.host.drop_pages(node, pages.clone()).await;
-                    self.purges.lock().note_dropped(purge, obstacles, pages);
-                }
-                let passed = async {
-                    self.let_readers_pass(purge.ino).await;
-                    // After another mount's change, their sizes would be old ones.
-                    self.await_cutters(purge.ino, Tid(0), u64::MAX).await;
-                };
-                select(pin!(passed), pin!(self.host.sleep(patient_until.since(self.host.now())))).await;
-            };
-            if let Either::Left(_) =
-                select(pin!(dropped), pin!(self.next_obstacle(purge, obstacles, patient_until))).await
-                && self.purges.lock().try_finish(purge, obstacles)
-            {
-                return self.host.purged(purge);
-            }
-            probe::reached("mount: a purge went around a request");
->>>>>>> shelf
-        }
-    }
-
-<<<<<<< main
     /// Without a lease no store can be written back, and a drop stops at each. So the kernel is made to show where they all are,
     /// by sending them, and the pages between them are dropped. It begins only once a write-back has been seen to wait.
     async fn drop_clean_pages(&self, ino: Ino) {
@@ -195,27 +94,7 @@ impl<H: Host> Filesystem<H> {
             let idle = self.purges.lock().idle_pages(ino);
             for pages in idle {
                 self.host.drop_pages(node, pages).await;
-||||||| base
-    async fn next_obstacle(&self, purge: Purge, obstacles: u64) {
-        loop {
-            let progress = self.waiters_for_purge(purge.ino).next_progress();
-            let now = self.purges.lock().obstacles(purge);
-            match now {
-                None => return std::future::pending().await,
-                Some(now) if now != obstacles => return,
-                Some(_) => {}
-=======
-    async fn next_obstacle(&self, purge: Purge, obstacles: u64, patient_until: Instant) {
-        loop {
-            let progress = self.waiters_for_purge(purge.ino).next_progress();
-            let now = self.purges.lock().obstacles(purge);
-            match now {
-                None => return std::future::pending().await,
-                Some(now) if now != obstacles => return,
-                Some(_) => {}
->>>>>>> shelf
             }
-<<<<<<< main
         };
         for n in 0..MAX_CLEAN_DROPS {
             if let Either::Left(_) =
@@ -268,13 +147,6 @@ impl<H: Host> Filesystem<H> {
                 probe::reached("mount: a purge went around a request");
                 drops.push(Box::pin(drop_all(free.clone())));
                 planned = free;
-||||||| base
-            if let Either::Right(_) = select(progress, pin!(self.host.sleep(PATIENCE))).await {
-                self.purges.lock().overtake(purge);
-=======
-            if let Either::Right(_) = select(progress, pin!(self.host.sleep(PATIENCE))).await {
-                self.purges.lock().overtake(purge, self.host.now() >= patient_until);
->>>>>>> shelf
             }
         }
     }
@@ -293,16 +165,8 @@ impl<H: Host> Filesystem<H> {
         reserves: bool,
         read: impl Fn() -> F,
     ) -> Result<T> {
-<<<<<<< main
         if self.purges.lock().enter_read(ino, (origin.id, origin.request.thread), pages) {
             self.waiters_for_purge(ino).wake_all();
-||||||| base
-        if self.purges.lock().enter_read(ino, origin.id, pages) {
-            self.waiters_for_purge(ino).wake_all();
-=======
-        if self.purges.lock().enter_read(ino, origin.id, origin.request.thread, pages) {
-            self.tell_of_obstacle(ino);
->>>>>>> shelf
         }
         let outcome = async {
             loop {
@@ -322,40 +186,15 @@ impl<H: Host> Filesystem<H> {
         outcome.await.inspect_err(|_| self.purges.lock().leave(ino, origin.id))
     }
 
-<<<<<<< main
     /// Waits until the file has no purge, or a cut seems to be waiting for these pages. Fails if it is refused, its thread is being killed, or the mount is leaving.
-||||||| base
-    /// Waits until the file has no purge, or a cut seems to be waiting for these pages. Fails if its thread is being killed, or the mount is leaving.
-=======
-    /// Waits until the file has no purge, or a cut seems to be waiting for these pages. Fails if its thread is being killed,
-    /// the mount is leaving, or it is read-ahead that is refused.
->>>>>>> shelf
     async fn wait_out(&self, origin: Origin, ino: Ino) -> Result<()> {
-        let (mut is_urgent, began) = (false, self.host.now());
+        let mut is_urgent = false;
         loop {
             let progress = self.waiters_for_purge(ino).next_progress();
             if self.purges.lock().try_pass(ino, origin.id, is_urgent) {
-<<<<<<< main
-||||||| base
-                if is_urgent {
-                    self.waiters_for_purge(ino).wake_all();
-                }
-=======
-                if is_urgent {
-                    self.tell_of_obstacle(ino);
-                }
->>>>>>> shelf
                 return Ok(());
-<<<<<<< main
             } else if self.purges.lock().is_refused(ino, origin.id) {
                 return Err(Errno::AGAIN);
-||||||| base
-=======
-            }
-            let held = self.host.now().since(began);
-            if self.purges.lock().try_refuse(ino, origin.id, held >= PATIENCE) {
-                return Err(Errno::INTR);
->>>>>>> shelf
             }
             if let Either::Right(_) = select(progress, pin!(self.host.sleep(WAIT_INTERVAL))).await {
                 if self.host.is_dying(origin.request.thread) {
@@ -363,8 +202,7 @@ impl<H: Host> Filesystem<H> {
                 } else if self.is_leaving.load(Ordering::SeqCst) {
                     return Err(Errno::NOTCONN);
                 }
-                is_urgent = self.has_stuck_cutter(ino, origin.request.thread)
-                    || held >= PATIENCE_WITH_FULL_QUEUE && self.purges.lock().may_fill_queue();
+                is_urgent = self.has_stuck_cutter(ino, origin.request.thread);
             }
         }
     }

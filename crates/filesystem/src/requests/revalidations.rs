@@ -97,17 +97,9 @@ impl<H: Host> Filesystem<H> {
                 OldName::Exchanging => self.host.sleep(LOOK_INTERVAL).await,
                 OldName::Unknown { rename, node, ino } => {
                     match self.call(origin, op::Departed { rename, place: self.place(dentry) }).await? {
-<<<<<<< main
                         Departure::Unseen(moved) if moved == ino => break (node, ino),
                         // Another mount may have put another directory there while the rename waited.
                         Departure::NotYet | Departure::Unseen(_) => return Ok(None),
-||||||| base
-                        Departure::NotYet => return Ok(None),
-                        Departure::Unseen => break (node, ino),
-=======
-                        Departure::Unseen(moved) if moved == ino => break (node, ino),
-                        Departure::NotYet | Departure::Unseen(_) => return Ok(None),
->>>>>>> shelf
                         Departure::Unknown => self.host.sleep(LOOK_INTERVAL).await,
                     }
                 }

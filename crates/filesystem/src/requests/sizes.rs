@@ -16,7 +16,6 @@ use futures_util::future::{Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::hold::HOLD_INTERVAL;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
@@ -29,14 +28,8 @@ pub(super) struct Sizes {
     watches: Mutex<FxHashMap<Ino, Vec<Handle>>>,
     /// The requests until whose answers the kernel takes no size for a file: `FUSE_I_SIZE_UNSTABLE`.
     unstable: Mutex<FxHashMap<CallId, Ino>>,
-<<<<<<< main
     /// Those files whose request is a truncation. It has the inode's lock.
     truncated: Mutex<FxHashSet<Ino>>,
-||||||| base
-=======
-    /// The announced sizes that the kernel has yet to take.
-    arriving: Mutex<Vec<Resize>>,
->>>>>>> shelf
     creates: AtomicUsize,
 }
 
@@ -85,10 +78,6 @@ impl Sizes {
         self.truncated.lock().contains(&ino)
     }
 
-    pub(super) fn is_unstable(&self, ino: Ino) -> bool {
-        self.unstable.lock().values().any(|&other| other == ino)
-    }
-
     /// For as long as the client core may have a file open of which the kernel's cache has yet to hear.
     pub(super) fn creating(&self) -> Guard<impl FnMut()> {
         self.creates.fetch_add(1, Ordering::SeqCst);
@@ -99,27 +88,7 @@ impl Sizes {
 impl<H: Host> Filesystem<H> {
     /// For [`Event::Resize`](deputy_client::Event::Resize).
     pub fn begin_resize(&self, resize: Box<Resize>) {
-        self.sizes.arriving.lock().push(*resize);
         self.host.start(Job::Resize(resize));
-    }
-
-    fn end_resize(&self, resize: Resize) {
-        self.sizes.arriving.lock().retain(|other| *other != resize);
-        self.holds.wake_all();
-        self.host.resized(resize);
-    }
-
-    /// A write that has landed on another mount's change of size shows that this has happened, though it has not returned.
-    /// The kernel must not keep the size from before both.
-    pub(super) async fn await_announced_sizes(&self, origin: Origin, ino: Ino) {
-        let earlier = Vec::from_iter(self.sizes.arriving.lock().iter().filter(|it| it.ino == ino).copied());
-        while !earlier.is_empty() && !self.host.is_dying(origin.request.thread) {
-            let progress = self.holds.next_progress();
-            if !self.sizes.arriving.lock().iter().any(|it| earlier.contains(it)) {
-                return;
-            }
-            select(progress, Box::pin(self.host.sleep(HOLD_INTERVAL))).await;
-        }
     }
 
     pub(super) async fn resize(&self, resize: Resize) {
@@ -129,17 +98,17 @@ impl<H: Host> Filesystem<H> {
         }
         let Some(ticket) = self.with(|cache| cache.resized(self.host.now(), ino, stat.as_ref(), at)).await
         else {
-            return self.end_resize(resize);
+            return self.host.resized(resize);
         };
         let mut settled = pin!(self.await_round(ticket));
         // Such a request may in its turn be waiting for the mount that waits for this one.
         let is_unstable = async {
-            while !self.sizes.is_unstable(ino) {
+            while !self.sizes.unstable.lock().values().any(|&other| other == ino) {
                 self.host.sleep(LOOK_INTERVAL).await;
             }
         };
         let is_early = matches!(select(settled.as_mut(), pin!(is_unstable)).await, Either::Right(_));
-        self.end_resize(resize);
+        self.host.resized(resize);
         if is_early {
             probe::reached("mount: a kernel could take no size, and was not waited for");
             settled.await;
@@ -190,16 +159,9 @@ impl<H: Host> Filesystem<H> {
         &self,
         origin: Origin,
         ino: Ino,
-<<<<<<< main
         write: Write,
-        may_be_elsewhere: bool,) -> bool {
-||||||| base
-        write: Write) -> bool {
-=======
-        write: Write,
-        has_moved: bool,) -> bool {
->>>>>>> shelf
-<<<<<<< main
+        may_be_elsewhere: bool,
+    ) -> bool {
         let is_misplaced = || self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
         // The kernel may have been given the very size at which it takes this part to end: see `tails.rs`.
         let (thread, end) = (origin.request.thread, write.offset + write.len);
@@ -211,33 +173,13 @@ impl<H: Host> Filesystem<H> {
         // The size that was last seen may have this append in it, and be its offset by chance.
         let may_be_needed = is_needed || may_be_elsewhere && self.sizes.is_watched(ino);
         if !may_be_needed || !Defence::SettleAppends.is_on() {
-||||||| base
-        let is_misplaced = || self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
-        if !write.appends || !is_misplaced() || !self.sizes.is_watched(ino) || !Defence::SettleAppends.is_on()
-        {
-=======
-        if !write.appends || !self.sizes.is_watched(ino) || !Defence::SettleAppends.is_on() {
-            return false;
-        }
-        // The size that is known may have this append in it already, and so equal the offset by chance.
-        let seems_in_place = !self.inspect_cache(|cache| cache.ends_elsewhere(ino, write.offset));
-        if seems_in_place && !has_moved {
->>>>>>> shelf
             return false;
         }
         let origin = Origin { has_taken_effect: true, ..origin };
         let Ok(stat) = Box::pin(self.call(origin, op::GetAttr { ino })).await else { return false };
-<<<<<<< main
         if !is_needed && stat.attr.size == end && !is_misplaced() {
             return false;
         }
-||||||| base
-=======
-        // It has only had to wait for its right. To give the kernel this size would hide that a later part is one.
-        if seems_in_place && stat.attr.size >= write.offset + write.len {
-            return false;
-        }
->>>>>>> shelf
         if let Some(ticket) =
             self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await
             && !self.would_feign_end(&stat).await

@@ -20,16 +20,9 @@ use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Pieces};
 
-<<<<<<< main
-||||||| base
-/// The longest append that is promised to be whole.
-const MAX_WHOLE_APPEND: u64 = 128 << 10;
-
-=======
 /// The longest append that is promised to be whole.
 pub(super) const MAX_WHOLE_APPEND: u64 = 128 << 10;
 
->>>>>>> shelf
 /// An append has its file's lock from its first part to its last.
 #[derive(Default)]
 pub(super) struct Vectors {
@@ -106,96 +99,4 @@ impl<H: Host> Filesystem<H> {
         self.vectors.rests.lock().insert(handle, Rest::Unknown);
         Ok(Part::Brings(data.clone()))
     }
-<<<<<<< main
-||||||| base
-
-    /// Before a request to write is answered.
-    pub(super) fn note_tail(&self, thread: Tid, ino: Ino, write: Option<Write>) {
-        let lengths = self.host.pages_of_a_request() as u64..MAX_WHOLE_APPEND;
-        match write.filter(|it| lengths.contains(&it.len)) {
-            Some(Write { offset, len, .. }) => {
-                self.vectors.tails.lock().insert(ino, Tail { thread, end: offset + len })
-            }
-            None => self.vectors.tails.lock().remove(&ino),
-        };
-    }
-
-    /// Returns the file's tail, if its call may still be under way.
-    async fn check_tail(&self, ino: Ino) -> Option<Tail> {
-        let tail = self.vectors.tails.lock().get(&ino).copied()?;
-        let has_ended = self.host.cached_size(NodeId::of(ino)).await.map_or(true, |size| size == tail.end);
-        let mut tails = self.vectors.tails.lock();
-        if has_ended && tails.get(&ino) == Some(&tail) {
-            tails.remove(&ino);
-        }
-        tails.get(&ino).copied()
-    }
-
-    /// Another mount's size reaches the kernel of a writer only through the mount's own `stat`, which calls this.
-    pub(super) async fn before_new_size(&self, ino: Ino) {
-        self.check_tail(ino).await;
-    }
-
-    /// Whether the append is surely a later part of the last one.
-    pub(super) async fn continues_append(&self, origin: Origin, ino: Ino, offset: u64) -> bool {
-        let tail = Some(Tail { thread: origin.request.thread, end: offset });
-        let is_next = self.vectors.tails.lock().get(&ino).copied() == tail;
-        is_next && self.check_tail(ino).await == tail
-    }
-}
-
-/// The caller is told how much the earlier parts had, and not of this error.
-pub(super) fn refuse_later_part(ino: Ino, errno: Errno) -> Errno {
-    if errno != NOT_AT_END {
-        return errno;
-    }
-    probe::reached("mount: cut an append short");
-    tracing::warn!(%ino, "cutting an append of many pieces short, since another mount has come between them");
-    Errno::BUSY
-=======
-
-    /// Before a request to write is answered.
-    pub(super) fn note_tail(&self, thread: Tid, ino: Ino, write: Option<Write>) {
-        let lengths = self.host.pages_of_a_request() as u64..MAX_WHOLE_APPEND;
-        match write.filter(|it| lengths.contains(&it.len)) {
-            Some(Write { offset, len, .. }) => {
-                self.vectors.tails.lock().insert(ino, Tail { thread, end: offset + len })
-            }
-            None => self.vectors.tails.lock().remove(&ino),
-        };
-    }
-
-    /// Returns the file's tail, if its call may still be under way.
-    async fn check_tail(&self, ino: Ino) -> Option<Tail> {
-        let tail = self.vectors.tails.lock().get(&ino).copied()?;
-        let has_ended = self.host.cached_size(NodeId::of(ino)).await.map_or(true, |size| size == tail.end);
-        let mut tails = self.vectors.tails.lock();
-        if has_ended && tails.get(&ino) == Some(&tail) {
-            tails.remove(&ino);
-        }
-        tails.get(&ino).copied()
-    }
-
-    /// Another mount's size reaches the kernel of a writer only when the mount itself stats the file or raises that, and calls this.
-    pub(super) async fn before_new_size(&self, ino: Ino) {
-        self.check_tail(ino).await;
-    }
-
-    /// Whether the append is surely a later part of the last one.
-    pub(super) async fn continues_append(&self, origin: Origin, ino: Ino, offset: u64) -> bool {
-        let tail = Some(Tail { thread: origin.request.thread, end: offset });
-        let is_next = self.vectors.tails.lock().get(&ino).copied() == tail;
-        is_next && self.check_tail(ino).await == tail
-    }
-}
-
-/// The caller is told how much the earlier parts had, and not of this error.
-pub(super) fn refuse_later_part(ino: Ino, errno: Errno) -> Errno {
-    if errno != NOT_AT_END {
-        return errno;
-    }
-    probe::reached("mount: cut an append short");
-    tracing::warn!(%ino, "cutting an append of many pieces short, since another mount has come between them");
-    Errno::BUSY
->>>>>>> shelf
 }

@@ -87,9 +87,17 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
+    /// Whether the kernel may have stores through a mapping that it has not written back.
+    pub(super) fn may_hide_data(&self, ino: Ino) -> bool {
+        match self.is_claimed() {
+            true => self.storers.has(ino),
+            false => self.inspect_cache(|cache| cache.may_hide_data(ino)),
+        }
+    }
+
     /// Before a change that the write-back of an earlier store would undo. A truncation holds write-backs up, and so can't use this.
     pub(super) async fn follow_stores(&self, origin: Origin, ino: Ino) -> Result<()> {
-        if !self.inspect_cache(|cache| cache.may_hide_data(ino)) {
+        if !self.may_hide_data(ino) {
             return Ok(());
         }
         self.host.send_stores(NodeId::of(ino), origin.request.thread).await?;
@@ -136,12 +144,6 @@ impl<H: Host> Filesystem<H> {
                 return Ok(());
             }
         }
-    }
-
-    /// The same, for those too that have come since its request.
-    pub(super) async fn follow_write_backs_under_way(&self, origin: Origin) -> Result<()> {
-        let Some(last) = self.write_backs.under_way.lock().last().copied() else { return Ok(()) };
-        self.follow_write_backs(Origin { id: CallId(last.0 + 1), ..origin }).await
     }
 
     async fn await_write_backs(&self, origin: Origin, last: CallId) -> Result<()> {

@@ -19,15 +19,17 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<Cacheable<Option<Bytes>>> {
         let xattrs =
             self.xattrs(Origin { reads: name.starts_with(Xattrs::OF_USERS), ..origin }, node).await?;
+        if self.is_claimed() {
+            return Ok(Cacheable::untracked(xattrs.get(&name).cloned()));
+        }
         if name == Xattrs::ACCESS_ACL {
             self.with(|cache| cache.acl_told(node, xattrs.acl_digest())).await;
         }
-        if Xattrs::is_acl(&name) && !self.is_claimed() {
+        if Xattrs::is_acl(&name) {
             // The kernel would keep an ACL, or the lack of one, for good. After an invalidation that comes between its
             // request and our reply, it uses the reply once and keeps nothing.
             self.host.invalidate_attributes(node).await;
         }
-<<<<<<< main
         let mut value = xattrs.get(&name).cloned();
         if name == Xattrs::ACCESS_ACL {
             let thread = origin.request.thread;
@@ -45,21 +47,6 @@ impl<H: Host> Filesystem<H> {
             return Ok(admitted.map(|()| value));
         }
         Ok(Cacheable { reply: value, receipt: Receipt::default() })
-||||||| base
-        xattrs.get(&name).cloned().ok_or(Errno::NODATA)
-=======
-        let value = xattrs.get(&name).cloned();
-        // Whoever does not own a directory asks for this between its getattr and its lookup.
-        if name == Xattrs::ACCESS_ACL
-            && self.host.drops_names_at_once()
-            && self.inspect_cache(|cache| cache.is_dir(node))
-        {
-            let admitted =
-                Box::pin(self.reply_when_open(origin, node, |cache| cache.lets_search(node))).await?;
-            return Ok(admitted.map(|()| value));
-        }
-        Ok(Cacheable { reply: value, receipt: Receipt::default() })
->>>>>>> shelf
     }
 
     /// Whoever does not own a directory asks for its ACL between its getattr and its lookup.
@@ -133,16 +120,12 @@ impl<H: Host> Filesystem<H> {
     /// `setxattr` or `removexattr`.
     pub async fn change_xattr(&self, origin: Origin, node: NodeId, change: XattrChange) -> Result<()> {
         let ino = self.ino(node);
-<<<<<<< main
         if change.name == Xattrs::CAPABILITIES {
             Box::pin(self.follow_stores(origin, ino)).await?;
         }
-||||||| base
-=======
         if self.is_claimed() {
             return Box::pin(self.changing(&[ino], self.call(origin, op::ChangeXattr { ino, change }))).await;
         }
->>>>>>> shelf
         let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
         self.changed(origin, ino);
         outcome

@@ -15,9 +15,9 @@ use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::leading::PATIENCE_WITH_LOCKS;
 use crate::errno::{Errno, Result};
 use crate::host::Host;
-use crate::requests::cycles::PATIENCE_WITH_LOCKS;
 use crate::requests::{Filesystem, Origin};
 
 /// Past this many, most of the threads have ended.

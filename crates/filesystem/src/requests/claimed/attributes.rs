@@ -1,6 +1,6 @@
 //! Giving the kernel timeouts for attributes, and withdrawing them.
 
-use deputy_client::{Handle, Stat, op};
+use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::Ino;
 
@@ -9,7 +9,7 @@ use crate::errno::{Errno, Result};
 use crate::host::{Host, Progress};
 use crate::reply::AttrReply;
 use crate::requests::attributes::attr_reply;
-use crate::requests::{Filesystem, Origin, SetAttrRequest};
+use crate::requests::{Filesystem, Origin};
 
 impl<H: Host> Filesystem<H> {
     pub(in crate::requests) async fn claimed_getattr(
@@ -54,12 +54,15 @@ impl<H: Host> Filesystem<H> {
     pub(in crate::requests) async fn claimed_setattr(
         &self,
         origin: Origin,
-        request: SetAttrRequest,
+        ino: Ino,
+        handle: Option<Handle>,
+        set: SetAttr,
     ) -> Result<AttrReply> {
-        let (SetAttrRequest { handle, set, drops_privileges, .. }, ino) = (request, self.ino(request.node));
+        if let Some(size) = set.size {
+            self.outdate_reads(origin, ino, size..u64::MAX).await;
+        }
         self.claimed.nodes.lock().begin_change(ino);
-        let outcome =
-            self.call(origin.dropping_privileges(drops_privileges), op::SetAttr { ino, handle, set }).await;
+        let outcome = self.call(origin, op::SetAttr { ino, handle, set }).await;
         let mut nodes = self.claimed.nodes.lock();
         if outcome.is_ok() {
             *nodes.timeout(ino) = Timeout::None;

@@ -12,9 +12,9 @@ use deputy_proto::{Ino, Instant, Kind};
 use futures_util::future::select;
 use parking_lot::Mutex;
 
+use super::leading::PATIENCE_WITH_LOCKS;
 use crate::errno::{Errno, Result};
 use crate::host::Host;
-use crate::requests::cycles::PATIENCE_WITH_LOCKS;
 use crate::requests::{Filesystem, Origin};
 
 /// How many exchanged directories a lookup can be overtaken by.

@@ -3,14 +3,14 @@
 //! A descriptor is *direct*, and goes past the page cache, if it only writes and no cached one is open. Its writes then come whole, in
 //! fewer requests. An older reader might be holding the last page, and would copy its zeros once the file had grown.
 
-use deputy_client::{Created, Handle, op};
+use deputy_client::{Created, Handle, Piece, op};
 use deputy_kernel_cache::Dentry;
 use deputy_proto::{Ino, OpenMode};
 
 use crate::errno::Result;
 use crate::host::Host;
 use crate::reply::{EntryReply, OpenReply};
-use crate::requests::{Filesystem, Opening, Origin};
+use crate::requests::{Filesystem, Opening, Origin, Unsent};
 
 /// No other mount writes here, so nothing can be in a reader's way.
 fn mode_for(opening: Opening) -> OpenMode {
@@ -25,7 +25,7 @@ impl<H: Host> Filesystem<H> {
         opening: Opening,
     ) -> Result<OpenReply> {
         let opened = self.call(origin, op::Open { ino, mode: mode_for(opening) }).await?;
-        Ok(self.admit_claimed(ino, opened.handle, opening).await)
+        Ok(self.admit_claimed(origin, ino, opened.handle, opening).await)
     }
 
     pub(in crate::requests) async fn claimed_create(
@@ -40,12 +40,13 @@ impl<H: Host> Filesystem<H> {
         let (dir, call) = (place.dir, op::Create { place, perm, exclusive, truncate: false, mode });
         let Created { found, handle, .. } = self.changing(&[dir], self.call(origin, call)).await?;
         let entry = self.entry(&found.stat, None).await;
-        Ok((self.admit_claimed(found.stat.ino, handle, opening).await, entry))
+        Ok((self.admit_claimed(origin, found.stat.ino, handle, opening).await, entry))
     }
 
     /// The kernel files no reply during a write that extends the file, so then it would be too late to withdraw a timeout.
-    async fn admit_claimed(&self, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
+    async fn admit_claimed(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
         let mode = mode_for(opening);
+        self.openers.opened(ino, handle, origin.request.thread);
         if mode.writes {
             self.begin_change(ino).await;
         }
@@ -59,7 +60,6 @@ impl<H: Host> Filesystem<H> {
             file.direct.push(handle);
         } else {
             file.cached += 1;
-            file.mappers += u32::from(mode.reserves());
             if !file.direct.is_empty() {
                 self.cached_reads.opened(ino, handle);
             }
@@ -70,17 +70,23 @@ impl<H: Host> Filesystem<H> {
 
     pub(in crate::requests) fn claimed_release(&self, ino: Ino, handle: Handle, opening: Opening) {
         let (mode, mut nodes) = (mode_for(opening), self.claimed.nodes.lock());
-        nodes.close_file(ino, handle, mode.reserves());
+        nodes.close_file(ino, handle);
         if mode.writes {
             nodes.end_change(ino);
         }
         drop(nodes);
-        self.cached_reads.released(ino, handle);
         self.host.close(handle);
     }
 
-    /// Whether the kernel may have stores through a mapping that it has not written back.
-    pub(in crate::requests) fn may_have_claimed_stores(&self, ino: Ino) -> bool {
-        self.claimed.nodes.lock().file(ino).is_some_and(|file| file.mappers > 0)
+    /// The kernel has the true size, and no right ends while the claim lasts.
+    pub(in crate::requests) async fn claimed_fill(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        call: op::Read,
+    ) -> Result<(Vec<Piece>, Unsent)> {
+        self.save_landed_for_fill(origin, ino, self.pages(call.offset, call.len.into())).await?;
+        let pieces = self.call(origin, op::Read { fills_pages: false, ..call }).await?;
+        Ok((pieces, self.cached_reads.filled(ino)))
     }
 }

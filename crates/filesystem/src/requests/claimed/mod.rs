@@ -8,6 +8,7 @@ mod attributes;
 mod cover;
 mod exchanges;
 mod files;
+mod leading;
 mod listing;
 mod names;
 mod nodes;

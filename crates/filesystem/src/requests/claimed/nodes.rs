@@ -49,8 +49,6 @@ pub(super) struct OpenFile {
     pub(super) direct: Vec<Handle>,
     /// How many use it.
     pub(super) cached: u32,
-    /// How many of those allow stores through a mapping.
-    pub(super) mappers: u32,
     /// What a direct write is changing, until its pages have been dropped.
     pub(super) bypassed: Option<Range<u64>>,
     /// How many have begun.
@@ -107,17 +105,15 @@ impl Nodes {
         self.open.entry(ino).or_default()
     }
 
-    pub(super) fn close_file(&mut self, ino: Ino, handle: Handle, allows_stores: bool) {
+    pub(super) fn close_file(&mut self, ino: Ino, handle: Handle) {
         match self.open_file(ino).direct.extract_if(.., |it| *it == handle).count() {
-            0 => self.close_cached(ino, allows_stores),
+            0 => self.close_cached(ino),
             _ => self.forget_if_closed(ino),
         }
     }
 
-    pub(super) fn close_cached(&mut self, ino: Ino, allows_stores: bool) {
-        let file = self.open_file(ino);
-        file.cached -= 1;
-        file.mappers -= u32::from(allows_stores);
+    pub(super) fn close_cached(&mut self, ino: Ino) {
+        self.open_file(ino).cached -= 1;
         self.forget_if_closed(ino);
     }
 

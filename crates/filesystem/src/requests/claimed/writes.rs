@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{CallId, Position, Stat, op};
+use deputy_client::{CallId, Handle, Position, Stat, op};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Attr, Ino};
 
@@ -29,9 +29,6 @@ impl<H: Host> Filesystem<H> {
         mut write: WriteRequest,
     ) -> Result<usize> {
         let all = write.data.len();
-        if write.is_mapped_page {
-            return Box::pin(self.claimed_write_back(origin, write)).await.and(Ok(all));
-        }
         let (ino, thread) = (write.ino, origin.request.thread);
         let sent = write.offset..write.offset + write.data.len() as u64;
         let (is_direct, write_backs) = {
@@ -100,6 +97,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     async fn put(&self, origin: Origin, write: &WriteRequest, position: Position) -> Result<()> {
+        self.outdate_reads(origin, write.ino, write.offset..write.offset + write.data.len() as u64).await;
         let call = op::Write { handle: write.handle, position, data: write.data.clone() };
         self.call(origin.dropping_privileges(write.drops_privileges), call).await
     }
@@ -123,7 +121,7 @@ impl<H: Host> Filesystem<H> {
             .filter(|_| is_direct || range.start.is_multiple_of(self.host.page_bytes()));
         self.with_file(ino, |file| file.rest = Some(Rest { thread, range, is_uncounted: size.is_none() }));
         match size {
-            Some(size) => self.host.raise_size(NodeId::of(ino), size, Default::default()).await,
+            Some(size) => self.host.raise_size(NodeId::of(ino), size).await,
             None => self.host.start(Job::EndAppend(ino)),
         }
     }
@@ -147,7 +145,7 @@ impl<H: Host> Filesystem<H> {
                 self.with_file(ino, |file| _ = file.rest.take_if(|it| it.range == range));
             }
         }
-        self.claimed.nodes.lock().close_cached(ino, false);
+        self.claimed.nodes.lock().close_cached(ino);
     }
 
     /// A page may have stores beyond the `old_size`, which must not show.
@@ -193,7 +191,7 @@ impl<H: Host> Filesystem<H> {
 
     async fn drop_behind(&self, origin: Origin, ino: Ino, range: Range<u64>) {
         self.host.drop_pages(NodeId::of(ino), range).await;
-        if self.may_have_claimed_stores(ino) {
+        if self.may_hide_data(ino) {
             // An old kernel drops a page while its copy is being written back.
             self.host.await_unread_requests().await;
             let _ = self.follow_write_backs(Origin { id: CallId(u64::MAX), ..origin }).await;
@@ -203,8 +201,15 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// Its pages may be older than a direct write that is under way, whose bytes it then leaves out.
-    async fn claimed_write_back(&self, origin: Origin, write: WriteRequest) -> Result<()> {
-        let WriteRequest { ino, handle, offset, data, .. } = write;
+    pub(in crate::requests) async fn claimed_write_back(
+        &self,
+        origin: Origin,
+        (ino, handle): (Ino, Handle),
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        let put =
+            |offset, data| self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
         let bypassed = self.with_file(ino, |file| {
             file.write_backs += 1;
             file.before_writes.iter_mut().for_each(|(_, stat)| *stat = None);
@@ -212,14 +217,14 @@ impl<H: Host> Filesystem<H> {
             file.bypassed.clone()
         });
         let Some(bypassed) = bypassed else {
-            let outcome = self.write_back(origin, ino, handle, offset, data).await;
+            let outcome = put(offset, data).await;
             self.with_file(ino, |file| file.whole_write_backs -= 1);
             return outcome;
         };
         let [start, end] =
             [bypassed.start, bypassed.end].map(|at| at.saturating_sub(offset).min(data.len() as u64));
-        self.write_back(origin, ino, handle, offset, data.slice(..start as usize)).await?;
-        self.write_back(origin, ino, handle, offset + end, data.slice(end as usize..)).await
+        put(offset, data.slice(..start as usize)).await?;
+        put(offset + end, data.slice(end as usize..)).await
     }
 
     /// What to show instead of `stat`, if that is ahead of the kernel's size. Nothing could be read or stored there yet. And the
