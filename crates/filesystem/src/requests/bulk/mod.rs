@@ -34,6 +34,8 @@ pub struct Commander {
     pub umask: u16,
     pub credentials: Arc<Credentials>,
     pub process: Tid,
+    /// Each change is saved before the next is made.
+    pub is_synchronous: bool,
 }
 
 /// Is given what has gone wrong, and the path to there from the top of the command's tree.
@@ -153,6 +155,7 @@ impl<H: Host> Bulk<'_, H> {
     }
 
     async fn call_as<O: Operation>(&self, caller: Caller, operation: O) -> Result<O::Output> {
+        let caller = Caller { synchronous: self.who.is_synchronous, ..caller };
         if self.is_stopped() {
             return Err(Errno::CANCELED);
         }
