@@ -3,52 +3,22 @@
 //! Its owner feeds it, then empties [`Agent::poll`]: what is left there is for a socket or a caller.
 
 use std::collections::VecDeque;
-<<<<<<< main
-use std::time::Duration;
-||||||| base
-=======
 use std::hash::{BuildHasher, RandomState};
->>>>>>> shelf
+use std::time::Duration;
 
 use deputy_client::{
     Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Purge, Resize,
 };
-<<<<<<< main
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant, LockCheck, PackRange, Refusal, Request, ServerId, ShardId};
-||||||| base
-use deputy_packs::Packs;
-use deputy_proto::{Ino, PackRange, Refusal, Request, ServerId, ShardId};
-=======
-use deputy_net::ClientKey;
-use deputy_packs::{Packs, UploadNews};
-use deputy_proto::{Ino, Instant, PackRange, Refusal, Reply, Request, ServerId, ShardId, StoreTrouble};
->>>>>>> shelf
 use rustc_hash::FxHashMap;
 
 use crate::mailbox::{Address, Stored};
 use crate::read::{Attempt, Progress, Read};
-use crate::uploads::Uploads;
 
 /// Hashing this much takes less time than waking another thread does.
 const HASHED_AT_ONCE: usize = 32 << 10;
-<<<<<<< main
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(1);
-||||||| base
-=======
-
-/// Set in the key of a client's second connections, which carry what it relays.
-const RELAYING: u32 = 1 << 31;
-
-pub(crate) fn relay_key(client: ClientKey) -> ClientKey {
-    ClientKey(client.0 | RELAYING)
-}
-
-/// The client that has the connections with this `key`.
-pub(crate) fn owner_of(key: ClientKey) -> ClientKey {
-    ClientKey(key.0 & !RELAYING)
-}
->>>>>>> shelf
 
 /// How a call ends.
 pub type CallResult = Result<Done, FsError>;
@@ -68,8 +38,6 @@ pub enum Notice {
 
 pub(crate) enum Output {
     Send { server: ServerId, shard: ShardId, request: Request },
-    Relay { server: ServerId, shard: ShardId, request: Request },
-    EndRelaying,
     Done { id: CallId, outcome: CallResult },
     Notice(Notice),
 }
@@ -80,9 +48,6 @@ pub(crate) struct Agent {
     address: Address,
     reads: FxHashMap<CallId, Read>,
     last_attempt: Attempt,
-    uploads: Uploads,
-    label: String,
-    next_report_at: Instant,
     outputs: VecDeque<Output>,
     /// When the leaders were last told of trouble with the store, while that lasts.
     trouble_told_at: Option<Instant>,
@@ -91,9 +56,6 @@ pub(crate) struct Agent {
 impl Agent {
     pub(crate) fn new(config: Config, packs: Packs, address: Address) -> Agent {
         Agent {
-            uploads: Uploads::new(config.synchronous),
-            label: config.label.clone(),
-            next_report_at: Instant::default(),
             core: Client::new(Config { instance: RandomState::new().hash_one(()), ..config }),
             packs,
             address,
@@ -112,10 +74,6 @@ impl Agent {
         &self.core
     }
 
-    pub(crate) fn packs(&self) -> &Packs {
-        &self.packs
-    }
-
     /// Gives the core an input that is not a call.
     pub(crate) fn tell(&mut self, input: impl FnOnce(&mut Client)) {
         input(&mut self.core);
@@ -128,11 +86,7 @@ impl Agent {
         if let Some(read) = Read::of(&caller, &call) {
             return self.plan(now, id, read);
         }
-        let is_sync = matches!(call, Call::Fsync { .. } | Call::SyncAll);
         let outcome = self.core.call(now, id, caller, call);
-        if is_sync && outcome.is_none() {
-            self.uploads.on_sync_waiting(id);
-        }
         self.drain_core();
         outcome
     }
@@ -146,64 +100,12 @@ impl Agent {
         }
     }
 
-    pub(crate) fn on_reply(&mut self, now: Now, server: ServerId, shard: ShardId, reply: Reply) {
-        match reply {
-            #[cfg(feature = "next-format")]
-            Reply::Next { welcomes } => tracing::info!(%shard, welcomes, "the next format is in use"),
-            Reply::StoreSeen { at } => self.uploads.on_store_seen(at),
-            reply => self.tell(|core| core.on_reply(now, server, shard, reply)),
-        }
-    }
-
-    /// Lets operators know for as long as the store fails its trials. Call it at least once a second.
-    pub(crate) fn report_store_trouble(&mut self, now: Instant) {
-        if now < self.next_report_at {
-            return;
-        }
-        self.next_report_at = now + StoreTrouble::INTERVAL / 2;
-        if let Some(error) = self.packs.trouble() {
-            // The store's own words come last.
-            let why = error.why();
-            let why = why[why.ceil_char_boundary(why.len().saturating_sub(StoreTrouble::MAX_WHY_BYTES))..]
-                .to_owned();
-            self.tell_any_server(Request::StoreTrouble(StoreTrouble { label: self.label.clone(), why }));
-        }
-    }
-
-    fn tell_any_server(&mut self, request: Request) {
-        self.outputs.extend(self.core.any_server().map(|server| Output::Send {
-            server,
-            shard: ShardId(0),
-            request,
-        }));
-    }
-
     pub(crate) fn on_stored(&mut self, now: Now, answer: Stored) {
         match answer {
             Stored::Hashed(hashed) => self.tell(|core| core.on_hashed(now, hashed)),
-<<<<<<< main
             Stored::Uploaded(pack) => self.tell(|core| core.on_uploaded(now, pack)),
             Stored::ToRelay(part) => self.tell(|core| core.relay(part)),
             Stored::Token(..) => unreachable!("a driver sends those itself"),
-||||||| base
-            Stored::Uploaded(pack) => self.tell(|core| core.on_uploaded(now, pack)),
-=======
-            Stored::Upload { pack, number, .. } if !self.uploads.is_current(pack, number) => {}
-            Stored::Upload { pack, news: UploadNews::Refused, .. } => {
-                self.tell(|core| core.on_upload_refused(now, pack))
-            }
-            Stored::Upload { pack, news: UploadNews::Durable, .. } => {
-                self.uploads.end(pack);
-                self.tell(|core| core.on_uploaded(now, pack));
-            }
-            Stored::Written(voucher) => {
-                // `now` may have been read before that write ended.
-                let sent = crate::clock::now().instant;
-                if self.uploads.on_written(sent, voucher) {
-                    self.tell_any_server(Request::AskAfterStore { sent });
-                }
-            }
->>>>>>> shelf
             Stored::Fetched { id, attempt, index, result } => {
                 let Some(mut read) = self.reads.remove(&id) else { return };
                 let outcome = match read.fetched(attempt, index, result) {
@@ -247,10 +149,7 @@ impl Agent {
                         planned.push((id, read, result));
                         continue;
                     }
-                    None => {
-                        self.uploads.on_call_ended(id);
-                        Output::Done { id, outcome: result }
-                    }
+                    None => Output::Done { id, outcome: result },
                 },
                 Event::Hash(job) if job.bytes() <= HASHED_AT_ONCE => {
                     self.address.post(Stored::Hashed(job.run()));
@@ -262,29 +161,18 @@ impl Agent {
                     continue;
                 }
                 Event::Upload { pack, parts, was_stored } => {
-                    self.packs.upload(
-                        pack,
-                        parts,
-                        was_stored,
-                        self.uploads.begin(pack, self.address.clone()),
-                    );
+                    let address = self.address.clone();
+                    self.packs.upload(pack, parts, was_stored, move || address.post(Stored::Uploaded(pack)));
                     continue;
                 }
-                Event::CancelUpload { pack } => {
-                    self.uploads.end(pack);
-                    self.packs.cancel_upload(pack);
+                Event::UploadAgain { pack } => {
+                    self.packs.upload_again(pack);
                     continue;
                 }
-<<<<<<< main
                 Event::Relay { pack } => {
                     self.packs.relay(pack);
                     continue;
                 }
-||||||| base
-=======
-                Event::Relay { server, shard, request } => Output::Relay { server, shard, request },
-                Event::EndRelaying => Output::EndRelaying,
->>>>>>> shelf
                 Event::Expedite { shard, session } => {
                     self.packs.expedite(shard, session);
                     continue;
@@ -293,8 +181,8 @@ impl Agent {
                     self.packs.keep(pack, offset, parts);
                     continue;
                 }
-                Event::Era { began } => {
-                    self.packs.enter_era(began);
+                Event::Era { name } => {
+                    name.into_iter().for_each(|name| self.packs.enter_era(name));
                     continue;
                 }
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },

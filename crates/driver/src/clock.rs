@@ -13,11 +13,6 @@ pub fn now() -> Now {
     }
 }
 
-/// What the kernel stamps local files with, before Linux 6.13.
-pub fn tick() -> Timestamp {
-    Timestamp(nanos(ClockId::RealtimeCoarse))
-}
-
 fn nanos(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)

@@ -9,15 +9,15 @@ use std::time::Duration;
 use std::{io, thread};
 
 use deputy_client::{
-    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes, Ticks,
+    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
-use deputy_packs::{Lookers, Packs};
+use deputy_packs::{Lookers, Packs, Store};
 use deputy_proto::{Ino, Instant, LockCheck, Reply, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
 
-use crate::agent::{Agent, CallResult, Notice, Output, relay_key};
-use crate::clock::{now, tick};
+use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::clock::now;
 use crate::mailbox::{Mailbox, Stored};
 use crate::waits::Waits;
 
@@ -53,18 +53,11 @@ struct State {
     stakes: Stakes,
     on_stakes: Box<dyn FnMut(Stakes) + Send>,
     wake_up: WakeUp,
-<<<<<<< main
     leaving: bool,
     /// Every session has ended, and its last notices have been passed on.
     has_left: bool,
-||||||| base
-    leaving: bool,
-=======
-    leaving: bool,
-    /// Its last notices have been handled too. Leaving may be a loss, and the process may end right afterwards.
-    has_left: bool,
-    stamps_with_ticks: bool,
->>>>>>> shelf
+    /// It is a mount's or a tool's, whose store must be the one that the servers have.
+    follows_servers: bool,
 }
 
 struct Waiting {
@@ -86,6 +79,8 @@ impl Driver {
     /// None of them may block, but they may use the driver.
     ///
     /// `on_stakes` runs whenever those change, under the lock and so before any call's result is known.
+    ///
+    /// No other driver may have the same `packs`. Give each a [sibling](Packs::sibling).
     pub fn start(
         config: Config,
         dialer: Dialer,
@@ -98,6 +93,23 @@ impl Driver {
         packs.relay_through(move |part| address.post(Stored::ToRelay(part)));
         let address = mailbox.address(CLIENT);
         packs.show_tokens_through(move |token, lookers| address.post(Stored::Token(token, lookers)));
+        Driver::spawn(config, (dialer, mailbox), packs, true, notices, on_stakes)
+    }
+
+    /// For a server's own client, which has the server's `store`. Nothing that it hears changes what that expects.
+    pub fn start_in_server(config: Config, dialer: Dialer, store: Store) -> io::Result<Driver> {
+        let mailbox = Mailbox::new(dialer.waker());
+        Driver::spawn(config, (dialer, mailbox), Packs::new(store, 0), false, drop, drop)
+    }
+
+    fn spawn(
+        config: Config,
+        (dialer, mailbox): (Dialer, Mailbox),
+        packs: Packs,
+        follows_servers: bool,
+        notices: impl FnMut(Notice) + Send + 'static,
+        on_stakes: impl FnMut(Stakes) + Send + 'static,
+    ) -> io::Result<Driver> {
         let servers = config.servers.clone();
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
         let state = State {
@@ -111,7 +123,7 @@ impl Driver {
             wake_up: WakeUp::Soon,
             leaving: false,
             has_left: false,
-            stamps_with_ticks: false,
+            follows_servers,
         };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
@@ -202,17 +214,6 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
-    /// From now on: see [`Ticks`].
-    pub fn stamp_with_ticks(&self) {
-        self.0.shared.lock().stamps_with_ticks = true;
-    }
-
-    pub fn with_ticks<T: Default>(&self, input: impl FnOnce(&mut Ticks) -> T) -> T {
-        let mut output = T::default();
-        self.with_state(|state, _| state.agent.tell(|core| output = input(core.ticks())));
-        output
-    }
-
     pub fn stakes(&self) -> Stakes {
         self.0.shared.lock().stakes
     }
@@ -251,8 +252,7 @@ impl Driver {
         let shared = &self.0.shared;
         let mut state = shared.lock();
         // Read under the lock, so that the core never sees time go back.
-        let now = state.read_clocks();
-        let result = input(&mut state, now);
+        let result = input(&mut state, now());
         state.update_stakes();
         if let WakeUp::At(planned) = state.wake_up
             && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
@@ -318,10 +318,6 @@ impl Shared {
             for output in outputs.drain(..) {
                 match output {
                     Output::Send { server, shard, request } => dialer.send(CLIENT, server, shard, &request),
-                    Output::Relay { server, shard, request } => {
-                        dialer.send(relay_key(CLIENT), server, shard, &request)
-                    }
-                    Output::EndRelaying => dialer.hang_up(relay_key(CLIENT)),
                     Output::Done { outcome, .. } => callbacks.next().expect("one for each")(outcome),
                     Output::Notice(notice) => notices(notice),
                 }
@@ -338,14 +334,6 @@ impl Shared {
 
 impl State {
     #[inline]
-    fn read_clocks(&mut self) -> Now {
-        if self.stamps_with_ticks {
-            self.agent.tell(|core| core.ticks().set(tick()));
-        }
-        now()
-    }
-
-    #[inline]
     fn update_stakes(&mut self) {
         let stakes = self.agent.core().stakes();
         if std::mem::replace(&mut self.stakes, stakes) != stakes {
@@ -361,7 +349,7 @@ impl State {
     }
 
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
-        let now = self.read_clocks();
+        let now = now();
         while let Some(event) = dialer.poll_event() {
             if let DialEvent::Reply { server, .. } = event {
                 self.last_heard = Some(server);
@@ -373,7 +361,11 @@ impl State {
                     self.agent.packs().on_looked_for(token, verdict);
                     continue;
                 }
-                DialEvent::Store(news) => self.agent.packs().hear(news),
+                #[cfg(feature = "next-format")]
+                DialEvent::Reply { shard, reply: Reply::Next { welcomes }, .. } => {
+                    tracing::info!(%shard, welcomes, "the next format is in use")
+                }
+                DialEvent::Store(news) if self.follows_servers => self.agent.packs().hear(news),
                 DialEvent::Reply { reply: Reply::Relayed { number, is_taken }, .. } => {
                     self.agent.packs().on_relayed(number, is_taken)
                 }
@@ -382,21 +374,19 @@ impl State {
                 }
                 _ => {}
             }
-             match event {
+            self.agent.tell(|core| match event {
                 DialEvent::Reply { server, shard, reply, .. } => {
                     tracing::trace!(%shard, ?reply);
-                    self.agent.on_reply(now, server, shard, reply)
+                    core.on_reply(now, server, shard, reply)
                 }
-                DialEvent::Disconnected { client, .. } | DialEvent::Receiving { client, .. }
-                    if client != CLIENT => {}
                 DialEvent::Disconnected { server, reason, .. } => {
                     tracing::debug!(%server, %reason, "disconnected");
-                    self.agent.tell(|core| core.on_disconnect(now, server));
+                    core.on_disconnect(now, server);
                 }
-                DialEvent::Receiving { server, .. } => self.agent.tell(|core| core.on_receiving(now, server)),
-                DialEvent::Servers(servers) => self.agent.tell(|core| core.set_servers(servers)),
+                DialEvent::Receiving { server, .. } => core.on_receiving(now, server),
+                DialEvent::Servers(servers) => core.set_servers(servers),
                 DialEvent::Store(_) => {}
-            }
+            });
         }
         while let Some((_, answer)) = mailbox.take() {
             match answer {

@@ -13,11 +13,10 @@ mod driver;
 mod mailbox;
 mod pool;
 mod read;
-mod uploads;
 mod waits;
 
 pub use agent::{CallResult, Notice};
-pub use clock::{now, tick};
+pub use clock::now;
 pub use driver::Driver;
 pub use pool::{Pool, PoolEvent};
 pub use waits::Waits;

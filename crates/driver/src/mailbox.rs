@@ -1,27 +1,20 @@
 //! Carries the object store's answers from its threads to the thread that drives the core.
 //!
-//! There are only a few answers for each hash job, upload or fetch in progress, so the core's limits bound the queue.
+//! There is one answer for each hash job, upload or fetch in progress, so the core's limits bound the queue.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use bytes::Bytes;
 use deputy_client::{CallId, Hashed};
 use deputy_net::{ClientKey, Waker};
-<<<<<<< main
 use deputy_packs::{Lookers, ReadError};
-||||||| base
-use deputy_packs::ReadError;
-=======
-use deputy_packs::{ReadError, UploadNews, Voucher};
->>>>>>> shelf
 use deputy_proto::{PackId, RelayPart};
 
 use crate::read::Attempt;
 
 pub(crate) enum Stored {
     Hashed(Hashed),
-    Upload { pack: PackId, number: u64, news: UploadNews },
-    Written(Voucher),
+    Uploaded(PackId),
     /// The store refuses this upload.
     ToRelay(RelayPart),
     /// It has been written, and is to be looked for.

@@ -13,7 +13,7 @@ use deputy_net::{ClientKey, DialEvent, Dialer};
 use deputy_packs::Packs;
 use deputy_proto::{Instant, Reply, Request, ServerId, ShardId};
 
-use crate::agent::{Agent, CallResult, Notice, Output, owner_of, relay_key};
+use crate::agent::{Agent, CallResult, Notice, Output};
 use crate::clock::now;
 use crate::mailbox::Mailbox;
 
@@ -143,10 +143,8 @@ impl Pool {
                     if matches!(reply, Reply::Recall(_)) {
                         self.release(client);
                     }
-                    self.with_agent(owner_of(client), |agent, now| agent.on_reply(now, server, shard, reply));
+                    self.tell(client, |core, now| core.on_reply(now, server, shard, reply));
                 }
-                DialEvent::Disconnected { client, .. } | DialEvent::Receiving { client, .. }
-                    if client != owner_of(client) => {}
                 DialEvent::Disconnected { client, server, .. } => {
                     self.tell(client, |core, now| core.on_disconnect(now, server));
                 }
@@ -218,10 +216,6 @@ impl Pool {
                 (Output::Send { server, shard, request }, _) => {
                     self.dialer.send(client, server, shard, &request)
                 }
-                (Output::Relay { server, shard, request }, _) => {
-                    self.dialer.send(relay_key(client), server, shard, &request)
-                }
-                (Output::EndRelaying, _) => self.dialer.hang_up(relay_key(client)),
                 (Output::Done { id, outcome }, _) => {
                     self.events.push_back((client, PoolEvent::Done { id, outcome }))
                 }

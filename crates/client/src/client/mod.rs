@@ -200,10 +200,6 @@ impl Client {
         self.resume_waiters();
     }
 
-    pub fn is_revoked(&self) -> bool {
-        self.base.sessions.is_revoked()
-    }
-
     pub fn on_purged(&mut self, now: Now, purge: Purge) {
         self.base.rt.set_now(now);
         self.recalls.purges.on_purged(purge);

@@ -193,10 +193,6 @@ impl Sessions {
         self.servers = servers;
     }
 
-    pub(crate) fn is_revoked(&self) -> bool {
-        self.is_revoked
-    }
-
     pub(crate) fn is_any_open(&self) -> bool {
         self.sessions.iter().any(|session| session.id().is_some())
     }
