@@ -120,8 +120,8 @@ impl DiskCache {
         })
     }
 
-    pub(crate) fn enter_era(&self, name: u64) {
-        self.state.lock().era = Some(name);
+    pub(crate) fn enter_era(&self, name: Option<u64>) {
+        self.state.lock().era = name;
     }
 
     pub(crate) fn keep_segment(self: &Arc<DiskCache>, id: SegmentId, segment: Arc<Segment>) {

@@ -267,11 +267,11 @@ impl Packs {
         assemble_held(&held?, offset, len).ok()
     }
 
-    /// Lets the disk cache be used, for the history in which the first shard's era has this `name`. Forgets what is in memory from
-    /// another, in which packs may have had the same names.
-    pub fn enter_era(&self, name: u64) {
+    /// Lets the disk cache be used, for the history in which the first shard's era has this `name`, unless that is unknown.
+    /// Forgets what is in memory from another, in which packs may have had the same names.
+    pub fn enter_era(&self, name: Option<u64>) {
         let mut state = self.inner.state.lock();
-        if state.era.replace(name) != Some(name) {
+        if std::mem::replace(&mut state.era, name) != name || name.is_none() {
             state.past_eras += 1;
             state.cache.clear();
             state.places = Places::new();

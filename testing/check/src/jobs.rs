@@ -18,14 +18,8 @@ use anyhow::{Context, anyhow, ensure};
 
 use crate::judge::Excuses;
 use crate::load::Plan;
-<<<<<<< main
-use crate::record::{Clock, Fault, SECOND, Time, Worker};
-||||||| base
-use crate::record::{Clock, Fault, Harm, SECOND, Time, Worker};
-=======
 use crate::quotas;
-use crate::record::{Clock, Fault, Harm, SECOND, Time, Worker};
->>>>>>> shelf
+use crate::record::{Clock, Fault, SECOND, Time, Worker};
 use crate::rig::{Machine, Rig};
 
 /// One uploads everything, and the other takes small writes to the servers.
@@ -38,12 +32,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Takes the number of files, the status to end with, and the file after which to kill something, and what.
 /// A job with limits finds those in its environment.
 const SCRIPT: &str = r#"
-<<<<<<< main
     echo 0
-||||||| base
-=======
     deputy=$(readlink /proc/$PPID/exe)
->>>>>>> shelf
     for n in $(seq "$1"); do
         [ ! -e new ]; [ ! -e "$n" ]
         echo "${PWD##*/} $n" >new
@@ -187,12 +177,10 @@ impl Job {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn()?;
         let (mut input, mut was_open) = (child.stdin.take().context("no pipe")?, false);
         for line in BufReader::new(child.stdout.take().context("no pipe")?).lines() {
-<<<<<<< main
             (self.has_started, self.confirmed) = (true, line?.parse()?);
-||||||| base
-            self.confirmed = line?.parse()?;
-=======
-            self.confirmed = line?.parse()?;
+            if self.confirmed == 0 {
+                continue;
+            }
             // A loss ends the claim too. But the job has gone on since.
             if was_open {
                 self.breach = Some("another mount opened one of its files for writing".into());
@@ -206,7 +194,6 @@ impl Job {
             was_open = File::options().append(true).open(newest).is_ok();
             // It may have been killed.
             let _ = input.write_all(b"\n");
->>>>>>> shelf
         }
         self.status = child.wait()?.code();
         Ok(())

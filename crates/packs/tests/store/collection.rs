@@ -193,14 +193,3 @@ fn a_collector_starts_work_when_its_replica_leads() {
         Collector::start(Sweeper::new(store.clone(), SHARD), LateLeader { is_leading: false }).unwrap();
     eventually(|| !store.has_packs().unwrap());
 }
-
-/// Servers refuse to form a cluster whose store has packs, and mounts may start before them.
-#[test]
-fn an_object_that_only_tests_the_store_is_no_pack() {
-    for site in [Site::directory(), Site::garage()] {
-        site.write(deputy_proto::PackId { session: deputy_proto::SessionId(0), ..pack(1) }, 1);
-        assert!(!site.store().has_packs().unwrap());
-        site.write(pack(1), 1);
-        assert!(site.store().has_packs().unwrap());
-    }
-}

@@ -7,7 +7,6 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_packs::{DiskCacheSettings, Packs};
-use deputy_proto::Timestamp;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tempfile::TempDir;
 
@@ -41,7 +40,7 @@ impl Worker {
     fn fetches(&self, work: impl FnOnce(&Packs)) -> u64 {
         let settings = DiskCacheSettings { dir: self.dir(), limit_bytes: Worker::LIMIT.into() };
         let packs = Packs::with_disk_cache(self.site.store(), 0, Some(settings));
-        packs.enter_era(Some(Timestamp(1)));
+        packs.enter_era(Some(1));
         work(&packs);
         packs.flush_disk_cache(Duration::from_secs(60));
         packs.counters().fetches
@@ -137,11 +136,26 @@ fn a_running_mount_forgets_the_packs_in_its_memory_when_an_era_begins() {
     let worker = Worker::beside(1);
     let packs = worker.site.client();
     let counts = [1, 1, 2].map(|era| {
-        packs.enter_era(Some(Timestamp(era)));
+        packs.enter_era(Some(era));
         read(&packs, pack(2), 0, MIB).unwrap();
         packs.counters().fetches
     });
     assert_eq!(counts, [1, 1, 2]);
+}
+
+#[test]
+fn the_disk_gives_a_pack_only_in_the_era_in_which_it_was_kept() {
+    let worker = Worker::beside(1);
+    let settings = DiskCacheSettings { dir: worker.dir(), limit_bytes: Worker::LIMIT.into() };
+    // Names have no order.
+    let counts = [Some(7), None, None, Some(3), Some(7)].map(|era| {
+        let packs = Packs::with_disk_cache(worker.site.store(), 0, Some(settings.clone()));
+        packs.enter_era(era);
+        read(&packs, pack(2), 0, MIB).unwrap();
+        packs.flush_disk_cache(Duration::from_secs(60));
+        packs.counters().fetches
+    });
+    assert_eq!(counts, [1, 1, 1, 1, 0]);
 }
 
 #[test]
@@ -150,7 +164,7 @@ fn neither_memory_nor_disk_gives_an_earlier_pack_while_the_era_is_unknown() {
     let settings = DiskCacheSettings { dir: worker.dir(), limit_bytes: Worker::LIMIT.into() };
     let packs = Packs::with_disk_cache(worker.site.store(), Worker::LIMIT as usize, Some(settings));
     let counts = [Some(1), None, None, Some(1)].map(|era| {
-        packs.enter_era(era.map(Timestamp));
+        packs.enter_era(era);
         read(&packs, pack(2), 0, MIB).unwrap();
         packs.flush_disk_cache(Duration::from_secs(60));
         packs.counters().fetches

@@ -8,7 +8,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, S
 use deputy_proto::{PackId, ServerId, ShardId};
 
 use crate::site::{
-    MIB, SHARD, Shard, Site, eventually, pack, read, relay, start_read, start_upload, upload_again, wait,
+    MIB, SHARD, Shard, Site, eventually, pack, read, start_read, start_upload, upload_again, wait,
 };
 
 crate::on_each_store!(
@@ -99,9 +99,16 @@ fn writes_of_one_pack_side_by_side_leave_it_whole(mut site: Site) {
     let writer = site.client();
     site.take_away();
     let uploads: Vec<_> = (1..=8).map(|batch| start_upload(&writer, pack(batch), 2 * MIB)).collect();
-    assert!(!relay(&site.store(), pack(1), 2 * MIB));
+    let repeat_all = || (1..=8).for_each(|batch| writer.upload_again(pack(batch)));
+    eventually(|| {
+        repeat_all();
+        writer.counters().repeats >= 8
+    });
     site.bring_back();
-    (1..=8).for_each(|batch| eventually(|| relay(&site.store(), pack(batch), 2 * MIB)));
+    eventually(|| {
+        repeat_all();
+        writer.counters().pending_uploads == 0
+    });
     uploads.into_iter().for_each(wait);
     (1..=8).for_each(|batch| assert_eq!(read(&site.client(), pack(batch), 0, 2 * MIB), Ok(())));
 }

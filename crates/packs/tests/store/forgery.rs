@@ -30,7 +30,9 @@ fn shared() -> PackId {
 /// Shares two chunks of the first pack, the second from `offset`.
 fn share(store: Store, to: PackId, offset: u32) -> Vec<Chunk> {
     let ((done, list), sharer) = (channel(), Sharer(store));
-    sharer.copy(pack(1), to, vec![chunk(0, 10), chunk(offset, 10)], move |list| done.send(list).unwrap());
+    sharer.copy(vec![(pack(1), vec![chunk(0, 10), chunk(offset, 10)])], to, move |it| {
+        done.send(it.unzip().0).unwrap()
+    });
     wait(list).unwrap()
 }
 
@@ -74,7 +76,7 @@ fn change(site: &Site, to: PackId, list: &[Chunk]) {
 
 /// Has a server with this `store` do all that it does for the packs of format 7.
 fn endorse(store: &Store) {
-    let mut sweeper = Sweeper::new(store.clone(), ShardId(0), 1);
+    let mut sweeper = Sweeper::new(store.clone(), ShardId(0));
     sweeper.sweep(&mut Shard::new(1, &[])).unwrap();
     assert_eq!((sweeper.endorse(), store.endorsement_stage()), (Ok(false), Stage::Required));
 }
@@ -199,7 +201,7 @@ fn an_endorsement_goes_with_its_pack() {
     let ((list, store), mut index) = (share_and_endorse(&site), Shard::new(1, &[]));
     index.retired = Retired::all_before(PackId::shared(2, 0), []);
     assert_eq!(site.tries(endorsement()).len(), 1);
-    Sweeper::new(store, ShardId(0), 1).sweep(&mut index).unwrap();
+    Sweeper::new(store, ShardId(0)).sweep(&mut index).unwrap();
     assert_eq!((site.tries(endorsement()).len(), read_endorsed(&site, list[1])), (0, Err(ReadError::Gone)));
 }
 
@@ -240,14 +242,14 @@ fn a_census_that_no_server_has_signed_deletes_nothing() {
     let site = Site::directory();
     site.write(pack(1), 100);
     let chunk = share(site.store(), shared(), 10)[0];
-    let [mut first, mut second] = [0, 1].map(|id| Sweeper::new(site.store(), ShardId(id), 2));
+    let [mut first, mut second] = [0, 1].map(|id| Sweeper::new(site.store(), ShardId(id)));
     let (mut index, mut user) = (Shard::new(1, &[]), Shard::new(1, &[]));
     index.retired = Retired::all_before(PackId::shared(2, 0), []);
     user.extents = vec![Extent { offset: 0, len: 10, pack: shared(), pack_offset: chunk.offset }];
     first.sweep(&mut index).unwrap();
     for outsider in outsiders(&site) {
         second.sweep(&mut user).unwrap();
-        Sweeper::new(outsider, ShardId(1), 2).sweep(&mut Shard::new(1, &[])).unwrap();
+        Sweeper::new(outsider, ShardId(1)).sweep(&mut Shard::new(1, &[])).unwrap();
         first.sweep(&mut index).unwrap();
         assert_eq!(read(&site, shared(), chunk), Ok(true));
     }

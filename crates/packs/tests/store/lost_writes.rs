@@ -9,7 +9,7 @@ use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, Resident, ServerId
 use parking_lot::Mutex;
 
 use crate::gateway::{behind, reply};
-use crate::site::{MIB, SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_upload, wait};
+use crate::site::{MIB, SHARD, Shard, Site, contents, eventually, pack, read, start_upload, wait};
 
 /// Neither the start nor the end of any object here.
 const MIDDLE: Range<u32> = 5000..5001;
@@ -74,7 +74,7 @@ fn compaction_keeps_the_old_copy_if_the_new_one_cannot_be_read_whole() {
     let (site, shard) = (Site::garage(), Shard::new(1, &[(1, 0, 20_000)]));
     site.write(pack(1), MIB);
     let compacts = |store| {
-        let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+        let mut sweeper = Sweeper::new(store, SHARD);
         (0..2).any(|_| sweeper.sweep(&mut shard.clone()).is_ok_and(|round| round.compacted == 1))
     };
     assert!(!compacts(losing(&site, MIDDLE, usize::MAX)));
@@ -104,7 +104,7 @@ fn a_shared_pack_is_made_or_mended_only_if_it_can_be_read_whole() {
     let [bad, good] = [losing(&site, MIDDLE, usize::MAX), site.store()].map(Sharer);
     let copy = |sharer: &Sharer, to| {
         let (done, list) = channel();
-        sharer.copy(pack(1), to, [chunk].into(), move |list| done.send(list).unwrap());
+        sharer.copy(vec![(pack(1), vec![chunk])], to, move |it| done.send(it.unzip().0).unwrap());
         wait(list)
     };
     let shared = PackId::shared(1, 1).signed();
@@ -114,7 +114,8 @@ fn a_shared_pack_is_made_or_mended_only_if_it_can_be_read_whole() {
     site.tamper(shared, |object| *object.last_mut().unwrap() ^= 1);
     let mends = |sharer: &Sharer| {
         let (done, health) = channel();
-        let checkup = Checkup { pack: shared, list: list.clone(), spares: vec![(pack(1), chunk)] };
+        let checkup =
+            Checkup { pack: shared, list: list.clone(), spares: vec![(pack(1), chunk)], looks_abroad: false };
         sharer.check(checkup, move |health| done.send(health).unwrap());
         wait(health) == Health::Sound
     };

@@ -8,7 +8,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sweeper};
 use parking_lot::Mutex;
 
 use crate::gateway::behind;
-use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read, start_upload, wait};
+use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_upload, wait};
 
 /// As `rsync` does, it lists first.
 #[test]
@@ -19,7 +19,7 @@ fn a_copy_of_a_store_that_is_in_use_has_a_pack_that_is_compacted_meanwhile() {
     let listed = site.tries(pack(1));
     let is_copied = || listed.iter().any(|name| fs::read(site.root().join(name)).is_ok());
     assert!(is_copied());
-    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(site.store(), SHARD);
     assert!((0..2).any(|_| sweeper.sweep(&mut shard).unwrap().compacted == 1));
     assert!(is_copied(), "known issue: a copy misses a pack that moves");
 }

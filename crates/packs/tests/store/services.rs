@@ -2,39 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::sync::mpsc::{Sender, channel};
 
 use deputy_garage::Garage;
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, UploadNews, Uploader, Voucher};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError};
 
 use crate::gateway::{behind, reply};
 use crate::site::{MIB, Site, eventually, pack, read, start_upload, wait};
-
-/// No sync waits for its upload, and a server sees the marker after it.
-struct Background(Sender<UploadNews>);
-
-impl Uploader for Background {
-    fn tell(&self, news: UploadNews) {
-        self.0.send(news).unwrap();
-    }
-
-    fn vouch(&self, voucher: Voucher) {
-        voucher.confirm();
-    }
-}
-
-#[test]
-fn uploads_that_no_sync_awaits_need_no_look_at_the_marker_while_a_server_has_seen_it() {
-    let site = Site::garage();
-    let writer = site.client();
-    for batch in 1..=40 {
-        let (sender, news) = channel();
-        writer.upload(pack(batch), vec!["bytes".into()], false, Background(sender));
-        assert_eq!(wait(news), UploadNews::Durable);
-    }
-    let looks = site.garage.as_ref().unwrap().requests().iter().filter(|it| it.0 == "HEAD").count();
-    assert!(looks < 10, "{looks}");
-}
 
 #[test]
 fn no_sync_succeeds_in_a_bucket_that_was_wiped_a_moment_ago() {

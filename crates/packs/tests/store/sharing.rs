@@ -3,21 +3,11 @@
 use std::convert::Infallible;
 use std::sync::mpsc::channel;
 
-<<<<<<< main
-use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
-use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
-||||||| base
-use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_packs::{Depth, Fault, Key, ReadError, Sharer, Sweeper};
-use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
-=======
-use deputy_packs::format::{ChecksumSeed, Layout};
 use deputy_packs::{
     Census, Depth, Fault, Key, Listing, Reach, ReadError, Round, Sharer, Shelves, Sweeper, Tally, TempFile,
     delete_dead_packs,
 };
-use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, PackId, Retired, ShardId};
->>>>>>> shelf
+use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, PackId, PackStamp, Retired, ShardId};
 
 use crate::gateway::{behind, reply};
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
@@ -27,18 +17,9 @@ crate::on_each_store!(
     a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it,
     a_census_of_a_history_that_was_given_up_deletes_nothing,
     a_compacted_pack_lists_nothing_to_share,
-<<<<<<< main
-    an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage,
-||||||| base
-    an_inspection_tells_sound_chunks_from_lost_ones_and_from_an_outage,
-    scrubbing_finds_bytes_that_do_not_have_their_hash,
-=======
     a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage,
     a_pack_with_chunks_of_other_partitions_is_mended_from_theirs,
-    scrubbing_finds_bytes_that_do_not_have_their_hash,
->>>>>>> shelf
     a_damaged_pack_is_mended_only_when_all_of_it_can_be,
-    a_pack_counts_as_mended_only_by_a_try_that_the_store_has_confirmed,
 );
 
 fn shared() -> PackId {
@@ -53,7 +34,7 @@ fn share(site: &Site, chunks: &[Chunk]) -> Option<Vec<Chunk>> {
     share_as(site, shared(), chunks).map(|(list, _)| list)
 }
 
-fn share_as(site: &Site, to: PackId, chunks: &[Chunk]) -> Option<(Vec<Chunk>, deputy_proto::Stamp)> {
+pub(crate) fn share_as(site: &Site, to: PackId, chunks: &[Chunk]) -> Option<(Vec<Chunk>, PackStamp)> {
     let ((done, list), sharer) = (channel(), Sharer(site.store()));
     sharer.copy(vec![(pack(1), chunks.into())], to, move |list| done.send(list).unwrap());
     wait(list)
@@ -201,7 +182,7 @@ fn a_compacted_pack_lists_nothing_to_share(site: Site) {
 
 fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage(mut site: Site) {
     site.write(pack(1), MIB);
-    let packs = [0, 1_000_000_999, 1_000_001_000].map(|number| PackId::shared(1, number));
+    let packs = [0, 1_000_000_999, 1_000_001_000].map(|number| PackId::shared(1, number).signed());
     let written = packs.map(|to| Some(share_as(&site, to, &[chunk(0, 9000)]).unwrap().1));
     let sharer = Sharer(site.store());
     let call_roll = || {
@@ -209,27 +190,12 @@ fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_out
         sharer.call_roll(packs.into(), move |it| done.send(it).unwrap());
         wait(stamps)
     };
-<<<<<<< main
-    assert_eq!(
-        (inspect(shared(), &list), inspect(PackId::shared(1, 1).signed(), &list)),
-        (Health::Sound, damaged())
-    );
-    assert_eq!(inspect(shared(), &[Chunk { hash: list[1].hash, ..list[0] }]), damaged());
-    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
-    assert_eq!((inspect(shared(), &list[..2]), inspect(shared(), &list)), (Health::Sound, damaged()));
-||||||| base
-    assert_eq!((inspect(shared(), &list), inspect(PackId::shared(1, 1), &list)), (Health::Sound, damaged()));
-    assert_eq!(inspect(shared(), &[Chunk { hash: list[1].hash, ..list[0] }]), damaged());
-    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
-    assert_eq!((inspect(shared(), &list[..2]), inspect(shared(), &list)), (Health::Sound, damaged()));
-=======
     assert_eq!(call_roll().unwrap(), written);
     site.tamper(packs[0], |object| *object.last_mut().unwrap() ^= 1);
     site.drop_object(&site.name(packs[1]));
     let stamps = call_roll().unwrap();
     assert!(stamps[0].is_some() && stamps[0] != written[0]);
     assert_eq!(stamps[1..], [None, written[2]]);
->>>>>>> shelf
     site.take_away();
     assert_eq!(call_roll(), None);
 }
@@ -238,7 +204,7 @@ fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_out
 fn a_pack_with_chunks_of_other_partitions_is_mended_from_theirs(site: Site) {
     site.write(pack(1), MIB);
     let list = share(&site, &[chunk(0, 9000)]).unwrap();
-    share_as(&site, PackId::shared_in(ShardId(2), 1, 0), &[chunk(0, 9000)]).unwrap();
+    share_as(&site, PackId::shared_in(ShardId(2), 1, 0).signed(), &[chunk(0, 9000)]).unwrap();
     site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
     let ((done, health), sharer) = (channel(), Sharer(site.store()));
     let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: true };
@@ -249,22 +215,10 @@ fn a_pack_with_chunks_of_other_partitions_is_mended_from_theirs(site: Site) {
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     site.write(pack(1), MIB);
     let chunks = [chunk(0, 9000), chunk(9000, 9000), chunk(18_000, 9000)];
-<<<<<<< main
     let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1).signed());
-    let ((done, copied), sharer) = (channel(), Sharer(site.store()));
-    sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
-    let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));
-||||||| base
-    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
-    let ((done, copied), sharer) = (channel(), Sharer(site.store()));
-    sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
-    let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));
-=======
-    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
     let (sharer, (copied, _)) =
         (Sharer(site.store()), share_as(&site, other, &[chunks[2], chunks[1], chunks[0]]).unwrap());
     let spares = Vec::from_iter(copied.into_iter().map(|chunk| (other, chunk)));
->>>>>>> shelf
     let checkup = |list: &[Chunk], spares: &[(PackId, Chunk)]| {
         let ((done, health), list, spares) = (channel(), list.into(), spares.into());
         sharer.check(Checkup { pack: shared(), list, spares, looks_abroad: false }, move |health| {
@@ -286,7 +240,6 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     assert_eq!((checkup(&list, &spares[..2]), site.tries(shared())), (Health::Damaged(list.clone()), before));
     assert_eq!((checkup(&list, &spares), is_whole()), (Health::Sound, true));
     assert_eq!(checkup(&[], &[]), Health::Sound, "its own list is back too");
-<<<<<<< main
 }
 
 #[test]
@@ -307,7 +260,9 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     let checkup = |sharer: &Sharer| {
         let ((done, health), spares) = (channel(), vec![(pack(1), chunk(0, 9000))]);
         sharer
-            .check(Checkup { pack: shared(), list: list.clone(), spares }, move |it| done.send(it).unwrap());
+            .check(Checkup { pack: shared(), list: list.clone(), spares, looks_abroad: false }, move |it| {
+                done.send(it).unwrap()
+            });
         wait(health)
     };
     assert_eq!(checkup(&failing), Health::Unknown);
@@ -317,33 +272,10 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     };
     assert_eq!(fault(&failing), Some(Fault::Unconfirmed));
 
-    let (done, health) = channel();
-    let inspection = Inspection { number: 0, pack: shared(), chunks: list.clone() };
-    working.inspect(inspection, move |it| done.send(it).unwrap());
-    let verdicts = [wait(health), checkup(&working)];
+    let (done, stamps) = channel();
+    working.call_roll(vec![shared()], move |it| done.send(it).unwrap());
+    let verdicts = (wait(stamps), checkup(&working));
     site.drop_object(unconfirmed);
-    assert_eq!((verdicts, check(&site, list[0])), ([Health::Damaged(Vec::new()), Health::Sound], Ok(())));
+    assert_eq!((verdicts, check(&site, list[0])), ((Some(vec![None]), Health::Sound), Ok(())));
     assert_eq!(fault(&working), None);
-||||||| base
-=======
-}
-
-/// An earlier mending has timed out. Its try can be read for now, beside the damaged first.
-fn a_pack_counts_as_mended_only_by_a_try_that_the_store_has_confirmed(site: Site) {
-    site.write(pack(1), MIB);
-    let list = share(&site, &[chunk(0, 9000)]).unwrap();
-    let (parts, _) = deputy_packs::shared::compose(&list, |_| Some(contents(pack(1), 0, 9000))).unwrap();
-    let ((done, written), client) = (channel(), site.client());
-    client.upload(shared(), parts, true, move |_| done.send(()).unwrap());
-    wait(written);
-    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
-    let unconfirmed = site.tries(shared()).pop().unwrap();
-
-    let ((done, health), sharer) = (channel(), Sharer(site.store()));
-    let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: false };
-    sharer.check(checkup, move |health| done.send(health).unwrap());
-    assert_eq!(wait(health), Health::Sound);
-    site.tries(shared()).iter().filter(|it| **it == unconfirmed).for_each(|it| site.drop_object(it));
-    assert_eq!(check(&site, list[0]), Ok(()));
->>>>>>> shelf
 }

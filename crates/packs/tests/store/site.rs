@@ -10,17 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
-<<<<<<< main
 use deputy_net::{Authority, Role};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
 use deputy_proto::{Extent, PackId, Reference, Retired, Seq, ServerId, SessionId, ShardId, Stock};
-||||||| base
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
-use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
-=======
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store, UploadNews};
-use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
->>>>>>> shelf
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -29,13 +21,7 @@ use tempfile::TempDir;
 
 pub(crate) const MIB: u32 = 1 << 20;
 pub(crate) const SHARD: ShardId = ShardId(3);
-<<<<<<< main
-pub(crate) const SHARDS: u16 = 4;
 pub(crate) const SERVER: Role = Role::Server(ServerId(0));
-||||||| base
-pub(crate) const SHARDS: u16 = 4;
-=======
->>>>>>> shelf
 /// Only so that a hang ends with a message.
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -270,29 +256,14 @@ pub(crate) fn start_upload(packs: &Packs, pack: PackId, len: u32) -> Receiver<()
         parts.push(rest.split_to(rest.len().min(parts.len() % 5 * 7001)));
     }
     let (done, receiver) = channel();
-    packs.upload(pack, parts, false, when_durable(done));
+    packs.upload(pack, parts, false, move || done.send(()).unwrap());
     receiver
-}
-
-fn when_durable(done: std::sync::mpsc::Sender<()>) -> impl Fn(UploadNews) {
-    move |news| {
-        if news == UploadNews::Durable {
-            done.send(()).unwrap()
-        }
-    }
-}
-
-/// Returns whether that try is durable.
-pub(crate) fn relay(store: &Store, pack: PackId, len: u32) -> bool {
-    let (done, is_durable) = channel();
-    store.write_relayed(pack, vec![contents(pack, 0, len)], move |it| done.send(it).unwrap());
-    wait(is_durable)
 }
 
 /// Says that it was stored before.
 pub(crate) fn upload_again(packs: &Packs, pack: PackId, len: u32) {
     let (done, is_durable) = channel();
-    packs.upload(pack, vec![contents(pack, 0, len)], true, when_durable(done));
+    packs.upload(pack, vec![contents(pack, 0, len)], true, move || done.send(()).unwrap());
     wait(is_durable);
 }
 

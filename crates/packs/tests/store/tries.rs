@@ -8,8 +8,7 @@ use deputy_proto::Resident;
 
 use crate::gateway::{behind, reply};
 use crate::site::{
-    MIB, SHARD, Shard, Site, contents, eventually, pack, read, relay, start_read, start_upload, upload_again,
-    wait,
+    MIB, SHARD, Shard, Site, contents, eventually, pack, read, start_read, start_upload, upload_again, wait,
 };
 
 crate::on_each_store!(
@@ -191,7 +190,7 @@ fn shelving_that_fails_again_and_again_does_not_fill_the_store() {
 }
 
 #[test]
-fn a_relayed_try_has_another_key_and_other_bytes_and_is_found_while_the_first_try_hangs() {
+fn a_repeat_has_another_key_and_other_bytes_and_is_found_while_the_first_try_hangs() {
     let site = Site::garage_cluster(3);
     let first = format!("{} ", site.name(pack(1)));
     let store = behind(&site, move |request, service| {
@@ -204,9 +203,10 @@ fn a_relayed_try_has_another_key_and_other_bytes_and_is_found_while_the_first_tr
     let writer = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
     let upload = start_upload(&writer, pack(1), LEN);
     eventually(|| !site.tries(pack(1)).is_empty());
-    assert!(relay(&store, pack(1), LEN));
-    writer.cancel_upload(pack(1));
-    assert!(upload.recv().is_err() && writer.counters().pending_uploads == 0);
+    eventually(|| {
+        writer.upload_again(pack(1));
+        upload.try_recv().is_ok()
+    });
     let began = std::time::Instant::now();
     assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, LEN), Ok(()));
     assert!(began.elapsed().as_secs() < 55, "it has waited for the request to be given up");
@@ -384,7 +384,7 @@ fn a_deletion_that_finds_no_such_key_has_succeeded() {
             service()
         }
     });
-    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    let mut sweeper = Sweeper::new(store, SHARD);
     let compacted = [(); 3].map(|()| sweeper.sweep(&mut using(10)).ok().map(|round| round.compacted));
     assert_eq!(compacted, [Some(0), None, Some(1)]);
 }

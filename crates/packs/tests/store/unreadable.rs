@@ -8,7 +8,7 @@ use deputy_packs::{Depth, Fault, MarksWriter, Packs, ReadError, Sharer, Store, S
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, ServerId};
 
 use crate::gateway::{behind, reply};
-use crate::site::{SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_read, wait};
+use crate::site::{SHARD, Shard, Site, contents, eventually, pack, read, start_read, wait};
 
 const LEN: u32 = 200_000;
 
@@ -39,7 +39,7 @@ fn a_pack_that_a_working_store_cannot_read_is_damaged_until_it_can_and_is_not_de
 
     is_bad.store(true, SeqCst);
     site.write_again(pack(1), LEN);
-    let (before, mut sweeper) = (site.tries(pack(1)), Sweeper::new(store, SHARD, SHARDS));
+    let (before, mut sweeper) = (site.tries(pack(1)), Sweeper::new(store, SHARD));
     (0..2).for_each(|_| _ = sweeper.sweep(&mut Shard::new(1, &[(1, 0, 10)])).unwrap());
     assert_eq!((site.tries(pack(1)), read(&reader, pack(1), 0, LEN)), (before, Ok(())));
 }
@@ -163,8 +163,13 @@ fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     site.write(pack(1), LEN);
     let chunk = Chunk { hash: ChunkHash::of([&contents(pack(1), 0, LEN)[..]]), offset: 0, len: LEN };
     let ((done, list), sharer) = (channel(), Sharer(site.store()));
-    sharer.copy(pack(1), shared, vec![chunk], move |list| done.send(list).unwrap());
-    let checkup = Checkup { pack: shared, list: wait(list).unwrap(), spares: vec![(pack(1), chunk)] };
+    sharer.copy(vec![(pack(1), vec![chunk])], shared, move |it| done.send(it.unzip().0).unwrap());
+    let checkup = Checkup {
+        pack: shared,
+        list: wait(list).unwrap(),
+        spares: vec![(pack(1), chunk)],
+        looks_abroad: false,
+    };
     let (name, (done, health)) = (site.name(shared) + " ", channel());
     let store = breaking_off(&site, move |request| request.contains(&name));
     Sharer(store.clone()).check(checkup, move |health| done.send(health).unwrap());

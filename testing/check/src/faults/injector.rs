@@ -282,7 +282,6 @@ fn links(rig: &Rig, action: Action, node: Node) -> impl Iterator<Item = (Node, N
 fn harm(action: Action, node: Node) -> (Harm, Option<Worker>) {
     match (action, node) {
         (Action::FailStore(_), Node::Server(_)) => (Harm::Store, None),
-        (Action::FailStore(_), Node::Mount(number)) => (Harm::MountWithoutStore, Some(Worker(number))),
         (Action::JumpClock { .. } | Action::AddShard, _) => (Harm::Nothing, None),
         (_, Node::Server(_)) => (Harm::Servers, None),
         (Action::Impair { how: Impairment::Delay { milliseconds: ..=HARMLESS_DELAY_MS }, .. }, _) => {

@@ -84,7 +84,7 @@ pub(crate) enum Kind {
     Store,
     /// The servers are well, and the store fails for longer than a reader may wait.
     StoreAlone,
-    /// One mount can't reach the store, and has servers relay its packs.
+    /// One mount can't reach the store.
     MountWithoutStore,
     /// 2% of the store's calls take 6 s.
     LongTail,

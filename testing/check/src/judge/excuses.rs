@@ -77,14 +77,11 @@ impl Excuses {
                     excuses.patience.push((worker, Span { from: start, to: end }));
                     excuses.distant.push((worker, Span { from: start, to: end }));
                 }
-                (Harm::MountSilenced | Harm::MountWithoutStore, Some(worker)) => {
+                (Harm::MountSilenced, Some(worker)) => {
                     excuses.away.push((worker, span));
                     excuses
                         .patience
                         .push((worker, Span { from: start, to: end.min(start + RECALL_TIMEOUT) }));
-                    if fault.harm == Harm::MountWithoutStore {
-                        continue;
-                    }
                     let silence = Silence::after(last_silence.get(&worker).copied(), start, end);
                     last_silence.insert(worker, silence);
                     if silence.length >= HARMLESS_SILENCE {

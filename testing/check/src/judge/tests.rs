@@ -475,7 +475,6 @@ fn only_a_long_silence_of_the_mount_itself_excuses_an_eviction() {
     assert_eq!(after(Harm::MountSilenced, Some(B), 6.0), [NothingFails]);
     assert_eq!(after(Harm::Servers, None, 100.0), [NothingFails]);
     assert_eq!(after(Harm::Store, None, 100.0), [NothingFails]);
-    assert_eq!(after(Harm::MountWithoutStore, Some(A), 100.0), [NothingFails]);
 }
 
 #[test]

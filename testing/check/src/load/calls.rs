@@ -58,13 +58,6 @@ pub(super) struct Calls {
     last_stamp: Stamp,
 }
 
-/// What a read has found. Keep it for as long as the file is to stay locked.
-pub(super) struct Reading {
-    pub first: Cell,
-    /// A second descriptor, if the read took one. Closing any ends all the process's `fcntl` locks on that file.
-    _reader: Option<OwnedFd>,
-}
-
 const FILE_MODE: u32 = 0o600;
 /// One read in about so many goes through a mapping.
 const MAPPED_READS: u64 = 8;
@@ -350,28 +343,13 @@ impl Calls {
         self.perform(file.round, Call::Touch { file: file.ino, time }, || fs::futimens(&file.fd, &times))
     }
 
-    pub(super) fn read(&mut self, file: &Open) -> Answer<Reading> {
+    /// Returns the first cell.
+    pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
         let (size, tries_mapping) = (cell_size(file.ino), self.count.is_multiple_of(MAPPED_READS));
-<<<<<<< main
         let (times, (is_refused, bytes)) =
-||||||| base
-        let (times, bytes) =
-=======
-        let (times, (bytes, reader)) =
->>>>>>> shelf
-<<<<<<< main
             self.timed(|| match tries_mapping.then(|| map_all(file)).flatten().map(|it| it.ok()?.load()) {
                 Some(Some(bytes)) => (false, Ok(bytes)),
                 loaded => (loaded.is_some(), read_all(&file.fd, CELLS * size)),
-||||||| base
-            self.timed(|| match tries_mapping.then(|| load_all(&file.fd)).flatten() {
-                Some(bytes) => Ok(bytes),
-                None => read_all(&file.fd, CELLS * size),
-=======
-            self.timed(|| {
-                let reader = tries_mapping.then(|| reopen_to_read(&file.fd)).flatten();
-                (reader.as_ref().and_then(load_all).map_or_else(|| read_all(&file.fd, CELLS * size), Ok), reader)
->>>>>>> shelf
             });
         if is_refused && bytes.is_ok() {
             self.note(file.round, times, Call::RefusedLoad { file: file.ino }, Ok(()))?;
@@ -380,12 +358,7 @@ impl Calls {
         let cells: Vec<_> =
             found.map(|(found, cell)| contents::recognise(file.ino, cell, found, size)).collect();
         let first = cells.first().copied().unwrap_or(Cell::Empty);
-        self.note(
-            file.round,
-            times,
-            Call::Read { file: file.ino, cells },
-            bytes.map(|_| Reading { first, _reader: reader }),
-        )
+        self.note(file.round, times, Call::Read { file: file.ino, cells }, bytes.map(|_| first))
     }
 
     pub(super) fn append(&mut self, log: &Open) -> Answer<()> {
@@ -488,7 +461,6 @@ fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u
     Ok(bytes)
 }
 
-<<<<<<< main
 /// `None` if the file is empty or can't be opened again, or the mount has no shared mappings.
 fn map_all(file: &Open) -> Option<rustix::io::Result<Mapping>> {
     let reader = match file.reader.get() {
@@ -503,6 +475,17 @@ fn map_all(file: &Open) -> Option<rustix::io::Result<Mapping>> {
     (size > 0)
         .then(|| Mapping::new(reader, size, ProtFlags::READ))
         .filter(|it| !matches!(it, Err(Errno::NODEV)))
+}
+
+fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        bytes.reserve(expected);
+        let offset = bytes.len() as u64;
+        if rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
+            return Ok(bytes);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -524,62 +507,5 @@ mod tests {
 
         assert_eq!(map_all(&file).unwrap().unwrap().load().unwrap(), b"cells");
         assert!(is_locked());
-    }
-}
-||||||| base
-/// Through a descriptor that reserves nothing. `None` if that is refused in any way, so that a `read` can say why.
-fn load_all(fd: &OwnedFd) -> Option<Vec<u8>> {
-    let reader =
-        fs::open(format!("/proc/self/fd/{}", fd.as_raw_fd()), OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let size = fs::fstat(&reader).ok()?.st_size as usize;
-    Mapping::new(&reader, size, ProtFlags::READ).ok()?.load()
-}
-=======
-/// A descriptor whose mappings reserve nothing.
-fn reopen_to_read(fd: &OwnedFd) -> Option<OwnedFd> {
-    fs::open(format!("/proc/self/fd/{}", fd.as_raw_fd()), OFlags::CLOEXEC, Mode::empty()).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::record::{Actor, Role, Worker};
-
-    #[test]
-    fn an_fcntl_lock_outlasts_a_read_through_a_second_descriptor() {
-        fn done<T>(answer: Answer<T>) -> T {
-            answer.ok().flatten().unwrap()
-        }
-        let (dir, actor) = (tempfile::tempdir().unwrap(), Actor { worker: Worker(0), role: Role::Sharer });
-        let writer = Writer::create(&actor.record_in(dir.path()), actor).unwrap();
-        let mut calls = Calls::new(writer, actor.number(), Clock::from_wall_clock());
-        let base = Open::base(std::fs::File::open(&dir).unwrap().into()).unwrap();
-        let ledger = done(calls.create(&base, Name::Ledger(0), false));
-        done(calls.write(&ledger, 0, None));
-        done(calls.lock(&ledger, false));
-        let readings = Vec::from_iter((0..MAPPED_READS).map(|_| done(calls.read(&ledger))));
-        let about = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", ledger.fd.as_raw_fd())).unwrap();
-        assert!(about.contains("POSIX"), "{about}");
-        assert!(readings.iter().any(|it| it._reader.is_some()));
-    }
-}
->>>>>>> shelf
-
-/// `None` if that is refused in any way, so that a `read` can say why.
-fn load_all(reader: &OwnedFd) -> Option<rustix::io::Result<Mapping>> {
-    let size = fs::fstat(reader).ok()?.st_size as usize;
-    (size > 0)
-        .then(|| Mapping::new(reader, size, ProtFlags::READ))
-        .filter(|it| !matches!(it, Err(Errno::NODEV)))
-}
-
-fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    loop {
-        bytes.reserve(expected);
-        let offset = bytes.len() as u64;
-        if rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
-            return Ok(bytes);
-        }
     }
 }

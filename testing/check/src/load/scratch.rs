@@ -202,11 +202,11 @@ impl Acting {
             return Ok(());
         };
         if self.calls.lock(&ledger, with_flock)?.is_some()
-            && let Some(reading) = self.calls.read(&ledger)?
+            && let Some(found) = self.calls.read(&ledger)?
         {
             self.cue(Cue::Changed);
             sleep(Duration::from_millis(self.rng.u64(..20)));
-            self.calls.write(&ledger, 0, Some(reading.first).filter(|found| *found != Cell::Torn))?;
+            self.calls.write(&ledger, 0, Some(found).filter(|found| *found != Cell::Torn))?;
         }
         self.calls.close(ledger).map(drop)
     }

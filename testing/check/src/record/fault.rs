@@ -20,10 +20,8 @@ pub(crate) enum Harm {
     /// The object store does not answer, or is slow, away or full, for all nodes.
     Store,
     MountKilled,
-    /// The mount is paused or slow, or cut off in either direction from at least one server.
+    /// The mount is paused or slow, or cut off in either direction from at least one server, or from the store.
     MountSilenced,
-    /// The mount alone lacks the store. Its reads wait, but it must keep its session.
-    MountWithoutStore,
     /// The mount's round trip is longer, by at most 1.5 s. That may cost time, but not its session.
     MountDistant,
     /// Should cost nothing: a jump of a clock, or a little delay.
