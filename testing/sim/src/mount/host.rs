@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_filesystem::{
-    AppendFlag, Cached, Callers, ClientCore, DirectRead, Errno, FromEnd, Job, KeptPage, Kernel, MappedBuffer,
-    Mounted, Pieces, Progress, Result, Runtime, Splitting,
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Mounted, Pieces,
+    Progress, Result, Runtime, Splitting,
 };
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -50,7 +50,7 @@ impl ClientCore for Daemon {
             std::mem::take(&mut request.stall)
         });
         match stall.filter(|stall| !stall.is_zero()) {
-            Some(stall) => machine.starve(stall).await,
+            Some(stall) => machine.scheduler.sleep(stall).await,
             None => machine.may_preempt().await,
         }
         result
@@ -147,6 +147,10 @@ impl Kernel for Daemon {
         .await;
     }
 
+    async fn drop_page(&self, node: NodeId, offset: u64, _: Arc<OnceLock<Tid>>) {
+        self.drop_pages(node, offset..offset + 1).await;
+    }
+
     /// No read of the model's outlasts a drop.
     async fn hold_pages(&self, _: NodeId, _: u64, _: usize) -> Option<Box<dyn deputy_filesystem::PageHold>> {
         None
@@ -176,13 +180,8 @@ impl Kernel for Daemon {
         None
     }
 
-    async fn drop_page(&self, node: NodeId, offset: u64, _: Arc<OnceLock<Tid>>) {
-        self.drop_pages(node, offset..offset + 1).await;
-    }
-
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64, raiser: Arc<OnceLock<Tid>>) {
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
         self.in_kernel(async move |thread| {
-            raiser.get_or_init(|| thread.id);
             let Some(inode) = thread.machine.vfs.inode(node).filter(|it| it.attr().size < size.get()) else {
                 return;
             };
@@ -240,14 +239,6 @@ impl Kernel for Daemon {
         Mounted::Nowhere
     }
 
-    async fn keep_pages(&self, _: NodeId, _: Range<u64>) -> Result<Vec<Arc<dyn KeptPage>>> {
-        Err(Errno::OPNOTSUPP)
-    }
-
-    async fn read_kept(&self, _: Vec<Arc<dyn KeptPage>>) -> Result<Vec<bytes::Bytes>> {
-        unreachable!("the model has no direct reads into mappings")
-    }
-
     async fn cached_size(&self, node: NodeId) -> Result<u64> {
         Ok(self.machine().vfs.inode(node).ok_or(Errno::STALE)?.attr().size)
     }
@@ -302,6 +293,15 @@ impl Callers for Daemon {
             .is_some_and(|it| !it.is_making_name && !it.is_removing_dir && !it.hides_call)
     }
 
+    async fn is_exchanging(&self, thread: Tid) -> Option<bool> {
+        self.machine()
+            .threads
+            .borrow()
+            .get(&thread)
+            .filter(|it| !(it.is_exchanging && it.hides_call))
+            .map(|it| it.is_exchanging)
+    }
+
     async fn is_revalidating(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_revalidating)
     }
@@ -336,6 +336,10 @@ impl Callers for Daemon {
 
     async fn submitted_flag(&self, _: Tid) -> AppendFlag {
         AppendFlag::Hidden
+    }
+
+    async fn longer_append(&self, _: Tid, _: u64, _: bytes::Bytes, _: bool) -> Option<bytes::Bytes> {
+        None
     }
 
     async fn lock_from_end(&self, _: Tid) -> Result<Option<FromEnd>> {
@@ -384,48 +388,15 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_own)
     }
 
-<<<<<<< main
-    async fn is_exchanging(&self, thread: Tid) -> Result<Option<Duration>> {
-||||||| base
-    async fn is_exchanging(&self, thread: Tid) -> Option<Duration> {
-=======
-    async fn is_exchanging(&self, thread: Tid) -> Option<bool> {
->>>>>>> shelf
-        Ok(self.machine()
-            .threads
-            .borrow()
-            .get(&thread)
-            .filter(|it| !(it.is_exchanging && it.hides_call))
-            .map(|it| it.is_exchanging))
-    }
-
-    async fn may_be_renaming(&self, thread: Tid) -> bool {
-        !self.has_pass_to_spare(thread).await
-    }
-
-    async fn longer_append(&self, _: Tid, _: u64, _: bytes::Bytes, _: bool) -> Option<bytes::Bytes> {
-        None
-    }
-
-    async fn may_have_descriptor(&self, _: Ino) -> bool {
-        true
-    }
-
-    async fn direct_read_into(&self, _: Ino, _: Range<u64>) -> DirectRead {
-        DirectRead::NoSign
-    }
-
     fn is_daemons(&self, _: Tid) -> bool {
         unreachable!("the model mounts nothing on a claimed directory")
     }
 
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
+    fn run_time(&self, thread: Tid) -> Result<Option<Duration>> {
         let machine = self.machine();
+        let computed = |since| machine.scheduler.now() - since;
         let threads = machine.threads.borrow();
-        let status = threads.get(&thread).filter(|it| !it.is_asleep)?;
-        Some(
-            status.run_time
-                + status.computes_since.map_or(Duration::ZERO, |since| machine.scheduler.now() - since),
-        )
+        let awake = threads.get(&thread).filter(|it| !it.is_asleep);
+        Ok(awake.map(|it| it.run_time + it.computes_since.map_or(Duration::ZERO, computed)))
     }
 }

@@ -41,10 +41,8 @@ pub(super) struct Machine {
     pub threads: RefCell<BTreeMap<Tid, ThreadStatus>>,
     /// The purges that have yet to drop their pages, and whether the client core has stopped waiting for each.
     pub purges: RefCell<Vec<(Purge, bool)>>,
-    /// Those that have not been answered.
-    pub resizes: RefCell<Vec<Resize>>,
-    /// When the last of the threads that get no processor will have one.
-    pub starved_until: Cell<Time>,
+    /// Those that have not been answered, and when each came.
+    pub resizes: RefCell<Vec<(Resize, Time)>>,
     last_number: Cell<u32>,
     outputs: RefCell<Vec<Output>>,
 }
@@ -135,7 +133,6 @@ impl Mount {
             threads,
             purges,
             resizes,
-            starved_until: Cell::default(),
             last_number,
             outputs,
         }))
@@ -167,16 +164,6 @@ impl Mount {
         self.0.fs.begin_purge(purge);
     }
 
-    /// The files whose purges may be waiting for a page that a starved thread has locked.
-    pub(crate) fn purges_behind_a_starved_thread(&self, now: Time) -> Vec<Ino> {
-        let is_locked = |ino| {
-            self.0.vfs.inode(deputy_kernel_cache::NodeId::of(ino)).is_some_and(|it| !it.page.lock.is_free())
-        };
-        let purges = self.0.purges.borrow();
-        let awaited = purges.iter().filter(|(_, is_late)| !is_late).map(|(it, _)| it.ino);
-        awaited.filter(|&ino| now <= self.0.starved_until.get() && is_locked(ino)).collect()
-    }
-
     pub(crate) fn end_purge(&self, ino: Ino) {
         self.0.trace(|| format!("ends the purge of {ino}"));
         for (_, is_late) in self.0.purges.borrow_mut().iter_mut().filter(|(purge, _)| purge.ino == ino) {
@@ -186,9 +173,9 @@ impl Mount {
         self.0.fs.end_purge(ino);
     }
 
-    pub(crate) fn begin_resize(&self, resize: Box<Resize>) {
+    pub(crate) fn begin_resize(&self, now: Time, resize: Box<Resize>) {
         self.0.trace(|| format!("begins {resize:?}"));
-        self.0.resizes.borrow_mut().push(*resize);
+        self.0.resizes.borrow_mut().push((*resize, now));
         self.0.fs.begin_resize(resize);
     }
 
@@ -237,12 +224,6 @@ impl Machine {
             any_span(rng, most)
         };
         self.scheduler.sleep(delay).await;
-    }
-
-    /// Keeps the calling thread from a processor.
-    pub(super) async fn starve(&self, span: Duration) {
-        self.starved_until.update(|until| until.max(self.scheduler.now() + span));
-        self.scheduler.sleep(span).await;
     }
 
     /// Between two steps of one of the daemon's tasks.

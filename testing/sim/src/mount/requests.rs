@@ -122,8 +122,8 @@ impl Thread {
     }
 
     pub(super) async fn fuse_release(&mut self, ino: Ino, handle: Handle, flags: Opening) {
-        let release = async move |fs: &Filesystem<Daemon>, origin| {
-            fs.release(origin, ino, handle, flags).await;
+        let release = async move |fs: &Filesystem<Daemon>, _| {
+            fs.release(ino, handle, flags).await;
             plain(Ok(()))
         };
         self.request(release).await.expect("it cannot fail");
@@ -173,7 +173,7 @@ impl Thread {
         self.machine.spawn_daemon(async move |machine| {
             let (reply, receipt, unsent) = serve(&machine.fs, machine.fs.origin(id, CALLER, thread)).await;
             let stall = machine.requests.borrow()[&id].last_stall;
-            machine.starve(stall).await;
+            machine.scheduler.sleep(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));
             machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_asleep = false);
             drop(sender.send((reply, machine.requests.borrow_mut().remove(&id))));

@@ -1,6 +1,6 @@
 //! The calls that go by the kernel's size and send no request, such as `FIONREAD`.
 //!
-//! They are not judged while the model shows a limit: this kernel is changing the size itself.
+//! They are not judged while the model shows one of the limits: this kernel is changing the size itself, or is too slow.
 
 use std::time::Duration;
 
@@ -9,31 +9,29 @@ use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, probe};
 
 use super::inode::{Excuse, Inode};
-use super::machine::{Machine, Mount};
+use super::machine::Machine;
 use super::thread::Thread;
 use crate::oracle::Sighting;
 use crate::time::{Time, millis};
 
-/// How soon a kernel must have a size that it could not take.
+/// A writer waits for longer than this.
 const PROMPT: Duration = millis(1800);
 
 impl Machine {
     pub(super) fn note_resized(&self, resize: Resize) {
         self.trace(|| format!("has {resize:?}"));
-        let index = self.resizes.borrow().iter().position(|&it| it == resize).expect("it has begun");
+        let is_late = self.has_late_resize(resize.ino);
+        let index = self.resizes.borrow().iter().position(|&(it, _)| it == resize).expect("it has begun");
         self.resizes.borrow_mut().remove(index);
         let Some(inode) = self.vfs.inode(NodeId::of(resize.ino)) else { return };
-        if inode.attributes.borrow().is_size_unstable {
+        if is_late || inode.attributes.borrow().is_size_unstable {
             inode.size_excuse.set(Some((Excuse::MissedSize, self.scheduler.now())));
         }
     }
-}
 
-impl Mount {
-    /// The files whose new sizes may be waiting for a thread that gets no processor.
-    pub(crate) fn sizes_behind_a_starved_thread(&self, now: Time) -> Vec<Ino> {
-        let resizes = self.0.resizes.borrow();
-        resizes.iter().filter(|_| now < self.0.starved_until.get()).map(|it| it.ino).collect()
+    fn has_late_resize(&self, ino: Ino) -> bool {
+        let is_late = |&(it, since): &(Resize, Time)| it.ino == ino && since + PROMPT <= self.scheduler.now();
+        self.resizes.borrow().iter().any(is_late)
     }
 }
 
@@ -54,7 +52,7 @@ impl Thread {
             Some((Excuse::Raised(end), _)) => is_settling && size == end,
             None => false,
         };
-        if is_excused {
+        if is_excused || machine.has_late_resize(inode.ino) {
             return probe::reached("mount: a call went by a size that may be old");
         }
         self.relies_on(Sighting::CachedSize(inode.ino, size));

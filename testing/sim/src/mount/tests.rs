@@ -204,7 +204,7 @@ fn a_file_that_is_moved_off_a_name_as_that_is_removed_keeps_its_link_in_the_kern
             let (a, b, machine) = (path(&root, "a"), path(&root, "b"), Rc::clone(&thread.machine));
             let mut looked_up = None;
             let mut removal = pin!(async {
-                if is_rename { thread.rename(&a, &b, false).await } else { thread.remove(&b).await }
+                if is_rename { thread.rename(&a, &b, false).await } else { thread.remove(&b, false).await }
             });
             poll_fn(|context| {
                 looked_up = looked_up.take().or(machine.vfs.dentry(&root.child_key(&b.name)));
@@ -275,9 +275,9 @@ fn a_directory_can_be_renamed_into_a_former_child_whose_successor_this_mount_has
         let former = thread.resolve(&child).await?;
         thread.machine.scheduler.sleep(secs(2)).await;
         next_call(thread);
-        thread.rename(&child, &path(&root, "successor")).await?;
+        thread.rename(&child, &path(&root, "successor"), false).await?;
         next_call(thread);
-        thread.rename(&path(&root, "p"), &path(&former, "p")).await
+        thread.rename(&path(&root, "p"), &path(&former, "p"), false).await
     };
     let change = async |fs: Fs| fs.rename("p/d", "former").await.and(fs.mkdir("p/d").await).map(drop);
     assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into(), "successor".into()]));
@@ -291,7 +291,7 @@ fn a_directory_can_be_renamed_into_a_former_child_by_a_name_that_another_mount_h
         let former = thread.resolve(&Path { dirs: vec![name("p")], ..path(&root, "d") }).await?;
         thread.machine.scheduler.sleep(secs(2)).await;
         next_call(thread);
-        thread.rename(&path(&root, "q"), &path(&former, "q")).await
+        thread.rename(&path(&root, "q"), &path(&former, "q"), false).await
     };
     let change = async |fs: Fs| fs.rename("p/d", "former").await.and(fs.rename("p", "q").await);
     assert_eq!(race(set_up, program, "p/d", change), (Ok(()), vec!["former".into()]));
@@ -317,7 +317,7 @@ fn a_renamed_directory_keeps_its_dentry_though_an_unused_node_of_its_new_parent_
         let moved = thread.resolve(&path(&work, "box")).await?;
         assert!(machine.vfs.dentry(&moved.child_key(&name("out"))).is_some_and(|it| Rc::ptr_eq(&it, &first)));
         next_call(thread);
-        thread.rename(&path(&root, "work"), &path(&out, "work")).await?;
+        thread.rename(&path(&root, "work"), &path(&out, "work"), false).await?;
         next_call(thread);
         let found = thread.resolve(&Path { dirs: vec![name("out")], ..path(&root, "work") }).await?;
         assert!(
@@ -354,7 +354,7 @@ async fn starved<T>(machine: &Machine, call: impl Future<Output = T>, is_cue: im
         if is_cue() { Poll::Ready(()) } else { Poll::Pending }
     })
     .await;
-    machine.starve(secs(5)).await;
+    machine.scheduler.sleep(secs(5)).await;
     call.await
 }
 
@@ -814,25 +814,6 @@ fn a_chmod_that_brings_a_larger_size_puts_no_zeros_into_a_page() {
     (0..60).for_each(change_the_mode_beside_appends);
 }
 
-/// The reply to a `chmod` would put the old size back, so the kernel gets no new one until that is filed.
-#[test]
-fn a_writer_waits_for_a_kernel_whose_thread_is_starved_for_longer_than_a_lease() {
-    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
-        let machine = Rc::clone(&thread.machine);
-        let file = thread.open(&path(&root, "f"), Opening(libc::O_RDONLY)).await?;
-        next_call(thread);
-        let chmod = thread.set_attr(file.inode(), None, SetAttr { perm: Some(0o666), ..SetAttr::default() });
-        starved(&machine, chmod, || !machine.requests.borrow().is_empty()).await
-    };
-    let mut race = Race::new(async |fs| fs.put("f", "0;").await, program);
-    race.world.run_for(millis(500));
-    let append = async |fs: Fs| fs.append(fs.open(fs.stat("f").await?.ino).await?, "B;").await;
-    race.world.run(race.other, append).unwrap();
-    let vfs = &race.machine.vfs;
-    assert_eq!(vfs.dentry(&vfs.root.child_key(&name("f"))).unwrap().inode().attr().size, 4);
-    assert_eq!(race.end().0, Ok(()));
-}
-
 /// Its thread is starved once it has its offset. Meanwhile another client appends, and a page's fill brings that size.
 #[test]
 fn an_append_is_not_taken_for_a_later_part_because_a_fill_has_raised_the_size() {
@@ -929,32 +910,6 @@ async fn cut(fs: Fs, size: u64) -> FsResult<()> {
     fs.call(deputy_client::op::SetAttr { ino, handle: None, set }).await.map(drop)
 }
 
-/// That is longer than any other holder is waited for.
-#[test]
-fn another_clients_write_waits_for_a_thread_that_keeps_the_page_locked() {
-    let inode = Rc::new(Cell::new(None));
-    let found = Rc::clone(&inode);
-    let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
-        let file = thread.map(&path(&root, "f")).await?;
-        found.set(Some(Rc::clone(file.inode())));
-        let _lock = thread.lock_page(file.inode()).await;
-        thread.machine.starve(secs(12)).await;
-        Ok(())
-    };
-    let mut race = Race::new(async |fs| fs.put("f", "old").await, program);
-    race.world.run_for(secs(2));
-    let write = async |fs: Fs| {
-        let file = fs.open(fs.stat("f").await?.ino).await?;
-        let position = deputy_client::Position::At(0);
-        fs.call(deputy_client::op::Write { handle: file, position, data: "new".into() })
-            .await
-            .and(fs.close(file).await)
-    };
-    race.world.run(race.other, write).unwrap();
-    assert_eq!(*inode.take().unwrap().page.bytes.borrow(), None);
-    assert_eq!(race.end().0, Ok(()));
-}
-
 /// The oracle judges each of the daemon's calls, and what the kernel shows afterwards.
 #[test]
 fn the_kernel_shows_a_clone_and_a_removal_that_the_daemon_made_beside_another_clients_reads() {
@@ -962,7 +917,14 @@ fn the_kernel_shows_a_clone_and_a_removal_that_the_daemon_made_beside_another_cl
         let (machine, original) = (Rc::clone(&thread.machine), thread.resolve(&path(&root, "d")).await?);
         machine.output(Output::Leave(thread.id));
         let credentials = deputy_client::Credentials::root().into();
-        let who = deputy_filesystem::Commander { uid: 0, gid: 0, umask: 0, credentials, process: thread.id };
+        let who = deputy_filesystem::Commander {
+            uid: 0,
+            gid: 0,
+            umask: 0,
+            credentials,
+            process: thread.id,
+            is_synchronous: false,
+        };
         let bulk = machine.fs.bulk(who, &|path, errno| panic!("{}: {errno}", path.escape_ascii()));
         let [old, new] = ["d", "e"].map(|it| deputy_proto::Place { dir: Ino::ROOT, name: name(it) });
         bulk.clone_tree(original.inode().ino, new).await;

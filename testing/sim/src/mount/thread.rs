@@ -92,7 +92,7 @@ impl Thread {
     pub(super) async fn preempt(&mut self) {
         if self.happens(self.odds.starved) {
             probe::reached("mount: a caller was starved");
-            self.machine.starve(LONGEST_DELAY / 2 + any_span(&mut self.rng, secs(8))).await;
+            self.machine.scheduler.sleep(LONGEST_DELAY / 2 + any_span(&mut self.rng, secs(8))).await;
         }
         if self.happens(self.odds.delayed) {
             self.machine.scheduler.sleep(any_delay(&mut self.rng)).await;
