@@ -204,7 +204,7 @@ fn a_file_that_is_moved_off_a_name_as_that_is_removed_keeps_its_link_in_the_kern
             let (a, b, machine) = (path(&root, "a"), path(&root, "b"), Rc::clone(&thread.machine));
             let mut looked_up = None;
             let mut removal = pin!(async {
-                if is_rename { thread.rename(&a, &b, false).await } else { thread.remove(&b, false).await }
+                if is_rename { thread.rename(&a, &b, false).await } else { thread.remove(&b).await }
             });
             poll_fn(|context| {
                 looked_up = looked_up.take().or(machine.vfs.dentry(&root.child_key(&b.name)));
