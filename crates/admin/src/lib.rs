@@ -8,7 +8,6 @@ mod error;
 pub mod issued;
 mod lost_shards;
 mod membership;
-mod parents;
 mod paths;
 mod status;
 mod trees;

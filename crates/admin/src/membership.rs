@@ -75,7 +75,7 @@ impl Change {
 
     /// The description may be from before the cluster grew, and a server erases a shard that has left it.
     fn check_replicas(&self, statuses: &ClusterStatus) -> anyhow::Result<()> {
-        let leaders = self.cluster.shard_ids().filter_map(|shard| statuses.leader(shard));
+        let leaders = statuses.shards().filter_map(|shard| statuses.leader(shard));
         let placed = leaders.map(|(_, of)| of.replica.membership.placement.len()).max().unwrap_or(0);
         ensure!(
             self.may_drop_replicas || placed <= self.cluster.replicas.into(),
@@ -114,17 +114,10 @@ impl Change {
             Authority::load(&self.cluster.authority_file())?.issue(Role::Server(id))?.save(&credentials)?;
         }
         self.announce()?;
-        let keys = if self.cluster.store_keys_file().exists() { " and store.toml" } else { "" };
         while !matches!(self.statuses()?.servers.get(&id), Some(Ok(_))) {
             self.say(format!(
-<<<<<<< main
-                "Waiting for server {id} at {address}. Copy {}, {} and any store.toml there, and run\n    \
-||||||| base
-                "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
-=======
-                "Waiting for server {id} at {address}. Copy {} and {} there, with client.pem{keys} beside that, \
-                 and run\n    \
->>>>>>> shelf
+                "Waiting for server {id} at {address}. Copy {}, {}, the client.pem beside that and any store.toml \
+                 there, and run\n    \
                  deputy server --cluster {0} --id {id} --data DIR",
                 self.path.display(),
                 credentials.display(),
@@ -223,8 +216,7 @@ impl Change {
     /// Shuts `leaver` out. It must keep no shard any more.
     pub(crate) fn dismiss(&mut self, leaver: ServerId) -> anyhow::Result<()> {
         let roster = loop {
-            let mut roster = self.next_roster();
-            roster.addresses.remove(&leaver);
+            let roster = self.next_roster(Some(leaver));
             // The first shard's leader knows whether one has just been added that needs the leaver.
             let leader = self.statuses()?.leader(ShardId(0)).map(|(server, _)| server);
             match leader.map(|server| self.admin.call::<()>(server, &Call::Adopt(roster.clone()))) {
@@ -286,12 +278,12 @@ impl Change {
     }
 
     fn announce(&mut self) -> anyhow::Result<()> {
-        self.spread(self.next_roster())
+        self.spread(self.next_roster(None))
     }
 
-    fn next_roster(&self) -> Roster {
-        let addresses: Addresses =
-            self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
+    fn next_roster(&self, leaver: Option<ServerId>) -> Roster {
+        let servers = self.cluster.servers.iter().filter(|server| Some(server.id) != leaver);
+        let addresses: Addresses = servers.map(|server| (server.id, server.address.to_string())).collect();
         Roster {
             generation: self.roster.generation + 1,
             addresses,
@@ -299,26 +291,14 @@ impl Change {
             author: fastrand::u64(1..),
             signature: Vec::new(),
         }
+        .signed(&self.admin.credentials)
     }
 
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
     fn spread(&mut self, roster: Roster) -> anyhow::Result<()> {
         let statuses = self.statuses()?;
         self.cluster.save(&self.path)?;
-<<<<<<< main
-        self.roster = Roster {
-            generation: self.roster.generation + 1,
-            addresses,
-            last_id: self.last_id,
-            author: fastrand::u64(1..),
-            signature: Vec::new(),
-        }
-        .signed(&self.admin.credentials);
-||||||| base
-        self.roster = Roster { generation: self.roster.generation + 1, addresses, last_id: self.last_id };
-=======
         self.roster = roster;
->>>>>>> shelf
         (self.has_announced, self.is_confirmed) = (true, false);
         let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
         ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))

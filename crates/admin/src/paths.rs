@@ -20,7 +20,9 @@ impl Admin {
                     self.about(dir.origin(), LeaderCall::Lookup { dir, name })?;
                 Ok(target.ok_or_else(missing)?.ino)
             }
-            Component::ParentDir if dir != Ino::ROOT => Ok(self.parent_of(dir)?.1),
+            Component::ParentDir if dir != Ino::ROOT => {
+                Ok(self.about(dir.origin(), LeaderCall::Parent { dir })?.1)
+            }
             _ => Ok(dir),
         })
     }
@@ -40,11 +42,6 @@ impl Admin {
         }
         names.reverse();
         Ok(format!("/{}", names.join("/")))
-    }
-
-    /// The shard that keeps `dir`, and its parent.
-    pub(crate) fn parent_of(&mut self, dir: Ino) -> Result<(ShardId, Ino), AdminError> {
-        self.about(dir.origin(), LeaderCall::Parent { dir })
     }
 
     /// The shard that keeps `ino`, and who holds rights on it there.

@@ -1,10 +1,10 @@
 //! What servers say about themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_net::{Roster, Traffic};
-use deputy_proto::{ServerId, ShardId, StoreTrouble};
+use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, place_more};
 use deputy_shard::AuditId;
 use serde::{Deserialize, Serialize};
@@ -38,17 +38,9 @@ pub struct ServerStatus {
     pub dropped_peer_messages: u64,
     /// Why it has been unable to read the object store, or to write to it, for a while.
     pub store_failure: Option<String>,
-<<<<<<< main
     /// Its store lacks what it, or most of the other servers, have written.
     pub has_store_gone_back: bool,
     pub twin: Option<Twin>,
-||||||| base
-=======
-    /// The memory that is set aside for packs which it relays.
-    pub relay_bytes: u64,
-    /// The clients that have lately told it that they cannot use the store.
-    pub store_troubles: BTreeSet<StoreTrouble>,
->>>>>>> shelf
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,

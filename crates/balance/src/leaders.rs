@@ -130,6 +130,7 @@ impl Leaders {
             view.running.contains_key(server)
                 && shard.members.voters.contains(server)
                 && shard.answering.contains(server)
+                && shard.fit.contains(server)
                 && (is_urgent && self.servers[server].times_slow == 0
                     || self.servers[server].passed_over_until <= self.round)
                 && self.servers[server].slow_rounds == 0

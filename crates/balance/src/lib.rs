@@ -38,7 +38,6 @@ const OPERATOR_ROUNDS: u32 = 60;
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub shards: u16,
-    pub replicas: usize,
     /// A server that has been silent for this long loses its replicas.
     pub replace_after: Duration,
     /// A shard with fewer queries a second is never hot. The loads at which leaders move go by this too.

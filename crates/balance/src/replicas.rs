@@ -1,7 +1,7 @@
 //! Which replica of a server that is gone should be replaced next, and where.
 //!
-//! The newcomer is first added at the end of the placement. Once it votes, the placement is cut back to its size. Each
-//! step reads where things stand, so any balancer can take the next.
+//! The newcomer takes that server's place in the placement which the shard's log has. So the number of replicas never changes, and
+//! no setting can cut it. The shard does the rest, as for an operator who replaces a server.
 
 use deputy_proto::{ServerId, ShardId, probe};
 
@@ -16,38 +16,17 @@ const MANY: usize = 3;
 
 /// A new placement.
 pub(crate) fn plan(view: &View) -> Option<(ShardId, Vec<ServerId>)> {
-    if let Some(shard) = view.shards.iter().find(|it| it.members.placement.len() > view.config.replicas) {
-        return Some((shard.shard, finish(view, shard)?));
-    }
     let are_many_silent = MANY * view.silent.len() > view.running.len() + view.silent.len();
     if are_many_silent || view.shards.iter().any(|shard| view.is_moving(shard)) {
         return None;
     }
-    let mut bereft =
-        view.shards.iter().filter(|it| it.members.placement.iter().any(|server| is_gone(view, it, server)));
-    let (shard, newcomer) = bereft.find_map(|shard| Some((shard, newcomer(view, shard)?)))?;
-    probe::reached("balancer: began to replace a replica");
-    Some((shard.shard, [&shard.members.placement[..], &[newcomer]].concat()))
-}
-
-/// If the server that was gone has come back meanwhile, or the newcomer is gone too, it is the newcomer that leaves.
-fn finish(view: &View, shard: &ShardReport) -> Option<Vec<ServerId>> {
-    let (members, replicas) = (&shard.members, view.config.replicas);
-    let is_well = |server: &ServerId| {
-        members.voters.contains(server) && (shard.answering.contains(server) || *server == shard.leader)
-    };
-    let well = Vec::from_iter(members.placement.iter().copied().filter(is_well).take(replicas));
-    if well.len() == replicas {
-        return Some(well);
-    }
-    let (kept, added) = members.placement.split_at(replicas);
-    // A second server that has failed meanwhile has a turn of its own.
-    if let Some(gone) = kept.iter().find(|server| is_gone(view, shard, server))
-        && added.iter().all(is_well)
-    {
-        return Some(members.placement.iter().copied().filter(|server| server != gone).collect());
-    }
-    added.iter().all(|server| is_gone(view, shard, server)).then(|| kept.to_vec())
+    view.shards.iter().find_map(|shard| {
+        let placement = shard.members.placement.iter().copied();
+        let gone = placement.clone().find(|server| is_gone(view, shard, server))?;
+        let newcomer = newcomer(view, shard)?;
+        probe::reached("balancer: began to replace a replica");
+        Some((shard.shard, placement.filter(|&server| server != gone).chain([newcomer]).collect()))
+    })
 }
 
 fn is_gone(view: &View, shard: &ShardReport, server: &ServerId) -> bool {

@@ -27,6 +27,8 @@ pub struct ShardReport {
     pub members: Membership,
     /// The followers that its leader hears.
     pub answering: Vec<ServerId>,
+    /// Those that are [fit to lead](deputy_replica::FollowerStatus::is_fit_to_lead).
+    pub fit: Vec<ServerId>,
     /// What a replica takes in memory.
     pub bytes: u64,
     pub load: Load,
@@ -42,7 +44,8 @@ impl ShardReport {
             shard: status.shard,
             leader: status.leader?,
             term: status.term,
-            answering: followers.filter(|it| it.is_answering).map(|it| it.server).collect(),
+            answering: followers.clone().filter(|it| it.is_answering).map(|it| it.server).collect(),
+            fit: followers.filter(|it| it.is_fit_to_lead).map(|it| it.server).collect(),
             members: status.membership,
             bytes: shard.namespace().usage().tree_bytes + shard.resident_bytes(),
             load,

@@ -13,6 +13,7 @@ struct Cluster {
     shards: Vec<ShardReport>,
     /// It has no leader.
     overridden: Option<ShardId>,
+    unfit: Vec<ServerId>,
 }
 
 impl Cluster {
@@ -22,14 +23,15 @@ impl Cluster {
             let placement = initial_placement(shard, &Vec::from_iter((0..servers).map(ServerId)), 3);
             let (leader, voters, (answering, load)) = (placement[0], placement.clone(), Default::default());
             let members = Membership { voters, placement, ..Membership::default() };
-            ShardReport { shard, leader, term: 1, members, answering, bytes: 1000, load }
+            ShardReport { shard, leader, term: 1, members, answering, fit: Vec::new(), bytes: 1000, load }
         };
         let report = Report { speed: 100, room_bytes: 1 << 30, roster: 0, shards: Vec::new() };
         Cluster {
-            balancer: Balancer::new(Config { shards, replicas: 3, replace_after, busy_queries }),
+            balancer: Balancer::new(Config { shards, replace_after, busy_queries }),
             servers: vec![Some(report); servers as usize],
             shards: (0..shards).map(ShardId).map(shard).collect(),
             overridden: None,
+            unfit: Vec::new(),
         }
     }
 
@@ -53,6 +55,7 @@ impl Cluster {
                 .filter(|it| self.servers[it.0 as usize].is_some())
                 .collect();
             (shard.leader, shard.answering) = (members.voters[0], members.voters[1..].to_vec());
+            shard.fit = shard.answering.iter().copied().filter(|it| !self.unfit.contains(it)).collect();
         }
         for (&id, report) in ids.iter().zip(&self.servers) {
             let led = self.shards.iter().filter(|it| it.leader == id && Some(it.shard) != self.overridden);
@@ -102,6 +105,20 @@ fn a_busy_shard_is_parted_from_a_busy_partition_of_the_index() {
 }
 
 #[test]
+fn no_lead_goes_to_a_replica_that_is_not_fit_for_it() {
+    for is_slow in [false, true] {
+        let mut cluster = Cluster::new(3, 6);
+        cluster.load(&[90_000, 0, 0, 80_000]);
+        cluster.server(0).speed = if is_slow { 10 } else { 100 };
+        cluster.unfit = vec![ServerId(1), ServerId(2)];
+        assert_eq!(cluster.run(100), []);
+        cluster.unfit = vec![ServerId(1)];
+        assert!(!cluster.run(100).is_empty());
+        assert!([0, 3].iter().all(|&shard| cluster.leaders()[shard] != 1), "{:?}", cluster.leaders());
+    }
+}
+
+#[test]
 fn one_hot_shard_is_not_passed_round() {
     let mut cluster = Cluster::new(3, 6);
     cluster.load(&[900_000, 100, 100, 100, 100, 100]);
@@ -132,7 +149,7 @@ fn servers_that_are_all_slow_or_pause_for_a_moment_keep_their_leads() {
 }
 
 #[test]
-fn replicas_are_replaced_after_ten_minutes_one_at_a_time_adding_first_where_there_is_room() {
+fn replicas_are_replaced_after_ten_minutes_one_at_a_time_where_there_is_room() {
     let mut cluster = Cluster::new(6, 12);
     cluster.servers[2] = None;
     cluster.server(5).room_bytes = 1500;
@@ -142,20 +159,34 @@ fn replicas_are_replaced_after_ten_minutes_one_at_a_time_adding_first_where_ther
     let [by_dead, by_full] = [2, 5].map(|id| held(&cluster, id));
     assert_eq!(cluster.run(599), []);
     let orders = cluster.run(5000);
-    assert_eq!((orders.len(), held(&cluster, 2), held(&cluster, 5)), (2 * by_dead, 0, by_full));
-    for pair in orders.chunks(2) {
-        let [(one, Order::Place { placement: wider, .. }), (other, _)] = pair else { panic!("{pair:?}") };
-        assert!(one == other && wider.len() == 4 && wider.contains(&ServerId(2)), "{pair:?}");
+    assert_eq!((orders.len(), held(&cluster, 2), held(&cluster, 5)), (by_dead, 0, by_full));
+    assert!(cluster.shards.iter().all(|it| it.members.placement.len() == 3));
+}
+
+/// No setting says how many there should be, so an old description of the cluster can erase none.
+#[test]
+fn each_shard_keeps_the_number_of_replicas_that_its_log_has() {
+    let mut cluster = Cluster::new(7, 3);
+    let placements = [&[0, 1, 2, 3, 4][..], &[1, 2, 3], &[3, 4, 5, 6]];
+    for (shard, placement) in cluster.shards.iter_mut().zip(placements) {
+        shard.members.placement = placement.iter().copied().map(ServerId).collect();
     }
+    assert_eq!(cluster.run(1000), []);
+    cluster.servers[2] = None;
+    let size = |(shard, order): (ShardId, _)| match order {
+        Order::Place { placement, .. } if !placement.contains(&ServerId(2)) => (shard.0, placement.len()),
+        order => panic!("{order:?}"),
+    };
+    assert_eq!(Vec::from_iter(cluster.run(5000).into_iter().map(size)), [(0, 5), (1, 3)]);
 }
 
 #[test]
-fn a_server_that_returns_during_its_replacement_keeps_its_place() {
+fn a_server_that_has_returned_takes_the_place_of_its_successor_if_that_dies() {
     let mut cluster = Cluster::new(4, 1);
     let (before, server) = (cluster.shards[0].members.placement.clone(), cluster.servers[2].take());
     assert_eq!(cluster.run(600).len(), 1);
-    cluster.servers[2] = server;
-    cluster.run(10);
+    (cluster.servers[2], cluster.servers[3]) = (server, None);
+    cluster.run(610);
     assert_eq!(cluster.shards[0].members.placement, before);
 }
 
@@ -195,5 +226,5 @@ fn no_shard_is_placed_for_a_minute_after_an_operator_has_changed_the_servers() {
     cluster.servers[2] = None;
     cluster.run(599);
     cluster.server(0).roster += 1;
-    assert_eq!((cluster.run(59).len(), cluster.run(10).len()), (0, 2));
+    assert_eq!((cluster.run(59).len(), cluster.run(10).len()), (0, 1));
 }

@@ -21,10 +21,11 @@ use crate::workers::{self, Workers};
 /// Dropping it stops every replica, and waits for the disk work that is under way.
 pub struct Host<M: Machine> {
     dir: PathBuf,
-    server: ServerId,
+    identity: Identity,
     limits: Limits,
     /// With what wakes the thread that purges it, which ends when nobody can.
     disk: Option<(Log, mpsc::SyncSender<()>)>,
+    copier: Arc<Mutex<Copier>>,
     inboxes: Arc<Mutex<Vec<Arc<Inbox<M>>>>>,
     handles: Vec<Handle<M>>,
     threads: Vec<JoinHandle<()>>,
@@ -40,57 +41,16 @@ impl<M: Machine> Host<M> {
         mut machine_config: impl FnMut(ShardId) -> M::Config,
         mut sink: impl FnMut(ShardId) -> Box<dyn Sink<M>>,
     ) -> Result<Host<M>, DiskError> {
-<<<<<<< main
-        let log = disk::open(dir, identity)?;
-        let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity }));
-||||||| base
-        let log = disk::open(dir, identity)?;
-=======
         let log = disk::open(dir, identity, Format::OLDEST_WRITTEN)?;
->>>>>>> shelf
+        let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity }));
         let (trimmed, trims) = mpsc::sync_channel(1);
-<<<<<<< main
-        let inboxes: Vec<_> =
-            (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
-        let (purged, watched) = (log.clone(), inboxes.clone());
-        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched))];
-        let mut host = Host { handles: Vec::new(), threads };
-        for (shard, inbox) in (0..identity.shards).map(ShardId).zip(inboxes) {
-            let checkpoints = Checkpoints::new(dir, shard);
-            let owner = Owner { cluster: identity.cluster, shard };
-            let workers =
-                Workers::start(owner, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
-            let config =
-                Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
-            let (runner, machine_config) =
-                (Runner::new(inbox.clone(), workers, copier.clone(), sink(shard)), machine_config(shard));
-            host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
-            host.handles.push(Handle { inbox });
-||||||| base
-        let inboxes: Vec<_> =
-            (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
-        let (purged, watched) = (log.clone(), inboxes.clone());
-        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched))];
-        let mut host = Host { handles: Vec::new(), threads };
-        for (shard, inbox) in (0..identity.shards).map(ShardId).zip(inboxes) {
-            let checkpoints = Checkpoints::new(dir, shard);
-            let workers =
-                Workers::start(shard, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
-            let config =
-                Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
-            let (runner, machine_config) =
-                (Runner::new(inbox.clone(), workers, sink(shard)), machine_config(shard));
-            host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
-            host.handles.push(Handle { inbox });
-=======
         let shards = identity.shards.max(log.shards());
         let (purged, inboxes) = (log.clone(), Arc::new(Mutex::new(Vec::new())));
         let (watched, disk) = (inboxes.clone(), Some((log, trimmed)));
-        let (dir, server) = (dir.to_owned(), identity.server);
-        let mut host = Host { dir, server, limits, disk, inboxes, handles: Vec::new(), threads: Vec::new() };
+        let (dir, handles, threads) = (dir.to_owned(), Vec::new(), Vec::new());
+        let mut host = Host { dir, identity, limits, disk, copier, inboxes, handles, threads };
         for shard in (0..shards).map(ShardId) {
             host.add(servers.clone(), machine_config(shard), sink(shard));
->>>>>>> shelf
         }
         host.threads.push(spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched)));
         Ok(host)
@@ -106,9 +66,11 @@ impl<M: Machine> Host<M> {
         let (log, trimmed) = self.disk.as_ref().expect("taken only on drop");
         let shard = ShardId(self.handles.len() as u16);
         let (inbox, checkpoints) = (Arc::new(Inbox::new(shard)), Checkpoints::new(&self.dir, shard));
-        let workers = Workers::start(shard, log, &checkpoints, &inbox, trimmed.clone());
-        let config = Config { shard, server: self.server, servers, seed: seed(), limits: self.limits };
-        let runner = Runner::new(inbox.clone(), workers, sink);
+        let owner = Owner { cluster: self.identity.cluster, shard };
+        let workers = Workers::start(owner, log, &checkpoints, &inbox, trimmed.clone());
+        let config =
+            Config { shard, server: self.identity.server, servers, seed: seed(), limits: self.limits };
+        let runner = Runner::new(inbox.clone(), workers, self.copier.clone(), sink);
         self.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
         self.inboxes.lock().push(inbox.clone());
         self.handles.push(Handle { inbox: inbox.clone() });

@@ -48,7 +48,9 @@ impl<M: Machine> Runner<M> {
             self.dispatch(&mut replica);
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
-                self.publish(replica.status());
+                let status = replica.status();
+                self.workers.scrub_if_due(status.checkpoint_bytes);
+                self.publish(status);
                 self.inbox.set_beat(replica.machine().beat());
             }
             let deadline = if has_more { Instant::default() } else { replica.deadline() };

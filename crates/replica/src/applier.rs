@@ -1,12 +1,6 @@
 //! The state machine's side: telling it who leads, taking its proposals, and applying what is committed.
 //!
-<<<<<<< main
 //! The machine is told to lead only when it has applied the whole log, and has refused nothing alone.
-||||||| base
-//! The machine is told to lead only when it has applied the whole log, and is not in doubt.
-=======
-//! The machine is told to lead only when it has applied the whole log, and has not alone refused anything at its end.
->>>>>>> shelf
 //! Entries are applied in order, and none is skipped.
 
 use deputy_proto::{Instant, ServerId};

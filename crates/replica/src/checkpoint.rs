@@ -64,7 +64,11 @@ pub fn write<M: Machine>(
     header: &Header,
     snapshot: &M::Snapshot,
 ) -> io::Result<u64> {
-    write_chunks(out, M::format_of(snapshot), [encode(&owner), encode(header)].into_iter().chain(M::to_chunks(snapshot)))
+    write_chunks(
+        out,
+        M::format_of(snapshot),
+        [encode(&owner), encode(header)].into_iter().chain(M::to_chunks(snapshot)),
+    )
 }
 
 fn write_chunks(

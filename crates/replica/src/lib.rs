@@ -12,13 +12,7 @@
 //! |---|---|
 //! | `recovery` | Whether the replica may vote and campaign yet, by `start_up_rule`, and in which `era` |
 //! | `overriding` | The operator's choice of a copy to go on with, where that rule would wait for good |
-<<<<<<< main
 //! | `notice`, `store_lease` | For how long the store has shown an override to those whom it passed over; for how long a leader may go by its last reading |
-||||||| base
-//! | `notice`, `thaw` | For how long the store has shown an override to those whom it passed over; whether this replica may have slept through that |
-=======
-//! | `notice`, `mandate`, `thaw` | For how long the store has shown an override to those whom it passed over; when this replica last knew that it was not among them; whether it may have slept through that |
->>>>>>> shelf
 //! | `peers` | Which incarnation of each peer is the present one, by their `succession`, and what it has reported |
 //! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
@@ -46,7 +40,6 @@ mod jobs;
 mod leadership;
 mod log;
 mod machine;
-mod mandate;
 mod membership;
 mod memory_disk;
 mod message;
@@ -79,7 +72,6 @@ pub use config::{Config, Limits};
 pub use entry::{Entry, Payload, Position};
 pub use era::{Cut, Mark, era_start};
 pub use machine::Machine;
-pub use mandate::MANDATE;
 pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
 pub use message::PeerMessage;

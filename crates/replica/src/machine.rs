@@ -27,8 +27,13 @@ pub trait Machine: Send + Sized + 'static {
     fn shard_of(_snapshot: &Self::Snapshot) -> Option<ShardId> {
         None
     }
+    /// Builds that know this format can read its chunks.
+    fn format_of(_snapshot: &Self::Snapshot) -> Format {
+        Format::OLDEST_WRITTEN
+    }
     fn to_chunks(snapshot: &Self::Snapshot) -> impl Iterator<Item = Vec<u8>>;
     fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Self::Snapshot, String>;
+
     /// This replica leads, and has applied its whole log. Until [`follow`](Self::follow), the entries
     /// applied are exactly those that [`propose`](Self::propose) returned, in order.
     ///
@@ -58,20 +63,31 @@ pub trait Machine: Send + Sized + 'static {
     /// An error stops this replica. The machine is then only asked to redirect clients, and is never saved.
     /// So does a panic, after which an empty machine takes this one's place.
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>>;
+
     /// A digest of what it has refused in entries that no later one has checked. It is not told to lead unless another replica has the same.
     fn unchecked_refusal(&self) -> Option<u64> {
         None
     }
+
     /// Whether later entries have checked every refusal in a `snapshot` that it gave.
     fn has_checked(&self, _snapshot: &Self::Snapshot) -> bool {
         true
     }
+
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
     /// If so, [`on_confirmed`](Self::on_confirmed) or [`follow`](Self::follow) comes in due course.
     fn begin_confirmation(&mut self, _now: Instant) -> bool {
         false
     }
     fn on_confirmed(&mut self, _now: Instant) {}
+    /// Heartbeats are about to leave, so a confirmation would cost nothing.
+    fn on_heartbeat(&mut self) {}
+
+    /// Whether its shard is one that is added to a running cluster, and so is [founded](crate::Replica::found).
+    fn is_added(&self) -> bool {
+        false
+    }
+
     /// On a follower: how many clients come here because they can't reach the leader.
     fn stranded_clients(&self) -> usize {
         0
@@ -93,19 +109,10 @@ pub trait Machine: Send + Sized + 'static {
     fn reachability(&mut self, _now: Instant, _successor: ServerId) -> Reachability {
         Reachability::Reachable
     }
+
     fn on_input(&mut self, now: Instant, input: Self::Input);
     /// Requests are reaching it this long after they reached the server.
     fn set_queue_wait(&mut self, _wait: Duration) {}
-    /// Builds that know this format can read its chunks.
-    fn format_of(_snapshot: &Self::Snapshot) -> Format {
-        Format::OLDEST_WRITTEN
-    }
-    /// Whether its shard is one that is added to a running cluster, and so is [founded](crate::Replica::found).
-    fn is_added(&self) -> bool {
-        false
-    }
-    /// Heartbeats are about to leave, so a confirmation would cost nothing.
-    fn on_heartbeat(&mut self) {}
     /// It does least work if it is given input only this often.
     fn beat(&self) -> Duration {
         Duration::ZERO

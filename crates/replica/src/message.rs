@@ -98,6 +98,7 @@ pub(crate) struct Report {
     pub is_keeping_up: bool,
     /// It could not serve as leader for long, unless it read the store.
     pub lacks_store_lease: bool,
+    pub is_disk_short: bool,
     /// The longest that its disk has lately taken over a write to the log.
     pub sync_ticks: u64,
     /// The same for its last few writes, and the one under way.

@@ -1,7 +1,7 @@
 //! After an override, a shard serves only when any servers that were passed over have had time to stop.
 //!
 //! Those may be a running majority that this side can't reach. They stop when the store shows them a commit of the new
-//! history, or when their [mandate](crate::mandate) ends. Until then they confirm changes, and the two sides would both serve.
+//! history, which they look for now and then. Until then they confirm changes, and the two sides would both serve.
 
 use crate::era::{Mark, overrides};
 

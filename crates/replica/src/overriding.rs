@@ -82,8 +82,6 @@ pub struct Override {
     pub from: Option<ServerId>,
     /// No other server may be silent.
     pub stopped: Vec<ServerId>,
-    /// How many the shard should have, if that is known. Its placement has one more while a replica is being replaced.
-    pub replicas: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -190,7 +188,6 @@ impl Override {
         let able = answers(survey).filter(|(server, status)| *server == from || can_follow(status));
         let mut able = Vec::from_iter(able.map(|(server, _)| server));
         able.sort_by_key(|server| (*server != from, !members.contains(*server)));
-<<<<<<< main
         Ok(Choice {
             from,
             last,
@@ -198,15 +195,6 @@ impl Override {
             known,
             leaves_a_majority: self.leaves_a_majority(members),
         })
-||||||| base
-        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
-        Ok(Choice { from, last, placement: with_a_majority(&members.placement, able)?, known })
-=======
-        let known = answers(survey).map(|(_, status)| status.known).fold(Mark::default(), Mark::join);
-        let placement =
-            self.replicas.and_then(|it| members.placement.get(..it)).unwrap_or(&members.placement);
-        Ok(Choice { from, last, placement: with_a_majority(placement, able)?, known })
->>>>>>> shelf
     }
 
     /// Servers that are no `members` count too, since the shard may have moved to them.

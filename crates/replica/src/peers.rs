@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use deputy_proto::{Instant, ServerId};
+use deputy_proto::ServerId;
 
 use crate::entry::Position;
 use crate::membership::Membership;
@@ -22,7 +22,6 @@ pub(crate) struct Peers {
     server: ServerId,
     incarnation: Incarnation,
     tick: u64,
-    time: Instant,
     /// How many more there would have been, had none come late.
     missed_ticks: u64,
     by_id: BTreeMap<ServerId, Peer>,
@@ -38,10 +37,6 @@ struct Peer {
     nonce: u64,
     /// The tick at which that nonce was last sent.
     asked_at: Option<u64>,
-    /// When it was first sent.
-    first_asked_at: Option<Instant>,
-    /// The report was made after this.
-    reported_after: Option<Instant>,
     /// It dates from our present incarnation, though perhaps not from the peer's.
     report: Option<Report>,
     /// The tick at which its present incarnation last took part in Raft.
@@ -57,7 +52,6 @@ impl Peer {
     fn forget_incarnation(&mut self) {
         if self.incarnation.take().is_some() {
             (self.nonce, self.asked_at, self.active_at) = (self.nonce + 1, None, None);
-            self.first_asked_at = None;
         }
     }
 }
@@ -89,24 +83,11 @@ pub(crate) struct ReportRequest {
 impl Peers {
     pub(crate) fn new(server: ServerId, incarnation: Incarnation) -> Peers {
         let (by_id, successions, outgoing) = Default::default();
-        Peers {
-            server,
-            incarnation,
-            tick: 0,
-            time: Instant(0),
-            missed_ticks: 0,
-            by_id,
-            successions,
-            outgoing,
-        }
+        Peers { server, incarnation, tick: 0, missed_ticks: 0, by_id, successions, outgoing }
     }
 
     pub(crate) fn set_tick(&mut self, tick: u64) {
         self.tick = tick;
-    }
-
-    pub(crate) fn set_time(&mut self, now: Instant) {
-        self.time = now;
     }
 
     pub(crate) fn set_missed_ticks(&mut self, ticks: u64) {
@@ -137,7 +118,6 @@ impl Peers {
                 let content =
                     Some(Content::Report { members: report.members.clone(), commit: report.commit });
                 (peer.nonce, peer.incarnation, peer.report) = (nonce + 1, Some(sender), Some(*report));
-                peer.reported_after = peer.first_asked_at.take();
                 replaced
                     .into_iter()
                     .for_each(|(server, incarnation)| self.note_replaced(server, incarnation));
@@ -175,7 +155,6 @@ impl Peers {
         }
         let peer = self.by_id.entry(to).or_default();
         if peer.asked_at.replace(self.tick) != Some(self.tick) {
-            peer.first_asked_at.get_or_insert(self.time);
             let body = Body::ReportRequest { nonce: peer.nonce };
             self.post(to, PeerMessage { sender: self.incarnation, addressee: None, body });
         }
@@ -232,11 +211,6 @@ impl Peers {
 
     pub(crate) fn report(&self, server: ServerId) -> Option<&Report> {
         self.by_id.get(&server)?.report.as_ref()
-    }
-
-    /// The report of `server`, and a time before it was made.
-    pub(crate) fn dated_report(&self, server: ServerId) -> Option<(&Report, Instant)> {
-        self.report(server).zip(self.by_id.get(&server)?.reported_after)
     }
 
     pub(crate) fn reports(&self) -> impl Iterator<Item = (ServerId, &Report)> {

@@ -4,9 +4,9 @@ use std::error::Error;
 use std::time::Duration;
 
 use deputy_proto::{
-    Chunk, Format, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId, Stamp,
+    Chunk, Format, Health, Instant, Note, PackId, PackStamp, Principal, Request, ServerId, ShardId,
 };
-use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
+use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
 
@@ -18,10 +18,11 @@ pub enum ShardInput {
     SlowRoute(ConnId),
     Receipt(ConnId),
     Backlog(ConnId),
-    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<Stamp> },
+    StoreTested { test: StoreTest, has_passed: bool },
+    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp> },
     SharedPacks(Vec<PackId>),
     Checked { pack: PackId, health: Health },
-    Called { number: u64, stamps: Option<Vec<Option<Stamp>>> },
+    Called { number: u64, stamps: Option<Vec<Option<PackStamp>>> },
     Timed { number: u64 },
     Shelved { pack: PackId, is_durable: bool },
 }
@@ -51,6 +52,7 @@ impl Machine for Shard {
     fn shard_of(snapshot: &Snapshot) -> Option<ShardId> {
         Some(snapshot.namespace().shard())
     }
+
     fn format_of(snapshot: &Snapshot) -> Format {
         snapshot.format().max(Format::OLDEST_WRITTEN)
     }
@@ -154,6 +156,7 @@ impl Machine for Shard {
                 self.on_note(now, from, note.clone());
                 self.relay(from, note, hops);
             }
+            ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
             ShardInput::Listed { pack, list, stamp } => self.on_listed(pack, list, stamp),
             ShardInput::SharedPacks(packs) => self.on_shared_packs(packs),
             ShardInput::Checked { pack, health } => self.on_checked(pack, health),

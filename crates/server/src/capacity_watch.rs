@@ -10,38 +10,28 @@ use deputy_packs::Stage;
 use deputy_replica::{Role, Status};
 use tracing::warn;
 
-use crate::capacity::Trimmer;
-use crate::endorsement_file;
 use crate::capacity::{Report, Trimmer};
+use crate::endorsement_file;
+use crate::peers::PeerFrame;
 use crate::settings::Settings;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(50);
-/// The other servers are told this often, unless there is news.
+/// The other servers are told of its room this often, unless there is news.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 
-<<<<<<< main
-/// This has a thread to itself, since a disk may hang. So it also saves the roster and the stamp, which may have to wait for room.
-||||||| base
-/// This has a thread to itself, since a disk may hang. So it also saves the roster, which may have to wait for room.
-=======
-/// This has a thread to itself, since a disk may hang. So it also saves the roster and the format, which may have to wait for room.
->>>>>>> shelf
+/// This has a thread to itself, since a disk may hang. So it also saves the roster, the stamp and the format, which may have to wait for room.
 pub(crate) fn measure(shared: &Shared, data: &Path) {
     let (mut was_saved, mut saved_stage) = (true, Stage::Open);
     while !shared.is_stopping() {
         thread::sleep(MEASURING_INTERVAL);
         shared.capacity.reserve(data);
         shared.capacity.measure(data);
-<<<<<<< main
+        shared.formats.follow(shared.shards.iter());
         let stamped = shared.marks.stamps().save(data).context("cannot save the store's stamp");
         let staged = endorsement_file::save(data, shared.store.endorsement_stage(), &mut saved_stage)
             .context("cannot save that the old shared packs are signed");
-||||||| base
-=======
-        shared.formats.follow(shared.shards.iter());
->>>>>>> shelf
         let outcome = shared.membership.save().and(stamped).and(staged);
         if let (true, Err(error)) = (std::mem::replace(&mut was_saved, outcome.is_ok()), outcome) {
             warn!("{error:#}; it is in use, and will be saved when it can be");
@@ -52,54 +42,50 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
 /// Tells the other servers and the replicas how much room there is. Those also get the stamp and the roster.
 pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let mut trimmer = Trimmer::new(settings.release_free_memory);
-<<<<<<< main
     let (stamps, mut has_spread_roster) = (shared.marks.stamps(), false);
     let (mut gives_way, mut has_told_clients) = (false, false);
-||||||| base
-=======
-    let mut told: Option<(Report, Instant)> = None;
->>>>>>> shelf
+    let (mut told, mut shards): (Option<(Report, Instant)>, _) = (None, 0);
     while !shared.is_stopping() {
-    // Only a leader relays packs, so one that alone lacks the store makes way once a recall waits for an upload.
-    let must_give_way = stamps.is_left_behind() && (gives_way || shared.store.is_being_tested());
-    if std::mem::replace(&mut gives_way, must_give_way) != must_give_way {
+        // Only a leader relays packs, so one that alone lacks the store makes way once a recall waits for an upload.
+        let must_give_way = stamps.is_left_behind() && (gives_way || shared.store.is_being_tested());
+        let has_grown = std::mem::replace(&mut shards, shared.shards.len()) < shards;
+        if std::mem::replace(&mut gives_way, must_give_way) != must_give_way || has_grown {
+            shared
+                .shards
+                .iter()
+                .for_each(|it| it.with(move |replica| replica.set_alone_without_store(must_give_way)));
+        }
+        if stamps.is_disk_vetted() && !std::mem::replace(&mut has_spread_roster, true) {
+            shared.spread_roster();
+        }
+        let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
+        let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
+        if let Some(stamp) = stamps.for_peers() {
+            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Stamp(stamp))).collect());
+        }
+        if shared.store.endorsement_stage() == Stage::Required {
+            if !std::mem::replace(&mut has_told_clients, true) {
+                shared.mailboxes.announce_news(StoreNews::Endorsed);
+            }
+            // A disk that has missed a restore would stop the others from endorsing.
+            if stamps.is_disk_vetted() && !stamps.has_gone_back() {
+                shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Endorsed)).collect());
+            }
+        }
+        let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
+        shared.capacity.on_report(shared.id, report);
+        // Until its trees are loaded, what it said before its restart is nearer the truth.
+        if replicas.iter().all(|replica| replica.role != Role::Loading)
+            && told.is_none_or(|(last, at)| report.is_news_after(&last) || at.elapsed() >= REPEAT_INTERVAL)
+        {
+            told = Some((report, Instant::now()));
+            shared.peers.report(report);
+        }
         shared
             .shards
             .iter()
-            .for_each(|it| it.with(move |replica| replica.set_alone_without_store(must_give_way)));
+            .zip(&replicas)
+            .for_each(|(handle, replica)| shared.capacity.inform(handle, replica));
+        thread::sleep(INTERVAL);
     }
-    if stamps.is_disk_vetted() && !std::mem::replace(&mut has_spread_roster, true) {
-        shared.spread_roster();
-    }
-    let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
-    let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
-    if let Some(stamp) = stamps.for_peers() {
-        shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Stamp(stamp))).collect());
-    }
-    if shared.store.endorsement_stage() == Stage::Required {
-        if !std::mem::replace(&mut has_told_clients, true) {
-            shared.mailboxes.announce_news(StoreNews::Endorsed);
-        }
-        // A disk that has missed a restore would stop the others from endorsing.
-        if stamps.is_disk_vetted() && !stamps.has_gone_back() {
-            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Endorsed)).collect());
-        }
-    }
-    let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
-    shared.capacity.on_report(shared.id, report);
-    // Until its trees are loaded, what it said before its restart is nearer the truth.
-    let is_loaded = replicas.iter().all(|replica| replica.role != Role::Loading);
-    if is_loaded
-        && told.is_none_or(|(last, at)| report.is_news_after(&last) || at.elapsed() >= REPEAT_INTERVAL)
-    {
-        told = Some((report, Instant::now()));
-        shared.peers.report(report);
-    }
-    shared
-        .shards
-        .iter()
-        .zip(&replicas)
-        .for_each(|(handle, replica)| shared.capacity.inform(handle, replica));
-    thread::sleep(INTERVAL);
-}
 }

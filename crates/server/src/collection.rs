@@ -1,69 +1,37 @@
 //! Joins a shard's replica to the collector of its packs.
 
-<<<<<<< main
-use std::sync::{Arc, Weak, mpsc};
-||||||| base
-use std::sync::mpsc;
-=======
 use std::collections::BTreeMap;
-use std::sync::{Arc, mpsc};
->>>>>>> shelf
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-<<<<<<< main
 use deputy_admin::Twin;
-use deputy_packs::{ShardSnapshot, Source};
-||||||| base
-use deputy_packs::{ShardSnapshot, Source};
-=======
 use deputy_packs::{Collector, ShardSnapshot, Source, Sweeper};
->>>>>>> shelf
 use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
 
-<<<<<<< main
-use crate::shared::Shared;
-
-/// How often to ask for a survey that waits for a commit, or for a reading of the marks.
-||||||| base
-/// How often to ask for a survey that waits for a commit.
-=======
-use crate::marks::Marks;
 use crate::replicas::Replicas;
 use crate::shared::Shared;
 
-/// How often to ask for a survey that waits for a commit.
->>>>>>> shelf
+/// How often to ask for a survey that waits for a commit, or for a reading of the marks.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-<<<<<<< main
-pub(crate) struct ReplicaSource {
-    own: Handle<Shard>,
-||||||| base
-pub(crate) struct ReplicaSource {
-    pub(crate) own: Handle<Shard>,
-=======
 /// One for each shard that this server has led.
 #[derive(Default)]
 pub(crate) struct Collectors(BTreeMap<ShardId, Collector>);
 
 impl Collectors {
-    pub(crate) fn start_for_leaders(&mut self, shared: &Shared) {
-        for (shard, own) in
-            (0..).map(ShardId).zip(shared.shards.iter()).filter(|(_, it)| it.role() == Role::Leader)
-        {
+    pub(crate) fn start_for_leaders(&mut self, shared: &Arc<Shared>) {
+        let shards = (0..).map(ShardId).zip(shared.shards.iter());
+        for (shard, own) in shards.filter(|(_, it)| it.role() == Role::Leader) {
             self.0.entry(shard).or_insert_with(|| {
-                let source = ReplicaSource {
-                    own: own.clone(),
-                    all: shared.shards.clone(),
-                    marks: shared.marks.clone(),
-                };
-                let sweeper =
-                    Sweeper::new(shared.store.clone(), shard).with_board(shared.noticeboard.clone());
-                Collector::start(sweeper, source).expect("a thread can be started")
+                let sweeper = Sweeper::new(shared.store.clone(), shard)
+                    .with_board(shared.noticeboard.clone())
+                    .with_damaged_packs(shared.damaged_packs[usize::from(shard.0)].clone());
+                Collector::start(sweeper, ReplicaSource::new(own.clone(), shared))
+                    .expect("a thread can be started")
             });
         }
     }
@@ -71,25 +39,17 @@ impl Collectors {
 
 struct ReplicaSource {
     own: Handle<Shard>,
->>>>>>> shelf
     /// The server's replica of each shard.
-<<<<<<< main
-    all: Vec<Handle<Shard>>,
+    all: Replicas,
     server: Weak<Shared>,
     /// When the last snapshot was taken, and its term.
     taken: Option<(Instant, u64)>,
 }
 
 impl ReplicaSource {
-    pub(crate) fn new(own: Handle<Shard>, server: &Arc<Shared>) -> ReplicaSource {
+    fn new(own: Handle<Shard>, server: &Arc<Shared>) -> ReplicaSource {
         ReplicaSource { own, all: server.shards.clone(), server: Arc::downgrade(server), taken: None }
     }
-||||||| base
-    pub(crate) all: Vec<Handle<Shard>>,
-=======
-    all: Replicas,
-    marks: Arc<Marks>,
->>>>>>> shelf
 }
 
 impl Source for ReplicaSource {
@@ -99,22 +59,17 @@ impl Source for ReplicaSource {
 
     fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
         loop {
-            let ((answer, answered), marks) = (mpsc::channel(), self.marks.clone());
+            let ((answer, answered), marks) = (mpsc::channel(), self.server.upgrade()?.marks.clone());
             self.own.with(move |replica| {
                 if replica.is_leading() {
                     let (term, survey) = (replica.applied().term, replica.machine_mut().checked_survey());
-<<<<<<< main
                     let kept = replica.machine().kept_through().map(|_| Retired::default());
-                    drop(answer.send(survey.map(|survey| Applied { term, survey, kept })));
-||||||| base
-                    drop(answer.send(survey.map(|survey| Applied { term, survey })));
-=======
                     drop(answer.send(survey.map(|survey| Applied {
                         term,
                         survey,
+                        kept,
                         marked_shards: marks.marked_shards(),
                     })));
->>>>>>> shelf
                 }
             });
             if let Some(applied) = answered.recv().ok()? {
@@ -128,7 +83,7 @@ impl Source for ReplicaSource {
     /// Only a reading of the store that began after the snapshot shows that no other history had gone on by then.
     fn has_no_rival(&mut self) -> bool {
         let (Some((taken_at, term)), shard) = (self.taken, self.own.status().shard) else { return false };
-        while let Some(server) = self.server.upgrade() {
+        while let Some(server) = self.server.upgrade().filter(|it| !it.is_stopping()) {
             if let Some(mark) = server.marks.read_since(taken_at, shard) {
                 return !mark.has_left_the_era_of(term) && server.twins.twin() != Some(Twin::Runs);
             }
@@ -158,14 +113,10 @@ impl Source for ReplicaSource {
 struct Applied {
     term: u64,
     survey: Survey,
-<<<<<<< main
     /// After an override: what passes for retired, so that every shared pack stays.
     kept: Option<Retired>,
-||||||| base
-=======
     /// An override may have given up the entries that counted these.
     marked_shards: u16,
->>>>>>> shelf
 }
 
 impl ShardSnapshot for Applied {
@@ -178,17 +129,11 @@ impl ShardSnapshot for Applied {
     }
 
     fn retired(&self) -> &Retired {
-<<<<<<< main
         self.kept.as_ref().unwrap_or(self.survey.retired())
-||||||| base
-        self.survey.retired()
-=======
-        self.survey.retired()
     }
 
     fn shards(&self) -> u16 {
         self.survey.counted_shards().max(self.marked_shards)
->>>>>>> shelf
     }
 
     fn is_whole(&self) -> bool {

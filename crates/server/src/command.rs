@@ -121,15 +121,8 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     }
 
     let signal = signals.forever().next();
-<<<<<<< main
-    info!(signal, "stopping");
-||||||| base
-    info!(signal = signals.forever().next(), "stopping");
-=======
-    if let Some(origin) = signals.forever().next() {
-        info!(signal = origin.signal, sender = origin.process.map(|it| it.pid), "stopping");
-    }
->>>>>>> shelf
+    let sender = signal.as_ref().and_then(|it| Some(it.process?.pid));
+    info!(signal = signal.map(|it| it.signal), sender, "stopping");
     drop(server);
     info!("stopped");
     Ok(())

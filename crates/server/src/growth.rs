@@ -3,6 +3,7 @@
 //! A server runs as many as its disk, the store's marks or any other server knows of. That is always safe: a replica that
 //! has not been founded holds nothing. Which shards serve is decided in their logs (`shard/src/leader/growth.rs`).
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -18,13 +19,18 @@ use crate::shared::Shared;
 const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Runs until the server stops. `start` must add a replica of the shard to `shared`.
-pub(crate) fn run(shared: &Shared, founding_shards: u16, mut start: impl FnMut(ShardId)) {
+pub(crate) fn run(shared: &Arc<Shared>, founding_shards: u16, mut start: impl FnMut(ShardId)) {
     let mut collectors = Collectors::default();
     while !shared.is_stopping() {
         thread::sleep(INTERVAL);
         collectors.start_for_leaders(shared);
         if shared.shards[0].role() == Role::Leader {
             call_founders(shared);
+        }
+        // A disk that has missed a restore may have shards that this history lacks.
+        if shared.shards.len() > founding_shards && shared.marks.stamps().may_hear_peers() {
+            let (peers, count) = (shared.peers.ids().into_iter(), shared.shards.len());
+            shared.peers.send(&mut peers.map(|peer| (peer, PeerFrame::Shards(count))).collect());
         }
         let marked = shared.marks.marked_shards();
         let wanted = shared.heard_of_shards.load(Relaxed).max(marked).min(MAX_SHARDS);
@@ -52,10 +58,12 @@ fn call_founders(shared: &Shared) {
 
 /// A shard that has no replica here yet gets one, and is founded at the next call.
 pub(crate) fn found(shared: &Shared, founders: Vec<(ShardId, Vec<ServerId>)>) {
+    // That the store has no mark of a shard shows nothing if it is an old copy, or if a twin may be founding it too.
+    let is_store_trusted = !shared.marks.stamps().has_gone_back() && shared.twins.twin().is_none();
     for (shard, placement) in founders {
         match shared.shard(shard) {
-            None => shared.hear_of(shard),
-            Some(replica) if placement.contains(&shared.id) => {
+            None => shared.hear_of_shards(shard.0.saturating_add(1)),
+            Some(replica) if is_store_trusted && placement.contains(&shared.id) => {
                 replica.with(|replica| replica.found(placement))
             }
             Some(_) => {}

@@ -7,31 +7,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-<<<<<<< main
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, sleep};
-||||||| base
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, Weak};
-use std::thread::sleep;
-=======
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
-use std::sync::{Mutex, Weak};
-use std::thread::sleep;
->>>>>>> shelf
 use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
 use deputy_proto::{MAX_SHARDS, ServerId, ShardId, decode, encode};
-use deputy_replica::{Limits, MANDATE, Mark, Position, Replica, Role};
+use deputy_replica::{Limits, Mark, Position, Replica, Role};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
 use crate::replicas::Replicas;
-
 use crate::stamps::Stamps;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,9 +34,9 @@ const TICKETS_PER_FOUNDER: u64 = 16;
 /// Any client can write to the store, and should not use up the eras with one false ticket.
 const MAX_SPENT_AT_ONCE: u64 = 256;
 
-/// The notice of an override must outlast the mandate, and then the last lease, of those who were passed over.
+/// The notice of an override must outlast a reading, and then the last lease of those who were passed over.
 pub(crate) fn with_notice_for(recall_timeout: Duration, limits: Limits) -> Limits {
-    let ticks = (MANDATE + recall_timeout / 2).div_duration_f64(limits.tick) as u64;
+    let ticks = (READ_INTERVAL * 5 / 4 + recall_timeout / 2).div_duration_f64(limits.tick) as u64;
     Limits { notice_ticks: limits.notice_ticks.max(ticks), ..limits }
 }
 
@@ -162,7 +151,6 @@ pub(crate) struct Marks {
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
     marked_shards: AtomicU16,
-    is_reading_wanted: AtomicBool,
     writer: Mutex<MarksWriter>,
     /// The servers whose marks the log has called damaged. Those of one that is gone may stay so for good.
     ignored: Mutex<BTreeSet<ServerId>>,
@@ -178,31 +166,9 @@ pub(crate) struct Marks {
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-<<<<<<< main
         Marks::with_stamps(store.clone(), server, Stamps::new(store, drop))
-||||||| base
-        let (stored, knows_own_object, tickets, failure) = Default::default();
-        let writer = Mutex::new(MarksWriter::new(store.clone(), server));
-        Marks { store, server, stored, knows_own_object, writer, tickets, failure }
-=======
-        let (stored, knows_own_object, tickets, failure) = Default::default();
-        let writer = Mutex::new(MarksWriter::new(store.clone(), server));
-        let (marked_shards, is_reading_wanted) = Default::default();
-        Marks {
-            store,
-            server,
-            marked_shards,
-            is_reading_wanted,
-            stored,
-            knows_own_object,
-            writer,
-            tickets,
-            failure,
-        }
->>>>>>> shelf
     }
 
-<<<<<<< main
     pub(crate) fn with_stamps(store: Store, server: ServerId, stamps: Stamps) -> Marks {
         let (stored, knows_own_object, tickets, latest, is_reading_wanted, read_failure, write_failure) =
             Default::default();
@@ -212,6 +178,7 @@ impl Marks {
             server,
             stored,
             knows_own_object,
+            marked_shards: AtomicU16::default(),
             writer,
             ignored: Mutex::default(),
             tickets,
@@ -250,20 +217,9 @@ impl Marks {
         mark
     }
 
-    fn is_extra_reading_due(&self) -> bool {
-        let latest = self.latest.lock().unwrap();
-        self.is_reading_wanted.load(Relaxed)
-            && latest.as_ref().is_none_or(|it| it.0.elapsed() >= WRITE_INTERVAL)
-||||||| base
-    /// Why the store takes none of this server's writes, once that has lasted for a few tries.
-    pub(crate) fn write_failure(&self) -> Option<String> {
-        let failure = self.failure.lock().unwrap().clone();
-        failure.filter(|(since, _)| since.elapsed() > 3 * WRITE_INTERVAL).map(|(_, error)| error)
-=======
-    /// Why the store takes none of this server's writes, once that has lasted for a few tries.
-    pub(crate) fn write_failure(&self) -> Option<String> {
-        let failure = self.failure.lock().unwrap().clone();
-        failure.filter(|(since, _)| since.elapsed() > 3 * WRITE_INTERVAL).map(|(_, error)| error)
+    /// For one who waits for another server's mark. This does not block.
+    pub(crate) fn read_soon(&self) {
+        self.is_reading_wanted.store(true, Relaxed);
     }
 
     /// The store has been seen to have a mark of each of the first so many shards. This does not block.
@@ -271,10 +227,10 @@ impl Marks {
         self.marked_shards.load(Relaxed)
     }
 
-    /// For one who waits for another server's mark. This does not block.
-    pub(crate) fn read_soon(&self) {
-        self.is_reading_wanted.store(true, Relaxed);
->>>>>>> shelf
+    fn is_extra_reading_due(&self) -> bool {
+        let latest = self.latest.lock().unwrap();
+        self.is_reading_wanted.load(Relaxed)
+            && latest.as_ref().is_none_or(|it| it.0.elapsed() >= WRITE_INTERVAL)
     }
 
     fn read(&self) -> Result<Reading, StoreError> {
@@ -443,33 +399,15 @@ impl Marks {
     }
 
     /// Tells the `replicas` what the store has, and the store what they have applied, until `marks` is dropped.
-<<<<<<< main
     ///
     /// None starts from what the store has until it `may_start`.
-    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &[Handle<Shard>], may_start: impl Fn() -> bool) {
+    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &Replicas, may_start: impl Fn() -> bool) {
         let mut schedule = Schedule::new();
-||||||| base
-    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &[Handle<Shard>]) {
-        let [mut read_at, mut write_at, mut stock_at] = [Instant::now(); 3];
-=======
-    pub(crate) fn keep(marks: &Weak<Marks>, replicas: &Replicas) {
-        let [mut read_at, mut write_at, mut stock_at] = [Instant::now(); 3];
->>>>>>> shelf
         while let Some(marks) = marks.upgrade() {
-<<<<<<< main
             if !schedule.may_start && may_start() {
                 (schedule.may_start, schedule.read_at) = (true, Instant::now());
             }
-            let outcome = marks.exchange(replicas, &mut schedule);
-||||||| base
-            let outcome = marks.exchange(replicas, &mut read_at, &mut write_at, &mut stock_at);
-=======
-            if marks.is_reading_wanted.swap(false, Relaxed) {
-                read_at = read_at.min(Instant::now() + RETRY_INTERVAL);
-            }
-            let replicas = Vec::from_iter(replicas.iter().cloned());
-            let outcome = marks.exchange(&replicas, &mut read_at, &mut write_at, &mut stock_at);
->>>>>>> shelf
+            let outcome = marks.exchange(&replicas.to_vec(), &mut schedule);
             drop(marks);
             sleep(outcome.map_or(RETRY_INTERVAL, |()| POLL_INTERVAL));
         }
@@ -587,7 +525,7 @@ mod tests {
         let notice = |timeout| usual.tick * with_notice_for(timeout, usual).notice_ticks as u32;
         assert_eq!(notice(Duration::from_secs(5)), Duration::from_secs(15));
         for timeout in [1, 5, 20, 3600].map(Duration::from_secs) {
-            assert!(notice(timeout) > MANDATE + timeout * 11 / 25);
+            assert!(notice(timeout) > READ_INTERVAL + Duration::from_secs(2) + timeout * 11 / 25);
         }
     }
 

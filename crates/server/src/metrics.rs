@@ -29,7 +29,6 @@ const OF_SERVER: &[Metric<ServerStatus>] = &[
     (Gauge, "deputy_server_connections", "Clients' connections", |s| s.connections),
     (Gauge, "deputy_server_max_connections", "With so many it refuses new mounts", |s| s.max_connections),
     (Gauge, "deputy_server_buffered_bytes", "Requests and replies waiting in connections", |s| s.buffered_bytes),
-    (Gauge, "deputy_server_relay_bytes", "Memory set aside for packs that it relays", |s| s.relay_bytes),
     (Counter, "deputy_server_refusals", "Connections ended for what came on them", |s| s.refusals),
     (Counter, "deputy_server_client_sent_bytes", "Sent to clients", |s| s.client_traffic.sent_bytes),
     (Counter, "deputy_server_client_received_bytes", "Received from clients", |s| s.client_traffic.received_bytes),

@@ -65,28 +65,14 @@ pub(crate) fn take_roster(shared: &Shared, link: Link) {
 
 fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
     match frame {
-<<<<<<< main
         PeerFrame::Replica(shard, message) => {
             if let Some(shard) = shared.shard(shard) {
                 shard.on_message(peer, message);
             }
         }
-        PeerFrame::Note { from, to, note, hops } => {
-||||||| base
-        PeerFrame::Replica(shard, message) => {
-            if let Some(shard) = shared.shard(shard) {
-                shard.on_message(peer, message);
-            }
-        }
-        PeerFrame::Note { from, to, note, may_relay } => {
-=======
-        PeerFrame::Replica(shard, message) => match shared.shard(shard) {
-            Some(replica) => replica.on_message(peer, message),
-            None => shared.hear_of(shard),
-        },
+        PeerFrame::Shards(count) => shared.hear_of_shards(count),
         PeerFrame::Founders(founders) => crate::growth::found(shared, founders),
-        PeerFrame::Note { from, to, note, may_relay } => {
->>>>>>> shelf
+        PeerFrame::Note { from, to, note, hops } => {
             if let Some(shard) = shared.shard(to) {
                 shard.offer(ShardInput::Note { from, note, hops });
             }
@@ -95,7 +81,8 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
             shared.noticeboard.on_heard(shard, census, may_relay)
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
-<<<<<<< main
+        PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
+        PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
@@ -117,12 +104,5 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
                 shared.adopt(roster);
             }
         }
-||||||| base
-        PeerFrame::Roster(roster) => shared.adopt(roster),
-=======
-        PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
-        PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
-        PeerFrame::Roster(roster) => shared.adopt(roster),
->>>>>>> shelf
     }
 }

@@ -13,7 +13,6 @@ use std::sync::{Arc, RwLock};
 use deputy_net::{Addresses, Credentials, Roster};
 use deputy_packs::{PeerTokens, Store};
 use deputy_proto::{ServerId, ShardId};
-use deputy_shard::Shard;
 
 pub(crate) use self::frame::{Claim, Claims, PeerFrame};
 use self::sender::Sender;
@@ -93,31 +92,7 @@ impl Peers {
         frames.clear();
     }
 
-<<<<<<< main
-    /// Sends `notes` to every other server. The one that leads their shard heeds them, and the rest pass them on to it.
-    pub(crate) fn broadcast(&self, from: ShardId, notes: &[(ShardId, Note)]) {
-        for senders in self.senders.read().unwrap().values() {
-            senders.urgent.send(notes.iter().map(|(to, note)| PeerFrame::Note {
-                from,
-                to: *to,
-                note: note.clone(),
-                hops: Shard::NOTE_HOPS,
-            }));
-        }
-||||||| base
-    /// Sends `notes` to every other server. The one that leads their shard heeds them, and the rest pass them on to it.
-    pub(crate) fn broadcast(&self, from: ShardId, notes: &[(ShardId, Note)]) {
-        for senders in self.senders.read().unwrap().values() {
-            senders.urgent.send(notes.iter().map(|(to, note)| PeerFrame::Note {
-                from,
-                to: *to,
-                note: note.clone(),
-                may_relay: true,
-            }));
-        }
-=======
     pub(crate) fn ids(&self) -> Vec<ServerId> {
         self.senders.read().unwrap().keys().copied().collect()
->>>>>>> shelf
     }
 }

@@ -30,6 +30,10 @@ impl Replicas {
         self.0.get(shard)?.get()
     }
 
+    pub(crate) fn to_vec(&self) -> Vec<Handle<Shard>> {
+        self.iter().cloned().collect()
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Handle<Shard>> {
         self.0.iter().map_while(OnceLock::get)
     }

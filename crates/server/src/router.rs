@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Sharer, Store};
+use deputy_packs::{Sharer, Store, StoreTester};
 use deputy_proto::{Checkup, Note, ServerId, ShardId};
 use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
@@ -12,7 +12,6 @@ use tracing::{debug, error, warn};
 
 use crate::mailboxes::{Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
-use crate::relaying::Relaying;
 use crate::replicas::Replicas;
 use crate::waits::Waits;
 
@@ -24,7 +23,7 @@ pub(crate) struct Router {
     peers: Arc<Peers>,
     siblings: Replicas,
     store: Store,
-    relaying: Arc<Relaying>,
+    tester: StoreTester,
     sharer: Sharer,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
@@ -39,7 +38,6 @@ impl Router {
         peers: Arc<Peers>,
         siblings: Replicas,
         store: Store,
-        relaying: Arc<Relaying>,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
         Router {
@@ -50,8 +48,8 @@ impl Router {
             peers,
             siblings,
             sharer: Sharer(store.clone()),
+            tester: StoreTester::new(store.clone(), shard, server),
             store,
-            relaying,
             replies,
             frames: Vec::new(),
             note_routes: NoteRoutes::new(server),
@@ -63,7 +61,7 @@ impl Router {
         for server in self.note_routes.choose(&note, sibling.and_then(Handle::leader), &self.peers.ids()) {
             let note = note.clone();
             if server != self.server {
-                self.frames.push((server, PeerFrame::Note { from, to, note, may_relay: true }));
+                self.frames.push((server, PeerFrame::Note { from, to, note, hops: Shard::NOTE_HOPS }));
             } else if let Some(sibling) = sibling {
                 sibling.offer(ShardInput::Note { from, note, hops: 0 });
             }
@@ -89,7 +87,10 @@ impl Sink<Shard> for Router {
             Output::Relay { to, from, note, hops } => {
                 self.frames.push((to, PeerFrame::Note { from, to: self.shard, note, hops }))
             }
-            Output::RelayOffer { conn, offer } => self.relaying.on_offer(conn, offer),
+            Output::TestStore(test) => self.tester.test(
+                test.bytes,
+                self.report(move |has_passed| ShardInput::StoreTested { test, has_passed }),
+            ),
             Output::Index(IndexJob::Copy { from, to: pack }) => self.sharer.copy(
                 from,
                 pack,
@@ -109,7 +110,7 @@ impl Sink<Shard> for Router {
                 self.sharer.call_roll(packs, self.report(move |stamps| ShardInput::Called { number, stamps }))
             }
             Output::TimeStore { number, bytes } => {
-                self.relaying.tester.test(bytes, self.report(move |_| ShardInput::Timed { number }))
+                self.tester.test(bytes, self.report(move |_| ShardInput::Timed { number }))
             }
             Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,
@@ -167,16 +168,13 @@ mod tests {
         let stuck_at = Instant::now();
         waits.report(0, [stuck_at + Duration::from_secs(3600), stuck_at].into_iter());
         let routers = [0, 1].map(ShardId).map(|shard| {
-            let (relaying, siblings) =
-                (Relaying::new(id, store.clone(), mailboxes.clone()), Replicas::default());
             Router::new(
                 (id, shard),
                 mailboxes.clone(),
                 waits.clone(),
                 peers.clone(),
-                siblings,
+                Replicas::default(),
                 store.clone(),
-                relaying,
             )
         });
         std::thread::sleep(Duration::from_millis(10));

@@ -26,16 +26,12 @@ pub struct Settings {
     pub limits: Limits,
     /// About how often the replicas of a small shard are compared.
     pub compare_interval: Duration,
-<<<<<<< main
     /// How long a stop waits for the store to take the last marks.
     pub stop_patience: Duration,
-||||||| base
-=======
     /// While it runs the balancer: for how long another server may be silent before its replicas are replaced.
     pub replace_after: Duration,
     /// And how many queries a second make a shard busy.
     pub busy_queries: u64,
->>>>>>> shelf
 }
 
 impl Settings {
@@ -62,10 +58,5 @@ impl Settings {
     pub(crate) fn buffer_bytes(&self, machine: u64) -> usize {
         let share = (self.memory_bytes.unwrap_or(machine) / 4).min(2 << 30);
         self.max_buffered_bytes.unwrap_or(share as usize)
-    }
-
-    /// The same for packs that it relays. Two of the usual size always fit.
-    pub(crate) fn relay_bytes(&self, machine: u64) -> usize {
-        (self.memory_bytes.unwrap_or(machine) / 32).clamp(40 << 20, 512 << 20) as usize
     }
 }

@@ -1,9 +1,11 @@
 //! What all of a server's threads can reach.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
+
 use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
 use deputy_packs::{DamagedPacks, Noticeboard, PeerTokens, Store};
@@ -11,16 +13,15 @@ use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
+
 use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
+use crate::formats::Formats;
 use crate::mailboxes::Mailboxes;
 use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::peers::{Claims, Peers};
-use std::path::PathBuf;
-use crate::formats::Formats;
-use crate::relaying::Relaying;
 use crate::replicas::Replicas;
 use crate::thread_limit::ThreadLimit;
 use crate::twins::Twins;
@@ -42,17 +43,12 @@ pub(crate) struct Shared {
     pub(crate) store: Store,
     pub(crate) tokens: PeerTokens,
     pub(crate) noticeboard: Arc<Noticeboard>,
-    /// For each shard.
+    /// For each shard that there may be.
     pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,
     pub(crate) marks: Arc<Marks>,
-<<<<<<< main
     pub(crate) twins: Arc<Twins>,
     /// Those of other servers, until they are answered.
     pub(crate) claims: Mutex<BTreeMap<ServerId, Claims>>,
-||||||| base
-=======
-    pub(crate) relaying: Arc<Relaying>,
->>>>>>> shelf
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) waits: Arc<Waits>,
     pub(crate) budget: Arc<Budget>,
@@ -63,13 +59,7 @@ pub(crate) struct Shared {
     pub(crate) thread_limit: ThreadLimit,
     pub(crate) membership: Membership,
     pub(crate) counters: Arc<Counters>,
-<<<<<<< main
-||||||| base
-    pub(crate) digests: Digests,
-=======
-    pub(crate) digests: Digests,
     pub(crate) formats: Arc<Formats>,
->>>>>>> shelf
     pub(crate) stopping: AtomicBool,
 }
 
@@ -78,9 +68,9 @@ impl Shared {
         self.shards.get(usize::from(id.0))
     }
 
-    /// Has replicas started up to that of `shard`.
-    pub(crate) fn hear_of(&self, shard: ShardId) {
-        self.heard_of_shards.fetch_max(shard.0.saturating_add(1), Relaxed);
+    /// Has replicas of the first so many started.
+    pub(crate) fn hear_of_shards(&self, count: u16) {
+        self.heard_of_shards.fetch_max(count, Relaxed);
     }
 
     pub(crate) fn is_stopping(&self) -> bool {

@@ -5,9 +5,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{ServerStatus, ShardStatus};
-use deputy_replica::Waiting;
+use deputy_replica::{Role, Waiting};
 use deputy_shard::AuditId;
-use deputy_replica::Role;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::capacity::resident_bytes;
@@ -70,8 +69,6 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         has_store_gone_back: shared.marks.stamps().has_gone_back(),
         twin: shared.twins.twin(),
         refused_node: counters.refused_node(),
-        relay_bytes: shared.relaying.held_bytes() as u64,
-        store_troubles: shared.relaying.troubles(),
         roster: shared.membership.roster(),
     }
 }

@@ -19,6 +19,8 @@ use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use tracing::{debug, error};
 
+use crate::replicas::Replicas;
+
 const BEACONS: usize = 2;
 const INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,7 +66,7 @@ impl Twins {
     }
 
     /// Looks for twins, and answers them, until `twins` is dropped.
-    pub(crate) fn watch(twins: &Weak<Twins>, replicas: &[Handle<Shard>]) {
+    pub(crate) fn watch(twins: &Weak<Twins>, replicas: &Replicas) {
         let mut watch = Watch::default();
         while let Some(twins) = twins.upgrade() {
             // Then running servers have vouched for it.

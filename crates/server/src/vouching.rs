@@ -49,7 +49,7 @@ fn own_claims(shared: &Shared) -> Option<Claims> {
         let has_replayed = status.applied_index == status.commit_index || status.role == Role::Stopped;
         has_replayed.then_some((status.shard, claim, status.last_index > 0))
     };
-    let shards = (0..).map(ShardId).take(shared.shards.len());
+    let shards = (0..shared.shards.len()).map(ShardId);
     let all: Vec<_> = shards.map(|shard| shared.on_replica(shard, claim).ok()?).collect::<Option<_>>()?;
     // A replica that holds nothing fits any history.
     let holds_any = all.iter().any(|&(.., holds)| holds);

@@ -110,7 +110,8 @@ impl Worker {
             }
             mailbox.collect(&mut mail);
             while let Some(added) = self.shared.shards.get(self.feeds.len()) {
-                self.feeds.push(Feed::new(added.clone()));
+                self.feeds
+                    .push(Feed::new(added.clone(), self.shared.damaged_packs[self.feeds.len()].clone()));
             }
             mail.drain(..).for_each(|mail| self.on_mail(mail));
             self.release_held();
@@ -326,7 +327,6 @@ impl Worker {
         self.watched.remove(&slot);
         debug!(principal = %connection.who, %reason, "a client's connection has ended");
         self.traffic += connection.link.take_traffic();
-        self.shared.relaying.on_disconnect(connection.id);
         connection.leave_shards(&mut self.feeds);
     }
 

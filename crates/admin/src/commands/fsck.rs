@@ -21,14 +21,7 @@ pub struct Args {
     pub quick: bool,
     // Gains a tree that is safe to use; nothing to measure. Off since an empty file then stands where a lost one gave an
     // error. Turn it on after an override. See journal/bug-dangling-names-after-an-override.md.
-<<<<<<< main
     /// Mend what an override has left of changes across shards. A name whose inode is lost gets an empty one, with no permissions
-||||||| base
-    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed
-=======
-    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed.
-    /// Leave each directory with one name, in its parent
->>>>>>> shelf
     #[arg(long)]
     pub repair: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
@@ -66,10 +59,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let is_mended = |it: &&Violation| it.suspect().is_some_and(|ino| !left.contains(&ino));
         repaired.extend(before.iter().filter(is_mended).map(|it| describe(&mut admin, it, &[])));
     }
-    if args.repair && !findings.violations.is_empty() {
-        repaired.extend(admin.mend_parents(args.timeout)?.0.iter().map(|it| describe(&mut admin, it, &[])));
-        findings = audit(&mut admin)?;
-    }
     let report = Report {
         repaired,
         inodes: findings.inodes,
@@ -102,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// With the path of the file that is hurt, if that can be told.
-pub(super) fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
+fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
     let entry = match violation {
         Violation::Unreadable { ino, .. } => victims.iter().find(|entry| entry.ino == *ino),
         Violation::Dangling(entry) | Violation::BadName(entry) => Some(entry),

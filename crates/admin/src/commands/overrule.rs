@@ -11,13 +11,11 @@ use deputy_replica::{
     Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting, outlasting,
 };
 
-use super::fsck;
 use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus, Twin};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ELECTION_TIME: Duration = Duration::from_secs(8);
-const MENDING_TIME: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server records an override with several calls to the store. One that dies meanwhile is missed by its heartbeats.
 const RECORDING_TIME: Duration = Duration::from_secs(600);
@@ -49,7 +47,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut admin = Admin::new(&cluster)?;
     admin.readmitted = args.from.map(ServerId);
     let statuses = once_acquainted(&mut admin);
-<<<<<<< main
     if let Some(from) = admin.readmitted.filter(|from| !statuses.servers.contains_key(from)) {
         bail!("there is no server {from}. If it has been removed, use a cluster.toml that lists it");
     }
@@ -65,17 +62,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             server.id
         );
     }
-||||||| base
-=======
     if let Some(shard) = only.filter(|shard| shard.0 >= cluster.shards.max(statuses.shards().len() as u16)) {
         bail!(AdminError::NoSuchShard(shard));
     }
->>>>>>> shelf
-    let asked = Override {
-    from: args.from.map(ServerId),
-    stopped: args.stopped.into_iter().map(ServerId).collect(),
-    replicas: Some(cluster.replicas.into()),
-};
+    let asked =
+        Override { from: args.from.map(ServerId), stopped: args.stopped.into_iter().map(ServerId).collect() };
     let is_lost = |shard: ShardId| shard.0 >= cluster.shards && statuses.has_no_trace_of(shard);
     let (mut waiting, mut refusals) = (Vec::new(), Vec::new());
     for shard in statuses.shards().filter(|&shard| only.is_none_or(|only| only == shard)) {
@@ -114,35 +105,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          the disks of the others are intact and current; otherwise it may lose saved changes. To go on, add \
          --accept-data-loss"
     );
-<<<<<<< main
     let mut longer_notice = Duration::ZERO;
     announce_roster(&mut admin, &statuses)?;
-||||||| base
-=======
     let mut choices = Vec::new();
->>>>>>> shelf
     for &shard in &waiting {
-    if is_lost(shard) {
-        admin.make_empty_copy(shard, cluster.replicas.into())?;
-    }
-    match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
-<<<<<<< main
-        Ok(choice) => {
-            longer_notice = longer_notice.max(choice.longer_notice());
-            println!("Shard {shard} will {}", going_on(&choice));
+        if is_lost(shard) {
+            admin.make_empty_copy(shard, cluster.replicas.into())?;
         }
-||||||| base
-        Ok(None) => println!("Shard {shard} will go on without the changes that this build refuses."),
-=======
-        Ok(choice) => {
-            println!("Shard {shard} will {}", going_on(&choice));
-            choices.push((shard, choice));
+        match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
+            Ok(choice) => {
+                longer_notice = longer_notice.max(choice.longer_notice());
+                println!("Shard {shard} will {}", going_on(&choice));
+                choices.push((shard, choice));
+            }
+            Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
         }
->>>>>>> shelf
-        Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
-        Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
     }
-}
     println!(
         "Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout."
     );
@@ -161,26 +140,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             all_serve = await_leaders(&mut admin, shards.clone(), patience);
         }
     }
-    if !all_serve {
-        println!(
-            "Not every shard serves yet. `deputy status` says why. Once all do, run `deputy fsck --repair`."
-        );
-        return Ok(());
-    }
-    println!("The shards serve.");
-    match admin.mend_parents(MENDING_TIME) {
-        Ok((mended, held)) => {
-            for violation in mended {
-                println!("Repaired: {}", fsck::describe(&mut admin, &violation, &[]));
-            }
-            for violation in held {
-                println!(
-                    "To be repaired once no client holds it: {}",
-                    fsck::describe(&mut admin, &violation, &[])
-                );
-            }
-        }
-        Err(error) => println!("The directories could not be checked: {error}. Run `deputy fsck --repair`."),
+    match all_serve {
+        true => println!("The shards serve."),
+        false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
 }
@@ -191,10 +153,10 @@ fn announce_roster(admin: &mut Admin, statuses: &ClusterStatus) -> anyhow::Resul
     let (known, mut addresses) = (statuses.roster().cloned().unwrap_or_default(), admin.addresses());
     addresses.extend(known.addresses.clone());
     let overrides_of = |shard| {
-        let replicas = survey(statuses, ShardId(shard)).into_values().flatten();
+        let replicas = survey(statuses, shard).into_values().flatten();
         replicas.map(|replica| replica.known.overrides).max()
     };
-    let overrides: u64 = (0..admin.shards).filter_map(overrides_of).sum();
+    let overrides: u64 = statuses.shards().filter_map(overrides_of).sum();
     let generation = known.generation_after(overrides + 1);
     let last_id = addresses.keys().copied().fold(known.last_id, ServerId::max);
     let call = Call::Adopt(Roster { generation, addresses, last_id, ..known }.signed(&admin.credentials));

@@ -71,9 +71,8 @@ fn is_outweighed(server: &ServerStatus, statuses: &ClusterStatus) -> anyhow::Res
 }
 
 pub fn release_packs(option: &ClusterOption) -> anyhow::Result<()> {
-    let cluster = option.load()?;
-    let mut admin = Admin::new(&cluster)?;
-    for shard in cluster.shard_ids() {
+    let mut admin = Admin::new(&option.load()?)?;
+    for shard in admin.shards() {
         while !admin.call_leader::<bool>(shard, LeaderCall::ReleasePacks)? {
             sleep(POLL_INTERVAL);
         }

@@ -9,14 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use deputy_proto::{ShardId, decode, encode};
-<<<<<<< main
 use deputy_replica::{Entry, HardState, LogWrite, Payload, Position, contain};
-||||||| base
-use deputy_replica::{Entry, HardState, LogWrite, Payload, Position};
-=======
-use deputy_replica::{Entry, HardState, LogWrite, Payload, Position};
 use lz4::block::CompressionMode;
->>>>>>> shelf
 use parking_lot::RwLock;
 use raft_engine::Error::Corruption;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
@@ -31,7 +25,6 @@ use super::salvage;
 pub(super) const DIR: &str = "log";
 /// Writes wait while others have left less than this free, so that a purge usually has room to work, and the server to start.
 pub(super) const RESERVE_BYTES: u64 = 32 << 20;
-<<<<<<< main
 /// The log and small checkpoints may themselves take the rest of the reserve. Otherwise a dead log could keep itself from being freed.
 pub(super) const LEAST_FREE_BYTES: u64 = RESERVE_BYTES / 2;
 pub(super) const FILE_BYTES: u64 = 32 << 20;
@@ -39,17 +32,8 @@ pub(super) const FILE_BYTES: u64 = 32 << 20;
 const UNPURGED_FILES: u64 = 4;
 /// So much of a log is copied at a time.
 const COPIED_BYTES: u64 = 4 << 20;
-||||||| base
-const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
-/// Dead files are kept, for reuse, until the log is this large.
-const PURGE_SIZE: ReadableSize = ReadableSize::mb(128);
-=======
-const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
-/// Dead files are kept, for reuse, until the log is this large.
-const PURGE_SIZE: ReadableSize = ReadableSize::mb(128);
 /// Gives up sooner on bytes that do not compress, such as those of most small files.
 const COMPRESSION: CompressionMode = CompressionMode::FAST(8);
->>>>>>> shelf
 const STATE_KEY: &[u8] = b"standing";
 /// A group number is a shard's number, plus this for each time that its log was cleared.
 const GENERATION: u64 = 1 << 16;
@@ -344,76 +328,5 @@ pub(super) mod tests {
 
     pub(crate) fn append(index: u64) -> Vec<LogWrite> {
         vec![LogWrite { entries: vec![entry(index)], ..LogWrite::default() }]
-<<<<<<< main
-||||||| base
-    }
-
-    #[test]
-    fn dead_files_that_a_crash_left_before_a_gap_are_deleted() {
-        let dir = tempfile::tempdir().unwrap();
-        let identity = Identity { cluster: 7, server: ServerId(0), shards: 1 };
-        let log = disk::open(dir.path(), identity).unwrap();
-        let mut writer = log.writer(ShardId(0));
-        for index in 1..=300 {
-            writer.write(append(index)).unwrap();
-        }
-        writer.write(vec![LogWrite { trim: Some(260), ..LogWrite::default() }]).unwrap();
-        log.purge().unwrap();
-
-        // The engine tidies up when it is dropped. The links keep the files as a crash would leave them.
-        let crashed = tempfile::tempdir().unwrap();
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-al").arg(dir.path().join(".")).arg(crashed.path()).status().unwrap().success());
-        drop((log, writer));
-        let has_gap = || {
-            let names = fs::read_dir(crashed.path().join(DIR)).unwrap().map(|it| it.unwrap().file_name());
-            let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".raftlog")?.parse().ok());
-            let numbers: std::collections::BTreeSet<usize> = numbers.collect();
-            numbers.last().unwrap() - numbers.first().unwrap() >= numbers.len()
-        };
-        assert!(has_gap(), "the purge kept no file for reuse");
-
-        for _ in 0..2 {
-            let (_, entries) = disk::open(crashed.path(), identity).unwrap().reader(ShardId(0)).load(0);
-            assert!(entries.into_iter().eq((261..=300).map(entry)));
-            assert!(!has_gap());
-        }
-=======
-    }
-
-    #[test]
-    fn dead_files_that_a_crash_left_before_a_gap_are_deleted() {
-        let dir = tempfile::tempdir().unwrap();
-        let identity = Identity { cluster: 7, server: ServerId(0), shards: 1 };
-        let log = disk::open(dir.path(), identity, deputy_proto::Format::NEWEST).unwrap();
-        let mut writer = log.writer(ShardId(0));
-        for index in 1..=300 {
-            writer.write(append(index)).unwrap();
-        }
-        writer.write(vec![LogWrite { trim: Some(260), ..LogWrite::default() }]).unwrap();
-        log.purge().unwrap();
-
-        // The engine tidies up when it is dropped. The links keep the files as a crash would leave them.
-        let crashed = tempfile::tempdir().unwrap();
-        let mut copy = std::process::Command::new("cp");
-        assert!(copy.arg("-al").arg(dir.path().join(".")).arg(crashed.path()).status().unwrap().success());
-        drop((log, writer));
-        let has_gap = || {
-            let names = fs::read_dir(crashed.path().join(DIR)).unwrap().map(|it| it.unwrap().file_name());
-            let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".raftlog")?.parse().ok());
-            let numbers: std::collections::BTreeSet<usize> = numbers.collect();
-            numbers.last().unwrap() - numbers.first().unwrap() >= numbers.len()
-        };
-        assert!(has_gap(), "the purge kept no file for reuse");
-
-        for _ in 0..2 {
-            let (_, entries) = disk::open(crashed.path(), identity, deputy_proto::Format::NEWEST)
-                .unwrap()
-                .reader(ShardId(0))
-                .load(0);
-            assert!(entries.into_iter().eq((261..=300).map(entry)));
-            assert!(!has_gap());
-        }
->>>>>>> shelf
     }
 }

@@ -11,7 +11,7 @@ use super::checkpoints::{self, Checkpoints};
 use super::error::{At, DiskError};
 use super::identity::Identity;
 use super::log::{self, Log};
-use super::{claim, files};
+use super::{claim, disk_format, files};
 
 const DIR: &str = "passed-over";
 
@@ -70,7 +70,11 @@ impl Copier {
     }
 
     fn open_log(&self, copy: &Path) -> Result<Log, DiskError> {
-        Log::open(copy, claim::claim(copy, self.identity)?, log::FILE_BYTES)
+        Log::open(
+            copy,
+            claim::claim(copy, self.identity, disk_format(&self.disk, self.identity))?,
+            log::FILE_BYTES,
+        )
     }
 
     fn owner(&self, status: &Status) -> Owner {

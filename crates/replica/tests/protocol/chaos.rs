@@ -144,11 +144,7 @@ fn run_with_losses(seed: u64, longest_ms: u64) -> Vec<u64> {
         }
         cluster.run_ms(5000);
         let (all, from) = (Vec::from_iter(0..SERVERS), cluster.rng.u32(..2 * SERVERS as u32));
-        let asked = Override {
-            from: (from < SERVERS as u32).then_some(ServerId(from)),
-            stopped: Vec::new(),
-            replicas: None,
-        };
+        let asked = Override { from: (from < SERVERS as u32).then_some(ServerId(from)), stopped: Vec::new() };
         let outcome = cluster.try_override(&all, &asked).or_else(|_| cluster.override_among(&all));
         let kept = match outcome {
             Ok(choice) => cluster.replica(choice.from.0 as usize).machine().numbers.clone(),

@@ -1,60 +1,17 @@
-<<<<<<< main
 //! A replica whose machine has refused what the last leader may have taken.
-||||||| base
-//! A replica whose machine may have dropped what the last leader confirmed.
-
-use deputy_replica::Waiting;
-=======
-//! A replica whose machine has refused something in the last leader's last entries.
->>>>>>> shelf
 
 use crate::cluster::Cluster;
 
-<<<<<<< main
 fn after_the_leaders_death() -> Cluster {
-||||||| base
-fn doubt(cluster: &mut Cluster, number: usize) {
-    cluster.replica(number).machine_mut().doubts_until = cluster.history.len() + 1;
-}
-
-/// Server 0 has led and is dead, and the `doubters` doubt its last entry.
-fn after_the_leaders_death(doubters: &[usize]) -> Cluster {
-=======
-/// Server 0 has led and is dead.
-fn after_the_leaders_death() -> Cluster {
->>>>>>> shelf
     let mut cluster = Cluster::of(3);
     cluster.save(10);
     cluster.settle();
     cluster.crash(0);
     cluster
-<<<<<<< main
 }
 
 #[test]
 fn one_that_alone_has_refused_something_in_the_last_entries_does_not_lead() {
-||||||| base
-}
-
-#[test]
-fn it_helps_to_elect_another_whose_first_entry_ends_the_doubt() {
-    for doubter in [1, 2] {
-        let mut cluster = after_the_leaders_death(&[doubter]);
-        assert!(cluster.until("one leads", |cluster| cluster.leader().is_some()).as_secs() < 3);
-        assert_eq!(cluster.leader(), Some(3 - doubter));
-        cluster.save(10);
-        cluster.settle();
-    }
-}
-
-#[test]
-fn one_that_alone_has_refused_something_in_the_last_entries_does_not_lead() {
-=======
-}
-
-#[test]
-fn a_replica_that_alone_has_refused_something_in_the_last_entries_does_not_lead() {
->>>>>>> shelf
     for refuser in [1, 2] {
         let mut cluster = after_the_leaders_death();
         cluster.replica(refuser).machine_mut().refusal = Some(7);

@@ -15,6 +15,7 @@ pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
     Note { from: ShardId, to: ShardId, note: Note, hops: u8 },
     Roster(Roster),
+    Shards(u16),
     Founders(Vec<(ShardId, Vec<ServerId>)>),
     Load(deputy_balance::Report),
     Order(ShardId, deputy_balance::Order),
@@ -55,9 +56,12 @@ impl PeerFrame {
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
                 PeerFrame::Census { census, .. } => census.len(),
-<<<<<<< main
                 PeerFrame::Note { .. }
                 | PeerFrame::Roster(_)
+                | PeerFrame::Shards(_)
+                | PeerFrame::Founders(_)
+                | PeerFrame::Load(_)
+                | PeerFrame::Order(..)
                 | PeerFrame::Capacity(_)
                 | PeerFrame::Stamp(_)
                 | PeerFrame::Claims(_)
@@ -65,16 +69,6 @@ impl PeerFrame {
                 | PeerFrame::LookedFor { .. }
                 | PeerFrame::Endorsed
                 | PeerFrame::Vouch => 0,
-||||||| base
-                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
-=======
-                PeerFrame::Note { .. }
-                | PeerFrame::Roster(_)
-                | PeerFrame::Founders(_)
-                | PeerFrame::Load(_)
-                | PeerFrame::Order(..)
-                | PeerFrame::Capacity(_) => 0,
->>>>>>> shelf
             }
     }
 }

@@ -38,13 +38,9 @@ struct State {
     frames: Vec<PeerFrame>,
     bytes: usize,
     roster: Roster,
-<<<<<<< main
     /// The last that was to be sent.
     stamp: Option<Stamp>,
-||||||| base
-=======
     report: Option<Report>,
->>>>>>> shelf
     closed: bool,
 }
 

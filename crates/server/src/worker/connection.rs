@@ -92,13 +92,7 @@ impl Connection {
         for _ in 0..READS_PER_TURN {
             let progress = match self.lingering {
                 Some(_) => self.link.discard(scratch)?,
-<<<<<<< main
-                None => self.route_frames(feeds, budget, look_for)? && self.link.fill(scratch)?,
-||||||| base
-                None => self.route_frames(feeds, budget)? && self.link.fill(scratch)?,
-=======
-                None => self.route_frames(feeds, shared)? && self.link.fill(scratch)?,
->>>>>>> shelf
+                None => self.route_frames(feeds, shared, look_for)? && self.link.fill(scratch)?,
             };
             if !progress {
                 return Ok(false);
@@ -118,18 +112,13 @@ impl Connection {
             let Some(frame) = self.link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
             let ToServer { shard, request } =
                 decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
-<<<<<<< main
             if let Request::LookFor { token } = request {
                 look_for(token);
                 continue;
             }
-||||||| base
-=======
-            let Some(request) = shared.relaying.intercept(self.id, request) else { continue };
             if let Request::Hello { label, .. } = &request {
                 self.registration.set_label(CertificateName::split_label(label, self.who).0);
             }
->>>>>>> shelf
             let bytes = weight(&request, frame.len());
             let feed = feeds.get_mut(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard))?;
             self.renewals.on_request(Instant::now(), shard, &request);
@@ -260,15 +249,7 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) | Request::Bookmark(_) | Request::Resized { .. } => 1,
-<<<<<<< main
         Request::StoreTrouble(_) | Request::Relay(_) | Request::LookFor { .. } => 1,
-||||||| base
-=======
-        Request::RelayOffer(_)
-        | Request::RelayPart(_)
-        | Request::StoreTrouble(_)
-        | Request::AskAfterStore { .. } => 1,
->>>>>>> shelf
         Request::Find { .. } | Request::Offer { .. } | Request::StillUploading { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),
