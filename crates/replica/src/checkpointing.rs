@@ -192,7 +192,7 @@ mod tests {
         let raft = raft_with_entries(100);
         let size = 4 * raft.log().bytes_after(0);
         let mut checkpoints = checkpoints(size);
-        checkpoints.set_sizes(size, 1000);
+        checkpoints.set_sizes(size, 1000, u64::MAX);
         for _ in 0..SHORTAGE_TICKS {
             assert!(!checkpoints.is_due(0, 101, &raft));
             checkpoints.tick(true);
@@ -201,7 +201,7 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_is_due_once_most_of_the_last_has_been_removed() {
+    fn or_once_most_of_the_last_has_been_removed() {
         let is_due_at = |size, min_log_bytes| {
             let mut checkpoints = checkpoints(1 << 20);
             checkpoints.set_sizes(size, min_log_bytes, u64::MAX);

@@ -7,7 +7,6 @@ use deputy_client::{CallId, Caller, Config, FsError, Operation};
 use deputy_cluster::Cluster;
 use deputy_driver::Driver;
 use deputy_net::{Credentials, Dialer};
-use deputy_packs::Packs;
 
 use crate::shared::Shared;
 
@@ -25,7 +24,7 @@ impl Errand {
             (roster.addresses.keys().copied().collect(), format!("server-{}:{purpose}", shared.id));
         let config = Config::new(cluster.shards, servers, label);
         let dialer = Dialer::new(&credentials, roster.addresses, Duration::ZERO)?;
-        Ok(Errand(Driver::start(config, dialer, Packs::new(shared.store.clone(), 0), drop, drop)?))
+        Ok(Errand(Driver::start_in_server(config, dialer, shared.store.clone())?))
     }
 
     pub(crate) fn call<O: Operation>(&self, operation: O) -> Result<O::Output, FsError> {

@@ -97,7 +97,7 @@ impl Farm {
 
     pub(crate) fn greet(&mut self, shard: usize, resume: Option<SessionId>) {
         let (sent, label, seen, in_touch_for) = Default::default();
-        self.request(shard, Request::Hello { sent, resume, label, seen, in_touch_for });
+        self.request(shard, Request::Hello { sent, resume, opening: None, label, seen, in_touch_for });
     }
 
     pub(crate) fn relocation(dir: Ino, parent: Ino, files: &[(&str, Target)]) -> Change {

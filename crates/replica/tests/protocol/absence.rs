@@ -588,16 +588,9 @@ fn the_notice_leaves_one_leader_if_each_side_of_a_partition_falsely_names_the_ot
     }
 }
 
-<<<<<<< main
 /// The first side serves, loses the store, and is then taken for stopped by the other.
-||||||| base
-/// No replica reads the store here, as if the first side had lost it. Both sides then save numbers.
-=======
-/// The first side serves, and loses the store. The second is overridden `millis` later.
->>>>>>> shelf
 #[test]
 fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the_store() {
-<<<<<<< main
     for learner in [2, 3] {
         let mut cluster = split_with_a_learner_on_each_side(Cluster::giving_notice(4), learner);
         let (near, far) = ([0, learner], [1, 5 - learner]);
@@ -616,30 +609,6 @@ fn overrides_that_falsely_name_each_other_as_stopped_give_one_leader_without_the
         // Numbers go to every server, and the cluster fails by itself if two leaders save different ones.
         cluster.checks_only_leaders = true;
         cluster.save(100);
-||||||| base
-    for learner in [2, 3] {
-        let mut cluster = split_with_a_learner_on_each_side(Cluster::of(4), learner);
-        assert_eq!(override_all(&mut cluster), 1);
-=======
-    for (learner, millis) in
-        [2, 3].into_iter().flat_map(|it| [0, 3000, 7000, 20_000].map(|millis| (it, millis)))
-    {
-        let mut cluster = Cluster::seeded(4, 0);
-        cluster.give_notice();
-        (0..4).for_each(|number| cluster.start(number));
-        cluster.settle();
-        let mut cluster = split_with_a_learner_on_each_side(cluster, learner);
-        cluster.run_ms(10_000);
-        cluster.go_on_with(&[0, learner]);
-        // A follower may apply what its leader never confirms.
-        cluster.checks_only_leaders = true;
-        [0, learner].into_iter().for_each(|number| cluster.servers[number].reaches_store = false);
-        cluster.run_ms(millis);
-        cluster.go_on_with(&[1, 5 - learner]);
-        cluster.save(100);
-        assert_eq!(cluster.status(0).waiting, Some(Waiting::Mandate));
-        assert!(cluster.confirmed.iter().all(|number| cluster.history.contains(number)));
->>>>>>> shelf
         cluster.cut.clear();
         cluster.save(10);
     }
@@ -721,14 +690,7 @@ fn overrides_among_five_lose_nothing_that_was_confirmed_however_they_are_interru
 
 /// A copy that was chosen has taken its whole log for committed, and the next override may pass it over.
 #[test]
-<<<<<<< main
-||||||| base
-#[should_panic(expected = "applied another number")]
-=======
-#[should_panic(expected = "Some(Diverged)")]
->>>>>>> shelf
 fn interrupted_overrides_among_five_leave_nobody_aside() {
-<<<<<<< main
     let operate = |cluster: &mut Cluster, _: &[usize]| {
         cluster.checks_only_leaders = true;
         override_each_side(cluster) > 0
@@ -739,15 +701,6 @@ fn interrupted_overrides_among_five_leave_nobody_aside() {
         assert!(!(0..5).any(is_aside));
         recover_by_hand(cluster);
     });
-||||||| base
-    partition_five(|cluster, _| override_each_side(cluster) > 0, |_| ());
-=======
-    let operate = |cluster: &mut Cluster, _: &[usize]| {
-        cluster.checks_only_leaders = true;
-        override_each_side(cluster) > 0
-    };
-    partition_five(operate, |_| ());
->>>>>>> shelf
 }
 
 /// The leader runs only for a moment in each 100 ms, which is two ticks.

@@ -189,17 +189,9 @@ impl Cluster {
         self.naming_all_but(numbers).finish(&mut Operator::new(self, numbers), choice).unwrap()
     }
 
-<<<<<<< main
-    /// The same, with all others named as stopped, whether they are or not.
-    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Choice, Refusal> {
-||||||| base
-    /// The same, with all others named as stopped, whether they are or not.
-    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Option<Choice>, Refusal> {
-=======
     fn naming_all_but(&self, numbers: &[usize]) -> Override {
->>>>>>> shelf
         let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
-        Override { from: None, stopped: ids(&others), replicas: None }
+        Override { from: None, stopped: ids(&others) }
     }
 
     /// An override that must be taken. This takes what they go on with for the history.

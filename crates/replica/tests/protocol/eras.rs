@@ -239,21 +239,18 @@ fn a_majority_that_was_passed_over_while_it_was_frozen_confirms_nothing_when_it_
     assert!((3..6).all(|number| is_lost(&cluster, number)) && !confirms_a_number(&mut cluster, leader));
 }
 
-fn assert_goes_on_after_a_thaw(mut cluster: Cluster, store: Option<deputy_replica::Mark>, limit_ms: u64) {
-    let leader = cluster.leader().unwrap();
-    cluster.servers.iter_mut().for_each(|server| server.is_paused = true);
-    cluster.run_ms(20_000);
-    cluster.servers.iter_mut().for_each(|server| server.is_paused = false);
-    cluster.store = store;
-    cluster.submit(leader);
-    cluster.run_ms(limit_ms);
-    assert_eq!((cluster.confirmed.len(), cluster.leader()), (1, Some(leader)));
-}
-
 #[test]
-fn a_thawed_leader_goes_on_at_once_with_or_without_the_store() {
-    for store in [Some(Default::default()), None] {
-        assert_goes_on_after_a_thaw(Cluster::of(3), store, 100);
+fn a_thawed_leader_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_seconds() {
+    for (store, limit_ms) in [(Some(Default::default()), 100), (None, 3100)] {
+        let mut cluster = Cluster::of(3);
+        let leader = cluster.leader().unwrap();
+        cluster.servers.iter_mut().for_each(|server| server.is_paused = true);
+        cluster.run_ms(20_000);
+        cluster.servers.iter_mut().for_each(|server| server.is_paused = false);
+        cluster.store = store;
+        cluster.submit(leader);
+        cluster.run_ms(limit_ms);
+        assert_eq!((cluster.confirmed.len(), cluster.leader()), (1, Some(leader)));
     }
 }
 
@@ -329,6 +326,7 @@ fn a_leader_that_alone_has_lost_the_store_hands_over_when_its_lease_lapses() {
 #[test]
 fn no_override_passes_over_a_running_majority_that_is_not_named_as_stopped() {
     let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::of(6));
+    (3..6).for_each(|number| cluster.servers[number].reaches_store = false);
     let refusal = Refusal::NotNamed(ids(&[3, 4, 5]));
     assert_eq!(cluster.try_override(&[0, 1, 2], &Override::default()), Err(refusal));
     cluster.run_ms(30_000);
@@ -338,7 +336,9 @@ fn no_override_passes_over_a_running_majority_that_is_not_named_as_stopped() {
 #[test]
 fn a_majority_that_was_passed_over_and_cannot_read_the_store_confirms_nothing_from_the_override_on() {
     for (millis, is_frozen) in (0..10_000).step_by(1000).flat_map(|it| [(it, false), (it, true)]) {
-        let (mut cluster, leader) = override_beside_a_running_majority(millis);
+        let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::giving_notice(6));
+        cluster.run_ms(millis);
+        cluster.override_all(&[0, 1, 2]);
         for server in &mut cluster.servers[3..] {
             (server.reaches_store, server.is_paused) = (false, is_frozen);
         }
@@ -349,15 +349,13 @@ fn a_majority_that_was_passed_over_and_cannot_read_the_store_confirms_nothing_fr
 }
 
 fn restore_beside_most_servers() -> (Cluster, usize) {
-    let mut cluster = Cluster::of(7);
-    cluster.give_notice();
+    let mut cluster = Cluster::giving_notice(7);
     cluster.cut.extend((0..3).flat_map(|old| [(old, 6), (6, old)]));
     restore_beside_a_running_majority(cluster)
 }
 
-/// Four servers of seven see only that three others and the store are away, and must go on.
+/// Four servers of seven see only that three others and the store are away.
 #[test]
-#[should_panic(expected = "both sides confirm")]
 fn most_servers_confirm_nothing_without_the_store_if_a_few_have_falsely_named_them_as_stopped() {
     let (mut cluster, leader) = restore_beside_most_servers();
     cluster.servers[3..].iter_mut().for_each(|server| server.reaches_store = false);
@@ -366,7 +364,6 @@ fn most_servers_confirm_nothing_without_the_store_if_a_few_have_falsely_named_th
     assert!(!confirms_a_number(&mut cluster, leader), "both sides confirm");
 }
 
-/// They vouch for each other before the store has answered.
 #[test]
 fn most_servers_confirm_nothing_when_they_thaw_if_a_few_have_passed_them_over_meanwhile() {
     let (mut cluster, leader) = restore_beside_most_servers();
@@ -379,13 +376,6 @@ fn most_servers_confirm_nothing_when_they_thaw_if_a_few_have_passed_them_over_me
     cluster.store = stored;
     cluster.run_ms(5000);
     assert!((3..6).all(|number| is_lost(&cluster, number)) && !confirms_a_number(&mut cluster, leader));
-}
-
-#[test]
-fn a_thawed_leader_among_five_goes_on_once_it_has_read_the_store_or_else_in_three_seconds() {
-    for (store, limit_ms) in [(Some(Default::default()), 100), (None, 3100)] {
-        assert_goes_on_after_a_thaw(Cluster::of(5), store, limit_ms);
-    }
 }
 
 #[test]

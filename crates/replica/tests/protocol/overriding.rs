@@ -24,7 +24,7 @@ fn with_an_older_and_a_newer_copy(servers: usize) -> (Cluster, usize) {
 }
 
 fn without_2(from: Option<u32>) -> Override {
-    Override { from: from.map(ServerId), stopped: ids(&[2]), replicas: None }
+    Override { from: from.map(ServerId), stopped: ids(&[2]) }
 }
 
 #[test]
@@ -32,9 +32,7 @@ fn an_override_passes_over_only_servers_that_are_named_as_stopped() {
     let (mut cluster, _) = with_an_older_and_a_newer_copy(4);
     let stored = cluster.store;
     let mut refusal = |answering: &[usize], stopped: &[usize]| {
-        cluster
-            .try_override(answering, &Override { from: None, stopped: ids(stopped), replicas: None })
-            .unwrap_err()
+        cluster.try_override(answering, &Override { from: None, stopped: ids(stopped) }).unwrap_err()
     };
     assert_eq!(refusal(&[0, 1, 3], &[]), Refusal::NotNamed(ids(&[2])));
     // The disks that answer may be too old to know that the shard has moved to it.
@@ -51,12 +49,12 @@ fn an_override_during_a_replacement_needs_no_more_servers_than_at_other_times() 
     let mut cluster = Cluster::of(4);
     cluster.crash(2);
     cluster.run_ms(20_000);
-    cluster.replica(0).place(ids(&[0, 1, 2, 3])).unwrap();
+    cluster.replica(0).place(ids(&[0, 1, 3])).unwrap();
     cluster.save(10);
     cluster.crash(1);
     cluster.start(0);
     cluster.run_ms(5000);
-    let asked = Override { from: None, stopped: ids(&[1, 2]), replicas: Some(3) };
+    let asked = Override { from: None, stopped: ids(&[1, 2]) };
     cluster.try_override(&[0, 3], &asked).unwrap();
     cluster.save(10);
 }

@@ -115,12 +115,12 @@ fn a_disk_that_has_just_been_copied_is_synced_before_it_is_used() {
     let (disk, identity) =
         (tempfile::tempdir().unwrap(), Identity { cluster: 7, server: ServerId(0), shards: 2 });
     let disk = disk.path();
-    crate::disk::open(disk, identity).unwrap();
+    crate::disk::open(disk, identity, deputy_proto::Format::NEWEST).unwrap();
     Workload::default().write_and_purge(&open(disk).unwrap(), 24);
     fs::write(disk.join("checkpoints/0"), "a checkpoint").unwrap();
 
     let take_crashes = watch_for_crashes(disk, Disk::default());
-    let _log = crate::disk::open(disk, identity).unwrap();
+    let _log = crate::disk::open(disk, identity, deputy_proto::Format::NEWEST).unwrap();
     take_crashes();
     steps::take(Step::Change, disk).unwrap();
     assert!(take_crashes() == BTreeSet::from([Image::of(disk)]));
