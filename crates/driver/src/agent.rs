@@ -182,7 +182,7 @@ impl Agent {
                     continue;
                 }
                 Event::Era { name } => {
-                    name.into_iter().for_each(|name| self.packs.enter_era(name));
+                    self.packs.enter_era(name);
                     continue;
                 }
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },

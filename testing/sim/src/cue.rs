@@ -31,7 +31,6 @@ impl Cue {
         match request {
             Request::Hello { .. } => Some(Cue::Greeting),
             Request::Query { .. } | Request::NextPart { .. } => Some(Cue::Query),
-            Request::RelayPart(_) => Some(Cue::Upload),
             Request::Batch(batch) | Request::BatchToVet(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }
@@ -42,9 +41,6 @@ impl Cue {
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
-            | Request::RelayOffer(_)
-            | Request::StoreTrouble(_)
-            | Request::AskAfterStore { .. }
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)
             | Request::Relay(_)

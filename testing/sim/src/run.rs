@@ -18,14 +18,10 @@ use crate::time::{millis, secs};
 use crate::workload::Workload;
 use crate::world::World;
 
-<<<<<<< main
 /// From this seed on, those with mounts have overrides too, and the others store to pages that a reader has filled.
 pub const SECOND_SERIES: u64 = 1_000_000_000;
-||||||| base
-=======
 /// From this one on, the directories that programs use have quotas.
 pub const FIRST_SEED_WITH_QUOTAS: u64 = 1_000_000_000_000;
->>>>>>> shelf
 
 /// Whether a seed's programs go through a model of the kernel, and not straight to the client core.
 pub fn has_mounts(seed: u64) -> bool {

@@ -32,14 +32,8 @@ pub struct Settings {
     /// Of each hundred questions to the index, how many come just after a lie about their hashes.
     pub lies: u32,
     pub limits: Limits,
-<<<<<<< main
-||||||| base
-    /// What the servers say that they run.
-    pub build: Build,
-=======
     /// Without a balancer, things stay where a scenario has put them.
     pub balance: Option<deputy_balance::Config>,
->>>>>>> shelf
     /// One way.
     pub latency: Duration,
     pub disk_sync: Duration,
@@ -72,12 +66,7 @@ impl Default for Settings {
             cramps_residents: false,
             lies: 0,
             limits: Limits::default(),
-<<<<<<< main
-||||||| base
-            build: Build::default(),
-=======
             balance: None,
->>>>>>> shelf
             latency: Duration::from_micros(250),
             disk_sync: millis(1),
             upload: millis(5),
@@ -103,12 +92,7 @@ impl Settings {
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),
-<<<<<<< main
-||||||| base
-            build: Build::default(),
-=======
             balance: None,
->>>>>>> shelf
             latency: any_span(rng, millis(16)),
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),
@@ -141,7 +125,6 @@ impl Settings {
     pub fn balancing_eagerly(self) -> Settings {
         let config = deputy_balance::Config {
             shards: self.shards,
-            replicas: 3,
             replace_after: secs(5),
             busy_queries: 1,
         };

@@ -11,8 +11,7 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, Extents, Health, PackId, RELAY_PART_BYTES, Record, RelayPart,
-    Resident, Seq, SessionId, ShardId, Stamp, probe,
+    Checkup, Chunk, Extents, Health, PackId, Record, Resident, Seq, SessionId, ShardId, PackStamp, RELAY_PART_BYTES, RelayPart, probe,
     stable_hash,
 };
 use deputy_shard::Snapshot;
@@ -95,18 +94,12 @@ pub(crate) struct Store {
     pub is_overloaded: bool,
     /// The clients whose packs can't reach it, not even through a leader.
     pub cut_off: Vec<ClientId>,
-<<<<<<< main
     /// Those whose packs reach it only that way.
     pub unanswered: Vec<ClientId>,
     /// By their numbers, the parts that have been relayed: each as its pack, and where the next begins.
     relayed: Vec<(PackId, usize)>,
     /// The packs with a part that has yet to be answered.
     relaying: BTreeSet<PackId>,
-||||||| base
-=======
-    /// Those whose packs it does not take from a server either.
-    pub stuck: Vec<ClientId>,
->>>>>>> shelf
 }
 
 impl Store {
@@ -172,13 +165,13 @@ impl Store {
         *free_at - now
     }
 
-    pub(crate) fn cancel_upload(&mut self, id: PackId) {
-        self.awaited.remove(&id).expect("only an upload that is under way is cancelled");
-    }
-
-    pub(crate) fn relay(&mut self, id: PackId, parts: &[Bytes]) -> Write {
+    pub(crate) fn repeat_upload(&mut self, id: PackId) {
         self.repeats += 1;
-        Write(self.send(id, false, &[]), Object::whole(parts.concat().into()))
+        let key = self.send(id, false, &[]);
+        let tries = self.awaited.get_mut(&id).expect("only an upload that is under way is repeated");
+        tries.push(key);
+        self.uploads.insert(key, self.uploads[&tries[0]].clone());
+        self.untimed.push(key);
     }
 
     /// The part of `pack` from `offset`, unless it is stored already or another part is under way.
@@ -336,8 +329,8 @@ impl Store {
         self.objects.get_mut(&Key::first(id)).expect("it is in the store").version += 1;
     }
 
-    pub(crate) fn stamp(&self, id: PackId) -> Option<Stamp> {
-        self.objects.get(&Key::first(id)).map(|object| Stamp(object.version))
+    pub(crate) fn stamp(&self, id: PackId) -> Option<PackStamp> {
+        self.objects.get(&Key::first(id)).map(|object| PackStamp(object.version))
     }
 
     /// What `deputy_packs::Sharer::check` does.

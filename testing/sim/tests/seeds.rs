@@ -1,8 +1,7 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
 use deputy_proto::probe::{self, Bug, Defence};
-use deputy_sim::{Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed};
-use deputy_sim::{FIRST_SEED_WITH_QUOTAS, Promise, has_mounts, run_seed, run_seeds, try_seed, try_variation};
+use deputy_sim::{FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed, try_variation};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
@@ -42,10 +41,7 @@ fn a_handback_passes_no_batch_that_is_sent_again_after_a_bounce() {
 
 #[test]
 fn two_hundred_seeds_with_quotas_break_no_promise() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-    let summary = run_seeds((FIRST_SEED_WITH_QUOTAS..).take(200), threads);
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    assert!(summary.open_misses.is_empty(), "{}", summary.describe_open_misses());
+    assert_promises_hold((FIRST_SEED_WITH_QUOTAS..).take(200));
 }
 
 #[test]
@@ -226,11 +222,6 @@ fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
 #[test]
 fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
-}
-
-#[test]
-fn a_relayed_pack_that_is_confirmed_before_the_store_has_it_is_caught() {
-    assert_caught(Bug::ConfirmRelayEarly, Promise::Saved);
 }
 
 #[test]

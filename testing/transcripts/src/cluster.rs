@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Client, Done, Event, FsError, Handle, Now, Piece};
-use deputy_packs::relay::{Action, Relay, Test, Ticket};
 use deputy_proto::{Ino, Instant, Note, PackId, Principal, Reply, Request, ServerId, ShardId, Timestamp};
-use deputy_shard::{ConnId, Output, Shard};
+use deputy_shard::{ConnId, Output, Shard, StoreTest};
 
 use crate::describe::Paths;
 use crate::network::{ClientName, Network, Node};
@@ -23,8 +22,7 @@ enum Message {
     Note { from: ShardId, to: ShardId, note: Note },
     Upload { from: ClientName, pack: PackId },
     Uploaded { to: ClientName, pack: PackId },
-    TestStore { from: ShardId, test: Test },
-    Relayed { from: ShardId, ticket: Ticket, pack: PackId },
+    TestStore { from: ShardId, test: StoreTest },
 }
 
 struct Mount {
@@ -35,8 +33,6 @@ struct Mount {
 /// A shard's leader, whose entries commit at once.
 struct Leader {
     core: Shard,
-    /// Its server's.
-    relay: Relay,
     config: deputy_shard::Config,
     log: Vec<Vec<u8>>,
 }
@@ -46,7 +42,7 @@ impl Leader {
         let mut core = Shard::new(config);
         log.iter().for_each(|entry| core.apply(now, entry).expect("the log replays"));
         core.lead(now, 0);
-        Leader { core, relay: Relay::new(usize::MAX), config, log }
+        Leader { core, config, log }
     }
 }
 
@@ -190,9 +186,6 @@ impl Cluster {
 
     fn deliver(&mut self, message: Message) {
         match message {
-            Message::Request { conn, to, request: Request::RelayPart(part), .. } => {
-                self.drive_relay(to, |relay, now| relay.on_part(now, conn, part))
-            }
             Message::Request { from, conn, to, request } if self.client_on(conn).is_some() => {
                 self.drive_shard(to, |core, now| {
                     core.on_request(now, conn, Principal(from.0.into()), request)
@@ -212,10 +205,7 @@ impl Cluster {
             }
             Message::Uploaded { to, pack } => self.drive_client(to, |core, now| core.on_uploaded(now, pack)),
             Message::TestStore { from, test } => {
-                self.drive_relay(from, |relay, now| relay.on_tested(now, test, true))
-            }
-            Message::Relayed { from, ticket, .. } => {
-                self.drive_relay(from, |relay, now| relay.on_written(now, ticket, true))
+                self.drive_shard(from, |core, now| core.on_store_tested(now, test, true))
             }
         }
     }
@@ -225,7 +215,7 @@ impl Cluster {
             Message::Request { request, .. } => self.paths.request(request),
             Message::Reply { reply, .. } => self.paths.reply(reply),
             Message::Note { note, .. } => (Detail::Messages, self.paths.note(note.clone())),
-            Message::Upload { pack, .. } | Message::Relayed { pack, .. } => {
+            Message::Upload { pack, .. } => {
                 (Detail::Messages, format!("upload the pack of batch {}", pack.batch))
             }
             Message::Uploaded { .. } => (Detail::Messages, "stored".to_owned()),
@@ -273,21 +263,18 @@ impl Cluster {
         for event in std::iter::from_fn(|| core.poll_event()).collect::<Vec<_>>() {
             match event {
                 Event::Done { id, result } => self.results.push_back((id, result)),
-                Event::Send { shard, request, .. } | Event::Relay { shard, request, .. } => {
+                Event::Send { shard, request, .. } => {
                     self.send(
                         node,
                         Node::Shard(shard),
                         Message::Request { from: client, conn, to: shard, request },
                     );
                 }
-<<<<<<< main
                 Event::Expedite { .. } | Event::Relay { .. } => {}
-||||||| base
-                Event::Expedite { .. } => {}
-=======
-                Event::Expedite { .. } | Event::CancelUpload { .. } | Event::EndRelaying => {}
->>>>>>> shelf
                 Event::Hash(job) => self.hash(client, job),
+                Event::UploadAgain { pack } => {
+                    self.send(node, Node::Store, Message::Upload { from: client, pack })
+                }
                 Event::Upload { pack, parts, .. } => {
                     self.packs.insert(pack, parts.concat().into());
                     self.send(node, Node::Store, Message::Upload { from: client, pack });
@@ -298,8 +285,9 @@ impl Cluster {
                 }
                 Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
-                Event::Keep { .. } | Event::Era { .. } => {}
-                Event::Losses(_)
+                Event::Keep { .. }
+ | Event::Era { .. }
+ | Event::Losses(_)
                 | Event::Purge(_)
                 | Event::PurgeOver { .. }
                 | Event::Resize(_)
@@ -339,29 +327,11 @@ impl Cluster {
                 Output::Relay { .. } => unreachable!("no script has followers"),
                 Output::DroppedCommit { batch, why } => unreachable!("{batch} was committed, but {why}"),
                 Output::RollCall(_) | Output::TimeStore { .. } => unreachable!("no script repeats bytes"),
-                Output::RelayOffer { conn, offer } => {
-                    self.drive_relay(shard, |relay, now| relay.on_offer(now, conn, offer))
+                Output::TestStore(test) => {
+                    self.send(node, Node::Store, Message::TestStore { from: shard, test })
                 }
                 Output::Evicted { label, reason, .. } => {
                     self.log(node, &format!("evicted {label}: {reason}"))
-                }
-            }
-        }
-    }
-
-    fn drive_relay(&mut self, from: ShardId, input: impl FnOnce(&mut Relay, Instant)) {
-        let (relay, node) = (&mut self.leaders[usize::from(from.0)].relay, Node::Shard(from));
-        input(relay, self.now);
-        for action in Vec::from_iter(std::iter::from_fn(|| relay.poll())) {
-            match action {
-                Action::Reply { conn, reply, .. } => {
-                    if let Some(client) = self.client_on(conn) {
-                        self.send(node, Node::Client(client), Message::Reply { from, conn, reply });
-                    }
-                }
-                Action::Test(test) => self.send(node, Node::Store, Message::TestStore { from, test }),
-                Action::Write { ticket, pack, .. } => {
-                    self.send(node, Node::Store, Message::Relayed { from, ticket, pack })
                 }
             }
         }

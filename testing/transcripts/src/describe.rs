@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use deputy_proto::{
     Answer, Batch, Change, Edit, Finding, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note,
-    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, RelayAnswer, Reply, Request,
+    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, Reply, Request,
     Span,
 };
 
@@ -102,15 +102,9 @@ impl Paths {
                 format!("restate: {}", shorten(names.collect()).join("; "))
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
-<<<<<<< main
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
             Request::LookFor { .. } => "look for a token".into(),
             Request::Relay(part) => format!("relay {}", part.contents.pack),
-||||||| base
-=======
-            Request::RelayOffer(offer) => format!("relay the pack of batch {}?", offer.pack.batch),
-            Request::RelayPart(part) => format!("{} bytes of the pack", part.bytes.len()),
->>>>>>> shelf
             Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
             Request::Withdraw { .. } => "answer that query now".to_owned(),
@@ -267,13 +261,7 @@ impl Paths {
                 format!("a call has waited {call_age:?} for {}", self.path(*ino))
             }
             Reply::Forfeited { .. } => "your read rights are forfeit".to_owned(),
-            Reply::Relay { answer, .. } => match answer {
-                RelayAnswer::Send => "send the pack",
-                RelayAnswer::NotYet => "not yet",
-                RelayAnswer::Declined => "try another server",
-                RelayAnswer::Stored => "the pack is stored",
-            }
-            .to_owned(),
+            Reply::Overtaken { .. } => "upload again".to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
             other => format!("{other:?}"),
         };

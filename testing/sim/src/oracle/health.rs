@@ -54,8 +54,6 @@ pub(crate) struct Health {
     unwell: Spells,
     /// When each client was far away. That costs time, but it is no failure.
     distant: Spells,
-    /// When each client alone lacked the store. Syncs may then take longer, but that excuses no eviction and no reader's wait.
-    storeless: Spells,
     /// How far, in its latest spell.
     round_trips: BTreeMap<ClientId, Duration>,
     /// Until when each client was last both unwell and far away, and how far.
@@ -83,10 +81,6 @@ impl Health {
     pub(crate) fn note_unwell(&mut self, now: Time, client: ClientId) {
         self.unwell.note(client, now..now + PATROL);
         self.both.extend(self.round_trip(now, client).map(|round_trip| (client, (now + PATROL, round_trip))));
-    }
-
-    pub(crate) fn note_storeless(&mut self, now: Time, client: ClientId) {
-        self.storeless.note(client, now..now + PATROL);
     }
 
     fn round_trip(&self, now: Time, client: ClientId) -> Option<Duration> {
@@ -117,8 +111,7 @@ impl Health {
     }
 
     fn spells_since(&self, since: Time) -> usize {
-        let spells =
-            self.unwell.0.values().chain(self.distant.0.values()).chain(self.storeless.0.values()).flatten();
+        let spells = self.unwell.0.values().chain(self.distant.0.values()).flatten();
         spells.filter(|spell| spell.end + RECOVERY > since).count()
     }
 
@@ -153,7 +146,7 @@ impl Health {
     /// Nothing is promised during an outage or to a client in trouble. After that, the call gets one recall
     /// timeout, and one more for each spell of trouble in which it may have had to wait out a client's lease.
     pub(crate) fn deadline(&self, client: ClientId, began: Time) -> Time {
-        let trouble = self.own_trouble(client).max(self.storeless.last_end(client)).max(self.latest_outage());
+        let trouble = self.own_trouble(client).max(self.latest_outage());
         let start = trouble.map_or(began, |trouble| began.max(trouble + RECOVERY));
         start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * self.spells_since(start) as u32
     }

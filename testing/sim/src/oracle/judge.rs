@@ -177,13 +177,7 @@ impl Oracle {
                 let counts = |tree: &Tree| {
                     self.open_modes.written_back(*client, tree, op.inos()[0], offset, data).is_some()
                 };
-<<<<<<< main
                 pending.was_covered || !self.history.since(pending.moment).all(counts)
-||||||| base
-                !self.history.since(pending.moment).all(counts)
-=======
-                pending.was_void || !self.history.since(pending.moment).all(counts)
->>>>>>> shelf
             }
             // What comes of it is judged as a sighting.
             (Call::Departed { .. }, Done::Departed(_)) => true,

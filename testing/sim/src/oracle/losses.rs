@@ -120,7 +120,7 @@ impl Losses {
     }
 
     pub(crate) fn stake(&mut self, change: &Change, unnamed: Option<Ino>) {
-        let files =  change.print.subjects().chain(unnamed).chain(change.print.dirs.iter().copied());
+        let files = change.print.subjects().chain(unnamed).chain(change.print.dirs.iter().copied());
         let stakes = |ino| change.batches().map(move |batch| Stake { ino, batch, is_saved: false });
         self.stakes.extend(files.flat_map(stakes));
     }

@@ -26,7 +26,6 @@ mod versions;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Handle, Position};
 use deputy_proto::probe::{self, Witness};
@@ -89,16 +88,10 @@ struct Pending {
     began: Time,
     /// How much of the recall timeout it has used, and on whom.
     turns: Turns,
-    /// For how long a starved thread has kept a kernel from the size that it has made, or from dropping its file's pages.
-    behind_starved: Duration,
-    /// That is so at this patrol.
-    is_behind_starved: bool,
     stamp: Stamp,
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
     recorded: Option<(PackId, Option<Ino>)>,
-    /// It is a write-back, and at some moment of the call all its bytes had been written past the pages.
-    was_void: bool,
     /// The batches with the other parts of the change that it is about to record.
     spans: Vec<PackId>,
     signal: Option<Signal>,
@@ -251,12 +244,9 @@ impl Oracle {
                 op,
                 began: now,
                 turns: Turns::default(),
-                behind_starved: Duration::ZERO,
-                is_behind_starved: false,
                 stamp,
                 moment,
                 recorded: None,
-                was_void: false,
                 spans: Vec::new(),
                 signal: None,
                 was_covered: false,
@@ -357,27 +347,13 @@ impl Oracle {
                 };
                 let ino = op.inos()[0];
                 let data = self.history.current().get(ino).map(|it| it.data.clone()).unwrap_or_default();
-<<<<<<< main
                 self.prepare_for_fill(client, ino);
-||||||| base
-=======
-                for other in
-                    self.calls.values_mut().filter(|it| it.client == client && it.op.open == Some(ino))
-                {
-                    if let Call::Write { position: Position::Mapped(at), data, .. } = &other.op.call {
-                        other.was_void |= self
-                            .open_modes
-                            .written_back(client, self.history.current(), ino, *at, data)
-                            .is_none();
-                    }
-                }
->>>>>>> shelf
                 self.open_modes.fill(
-                client,
-                (ino, handle),
-                offset as usize..offset as usize + len as usize,
-                &data,
-            );
+                    client,
+                    (ino, handle),
+                    offset as usize..offset as usize + len as usize,
+                    &data,
+                );
             }
             Witness::Spans { call, batch, other } => {
                 self.txns.join([batch, other]);

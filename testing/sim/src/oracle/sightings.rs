@@ -94,6 +94,10 @@ struct SystemCall {
 }
 
 impl SystemCalls {
+    pub(super) fn has_made(&self, call: CallId) -> bool {
+        self.0.values().any(|it| it.calls.contains(&call))
+    }
+
     /// `call` has led to the state at `moment`.
     pub(super) fn note_change(&mut self, call: CallId, moment: Moment) {
         self.0.values_mut().filter(|it| it.calls.contains(&call)).for_each(|it| it.changes.push(moment));

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use deputy_client::Call;
+use deputy_client::{Call, CallId};
 use deputy_proto::{Ino, Mode, NameRange, SessionId, Span};
 use deputy_shard::Shard;
 
@@ -32,13 +32,8 @@ impl Oracle {
     /// To be called at each patrol. A client that is dead, paused or cut off from all servers is not `is_up`.
     pub(crate) fn check_waits(&mut self, now: Time, leaders: &[&Shard], is_up: impl Fn(ClientId) -> bool) {
         for id in Vec::from_iter(self.calls.keys().copied()) {
-            let pending = self.calls.get_mut(&id).expect("just listed");
-            if std::mem::take(&mut pending.is_behind_starved) {
-                pending.behind_starved += PATROL;
-                continue;
-            }
-            let mut turns = std::mem::take(&mut pending.turns);
-            let Pending { client, op, began, behind_starved, .. } = &self.calls[&id];
+            let mut turns = std::mem::take(&mut self.calls.get_mut(&id).expect("just listed").turns);
+            let Pending { client, op, began, .. } = &self.calls[&id];
             let waits_for_a_lock = matches!(op.call, Call::Lock { wait: true, .. });
             let is_charged = (is_read(&op.call) || waits_for_a_lock)
                 && self.health.is_serving(now, *client, || waits_for_a_lock || self.needs_store(op));
@@ -59,7 +54,8 @@ impl Oracle {
                 let call = format!("{client:?} {:?}", op.call);
                 self.open_misses.insert(id, OpenMiss { call, waited: turns.waited(), holders });
             } else if is_late
-                || !waits_for_a_lock && now > self.health.deadline(*client, *began) + *behind_starved
+                || !waits_for_a_lock
+                    && now > self.health.deadline(*client, *began) + self.time_to_announce(id)
             {
                 broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
             }
@@ -82,37 +78,12 @@ impl Oracle {
         self.locks.date_releases(now, is_held_up, |client| gone.contains(&client));
     }
 
-<<<<<<< main
     /// A mount's call that has changed a size may then wait out a kernel that a starved thread holds up.
     fn time_to_announce(&self, id: CallId) -> Duration {
         let changed = self.calls[&id].recorded.and_then(|(_, ino)| ino);
         let announces =
             self.system_calls.has_made(id) && changed.is_some_and(|ino| self.sizes.is_changed_by(id, ino));
         if announces { LONGEST_ANNOUNCEMENT } else { Duration::ZERO }
-||||||| base
-    /// A mount's call that has changed a size may then wait out a kernel that a starved thread holds up.
-    fn time_to_announce(&self, id: CallId) -> Duration {
-        let changed = self.calls[&id].recorded.and_then(|(_, ino)| ino);
-        let announces =
-            self.system_calls.has_made(id) && changed.is_some_and(|ino| self.sizes.is_changed_by(id, ino));
-        if announces { LONGEST_TURN } else { Duration::ZERO }
-=======
-    /// To be called at each patrol. Others' calls that have changed the file's size or owner must wait for that kernel.
-    pub(crate) fn note_starved_watcher(&mut self, watcher: ClientId, ino: Ino) {
-        for (&id, call) in &mut self.calls {
-            if call.client != watcher && self.sizes.is_changed_by(id, ino) {
-                call.is_behind_starved = true;
-            }
-        }
-    }
-
-    /// To be called at each patrol. Calls on that file may have to wait for its right.
-    pub(crate) fn note_starved_purge(&mut self, ino: Ino) {
-        let is_on_it = |op: &Op| op.inos().contains(&ino) || self.named(op).contains(&ino);
-        for id in Vec::from_iter(self.calls.iter().filter(|(_, it)| is_on_it(&it.op)).map(|(&id, _)| id)) {
-            self.calls.entry(id).and_modify(|it| it.is_behind_starved = true);
-        }
->>>>>>> shelf
     }
 
     /// The clients that hold a right which `read` needs, and have been asked for something.

@@ -204,21 +204,10 @@ impl World {
 
     pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
         if let ClientEvent::Uploaded(key) = event {
-<<<<<<< main
             if self.store.is_stalled
                 || self.store.cut_off.contains(&client)
-                || self.store.unanswered.contains(&client) {
-||||||| base
-            if self.store.is_stalled || self.store.cut_off.contains(&client) {
-=======
-            if self.store.is_stalled
-                || self.store.cut_off.contains(&client)
-                || self.store.stuck.contains(&client) {
->>>>>>> shelf
-                // It may hang or refuse.
-                if self.clients[client.0].is_some() && self.rng.u8(..16) == 0 {
-                    self.drive(client, |core, now| core.on_upload_refused(now, key.pack));
-                }
+                || self.store.unanswered.contains(&client)
+            {
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
             if !self.store.end_upload(key) {
@@ -432,7 +421,7 @@ impl World {
                 deputy_client::Event::Upload { pack, parts, was_stored } => {
                     self.store.begin_upload(*pack, parts, *was_stored)
                 }
-                deputy_client::Event::CancelUpload { pack } => self.store.cancel_upload(*pack),
+                deputy_client::Event::UploadAgain { pack } => self.store.repeat_upload(*pack),
                 _ => {}
             }
         }
@@ -444,7 +433,7 @@ impl World {
         match event {
             Done { id, result } => self.finish(client, id, result),
             Keep { pack, offset, parts } => self.store.check_kept(client, pack, offset, &parts.concat()),
-            Expedite { .. } | CancelUpload { .. } | EndRelaying | Era { .. } => {}
+            Expedite { .. } | Era { .. } => {}
             Relay { pack } => {
                 if self.clients[client.0].is_some()
                     && !self.store.cut_off.contains(&client)
@@ -453,7 +442,7 @@ impl World {
                     self.drive(client, |core, _| core.relay(part));
                 }
             }
-            Send { server, shard, request } | Relay { server, shard, request } => {
+            Send { server, shard, request } => {
                 if let Some(cue) = self.cue.and_then(|_| Cue::of(&request)) {
                     self.give_cue(client, cue);
                 }
@@ -470,7 +459,7 @@ impl World {
                 let delay = any_span(&mut self.rng, self.settings.hashing);
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Hashed(job.run())));
             }
-            Upload { pack, .. } => {
+            Upload { pack, .. } | UploadAgain { pack } => {
                 trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
                 let key = self.store.next_to_time(pack);
@@ -485,7 +474,10 @@ impl World {
             Resize(resize) if self.machine(client).mount.is_none() => {
                 self.agenda.at(self.now(), Event::Client(client, ClientEvent::Resized(resize)));
             }
-            Resize(resize) => self.drive_mount(client, |mount| mount.begin_resize(resize)),
+            Resize(resize) => {
+                let now = self.now();
+                self.drive_mount(client, |mount| mount.begin_resize(now, resize));
+            }
             CheckLock(_) => unreachable!("no simulated client closes late"),
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),

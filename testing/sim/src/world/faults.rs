@@ -143,14 +143,6 @@ impl World {
         self.note_troubles();
     }
 
-    /// Stalls every write of one client's packs, as no real store would. It keeps that client's work unsaved for a scenario.
-    pub fn set_packs_stuck(&mut self, client: ClientId, are_stuck: bool) {
-        trace!(self, "FAULT packs of {client:?} stuck: {are_stuck}");
-        self.store.stuck.retain(|&other| other != client);
-        self.store.stuck.extend(are_stuck.then_some(client));
-        self.note_troubles();
-    }
-
     pub fn crash_client(&mut self, client: ClientId) {
         trace!(self, "FAULT crash {client:?}");
         self.bury_client(client);
@@ -186,7 +178,6 @@ impl World {
         self.network.distances.clear();
         self.store.cut_off.clear();
         self.store.throttle.take_if(|_| std::mem::take(&mut self.store.is_overloaded));
-        self.store.stuck.clear();
         (self.store.is_stalled, self.store.has_long_tail, self.loses_notes) = (false, false, None);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
         self.clients.iter_mut().flatten().for_each(|machine| machine.timer_lag = Duration::ZERO);
@@ -221,7 +212,7 @@ impl World {
         let is_deaf =
             |client: &ClientId| self.clients[client.0].as_ref().is_some_and(|it| it.deafness.is_some());
         let failed = self.clients().into_iter().filter(is_deaf).chain(dead);
-        let failed = failed.chain(self.store.stuck.iter().copied()).map(Node::from);
+        let failed = failed.chain(self.store.cut_off.iter().copied()).map(Node::from);
         let troubled = self.paused.keys().copied().chain(cut_off).chain(lagging).chain(failed);
         for node in Vec::from_iter(troubled) {
             match node {
@@ -229,7 +220,6 @@ impl World {
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
         }
-        self.store.cut_off.iter().for_each(|&client| self.oracle.health.note_storeless(now, client));
         if self.store.has_long_tail || self.store.is_overloaded {
             self.oracle.health.note_slow_store(now);
         }

@@ -11,7 +11,6 @@ mod faults;
 mod growth;
 mod mounts;
 mod overrides;
-mod relaying;
 mod servers;
 mod sharing;
 mod sweep;
@@ -22,9 +21,8 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, Purge, Resize};
 use deputy_net::redial_interval;
-use deputy_packs::relay;
 use deputy_proto::{Checkup, Note, PackId, Resident, RollCall, ServerId, ShardId};
-use deputy_shard::IndexJob;
+use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
@@ -90,18 +88,13 @@ enum ReplicaEvent {
     Work,
     Logged,
     Finished,
-    Relay(RelayStep),
+    StoreTested(StoreTest),
     Index(IndexJob),
     ListSharedPacks,
     Check(Checkup),
     RollCall(RollCall),
     Timed(u64),
     Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },
-}
-
-enum RelayStep {
-    Tested { test: relay::Test, gives_up: Option<Time> },
-    Written { ticket: relay::Ticket, write: crate::store::Write },
 }
 
 macro_rules! trace {
@@ -217,7 +210,7 @@ impl World {
         self.store.packs().len()
     }
 
-    /// How often a server has written a pack beside its client's own try.
+    /// How often a pack has been sent again beside an earlier write.
     pub fn repeated_uploads(&self) -> usize {
         self.store.repeats
     }
@@ -353,8 +346,6 @@ impl World {
     fn patrol(&mut self) {
         self.events_since_patrol = 0;
         self.note_troubles();
-        self.note_starved_watchers();
-        self.note_starved_purges();
         let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
         let led = Vec::from_iter(self.shards().filter_map(|shard| Some((self.leader(shard)?, shard))));
         let leaders = led.into_iter().filter_map(|(id, shard)| self.servers[id.0 as usize].replica(shard));

@@ -32,7 +32,7 @@ impl World {
     pub fn override_without(&mut self, stopped: &[ServerId]) -> usize {
         trace!(self, "FAULT override without {stopped:?}");
         let shards = self.shards();
-        let asked = Override { from: None, stopped: stopped.to_vec(), replicas: None };
+        let asked = Override { from: None, stopped: stopped.to_vec() };
         let is_overridden = |shard: &ShardId| match asked.run(&mut ShardServers(self, *shard)) {
             Err(Refusal::NotWaiting) => false,
             outcome => outcome.map(|_| true).expect("the override is taken"),

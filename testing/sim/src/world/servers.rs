@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_packs::Tally;
-use deputy_packs::relay::Relay;
 use deputy_proto::{
     Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
@@ -21,20 +20,12 @@ use super::{Event, ReplicaEvent, World, trace};
 use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::broken;
 use crate::settings::{Settings, cramp_residents, draw_policy};
-<<<<<<< main
 use crate::time::{Clock, Time, millis, secs};
 
 /// From this round trip on, TCP's timeout shows a server that a route is long.
 const LONG_ROUTE: Duration = millis(600);
-||||||| base
-use crate::time::{Clock, Time, millis, secs};
-=======
-use crate::time::{Clock, Time, secs};
->>>>>>> shelf
 
 const REPLICAS: usize = 3;
-/// Room for four small packs, so that the bound is often met.
-const RELAY_BYTES: usize = 4 << 20;
 
 /// What may have happened to a disk while its server was down.
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +50,6 @@ pub(super) struct Server {
     life: u32,
     /// Empty while it is down.
     hosted: Vec<Hosted>,
-    relay: Relay,
     has_power: bool,
 }
 
@@ -95,17 +85,12 @@ impl Server {
             clock,
             life: 0,
             hosted: Vec::new(),
-            relay: Relay::default(),
             has_power: true,
         }
     }
 
     pub(super) fn replica(&self, shard: ShardId) -> Option<&Replica<Shard>> {
         self.hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
-    }
-
-    pub(super) fn relay(&mut self, time: Time) -> (&mut Relay, Instant) {
-        (&mut self.relay, self.clock.instant(time))
     }
 
     pub(super) fn is_well(&self) -> bool {
@@ -154,62 +139,6 @@ impl World {
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
-<<<<<<< main
-        for shard in self.shards() {
-            let Settings { shards, recall_timeout, reconnect_window, .. } = self.settings;
-            let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
-            let policy =
-                if self.settings.varies_policy { draw_policy(&mut self.rng) } else { self.settings.policy };
-            let Settings { shared_pack_grace, shelve_after, .. } = self.settings;
-            let mut policy = Policy {
-                shared_pack_grace,
-                shelve_after,
-                part_bytes: self.settings.policy.part_bytes,
-                unread_bytes: self.settings.policy.unread_bytes,
-                ..policy
-            };
-            if self.settings.cramps_residents {
-                cramp_residents(&mut self.rng, &mut policy.limits);
-            }
-            self.oracle.dir_times.note_policy(&policy);
-            let replica = Replica::start(
-                clock.instant(self.now()),
-                deputy_replica::Config { shard, server: id, servers, seed, limits },
-                deputy_shard::Config { id: shard, shards, recall_timeout, reconnect_window, policy },
-                self.server(id).disks[usize::from(shard.0)].load(),
-            );
-            let (writes, jobs, alarm) = Default::default();
-            self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
-            self.wake(id, shard);
-||||||| base
-        for shard in self.shards() {
-            let Settings { shards, recall_timeout, reconnect_window, build, .. } = self.settings;
-            let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
-            let policy =
-                if self.settings.varies_policy { draw_policy(&mut self.rng) } else { self.settings.policy };
-            let Settings { shared_pack_grace, shelve_after, .. } = self.settings;
-            let mut policy = Policy {
-                shared_pack_grace,
-                shelve_after,
-                part_bytes: self.settings.policy.part_bytes,
-                unread_bytes: self.settings.policy.unread_bytes,
-                ..policy
-            };
-            if self.settings.cramps_residents {
-                cramp_residents(&mut self.rng, &mut policy.limits);
-            }
-            self.oracle.dir_times.note_policy(&policy);
-            let replica = Replica::start(
-                clock.instant(self.now()),
-                deputy_replica::Config { shard, server: id, servers, seed, limits },
-                deputy_shard::Config { id: shard, shards, build, recall_timeout, reconnect_window, policy },
-                self.server(id).disks[usize::from(shard.0)].load(),
-            );
-            let (writes, jobs, alarm) = Default::default();
-            self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
-            self.wake(id, shard);
-=======
-        server.relay = Relay::new(RELAY_BYTES);
         self.shards().for_each(|shard| self.start_replica(id, shard));
     }
 
@@ -220,16 +149,7 @@ impl World {
         server.backup.push(MemoryDisk::blank());
         if !server.hosted.is_empty() {
             self.start_replica(id, shard);
->>>>>>> shelf
         }
-<<<<<<< main
-||||||| base
-    }
-
-    /// Takes effect on each server when it next starts.
-    pub fn set_build(&mut self, build: Build) {
-        self.settings.build = build;
-=======
     }
 
     fn start_replica(&mut self, id: ServerId, shard: ShardId) {
@@ -268,7 +188,6 @@ impl World {
             alarm,
         });
         self.wake(id, shard);
->>>>>>> shelf
     }
 
     pub fn back_up_disk(&mut self, server: ServerId) {
@@ -451,9 +370,6 @@ impl World {
                 if let Request::Batch(batch) | Request::BatchToVet(batch) = &request {
                     self.store.note_sent(batch);
                 }
-                if let Request::RelayPart(part) = request {
-                    return self.with_relay(server, |relay, now| relay.on_part(now, conn, part));
-                }
                 if let Request::Find { hashes, .. } = &request
                     && self.rng.u32(..100) < self.settings.lies
                 {
@@ -462,34 +378,14 @@ impl World {
                 let who = Principal(client.0 as u128);
                 self.submit(server, shard, ShardInput::Request { conn, who, request });
             }
-<<<<<<< main
-            (Node::Server(peer), Packet::Frame(frame)) => {
-                let (shard, frame) = decode(&frame).expect("peers' frames decode");
-                let replica = &mut self.hosted(server, shard).replica;
-                match frame {
-                    PeerFrame::Replica(message) => replica.on_message(peer, message),
-                    PeerFrame::Note { from, note, hops } => {
-                        replica.machine_mut().on_input(now, ShardInput::Note { from, note, hops })
-                    }
-||||||| base
-            (Node::Server(peer), Packet::Frame(frame)) => {
-                let (shard, frame) = decode(&frame).expect("peers' frames decode");
-                let replica = &mut self.hosted(server, shard).replica;
-                match frame {
-                    PeerFrame::Replica(message) => replica.on_message(peer, message),
-                    PeerFrame::Note { from, note, may_relay } => {
-                        replica.machine_mut().on_input(now, ShardInput::Note { from, note, may_relay })
-                    }
-=======
             (Node::Server(peer), Packet::Frame(frame)) => match decode(&frame).expect("peers' frames decode")
             {
                 (shard, _) if !self.shards().any(|it| it == shard) => {}
                 (shard, PeerFrame::Replica(message)) => {
                     self.with_replica(server, shard, |replica| replica.on_message(peer, message))
->>>>>>> shelf
                 }
-                (shard, PeerFrame::Note { from, note, may_relay }) => {
-                    self.submit(server, shard, ShardInput::Note { from, note, may_relay })
+                (shard, PeerFrame::Note { from, note, hops }) => {
+                    self.submit(server, shard, ShardInput::Note { from, note, hops })
                 }
             },
             (from, Packet::Closed) => {
@@ -537,6 +433,10 @@ impl World {
 
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
         let (time, is_stalled) = (self.now(), self.store.is_stalled);
+        // A store that is down may hang or refuse.
+        if matches!(event, ReplicaEvent::StoreTested(_)) && is_stalled && self.rng.u8(..4) > 0 {
+            return self.agenda.after(millis(400), Event::Replica { server: id, life, shard, event });
+        }
         let server = self.server(id);
         let Some(hosted) = server.hosted.get_mut(usize::from(shard.0)).filter(|_| server.life == life) else {
             return;
@@ -547,7 +447,10 @@ impl World {
                 return self.work(id, shard);
             }
             ReplicaEvent::Work => return,
-            ReplicaEvent::Relay(step) => return self.on_relay_step(id, step),
+            ReplicaEvent::StoreTested(test) => {
+                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, !is_stalled);
+                false
+            }
             ReplicaEvent::Index(job) => {
                 let (pack, list) = self.do_index_job(job);
                 let stamp = self.store.stamp(pack);
@@ -592,7 +495,7 @@ impl World {
         self.wake(id, shard);
     }
 
-    pub(super) fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
+    fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
         let life = self.server(server).life;
         self.agenda.at(due, Event::Replica { server, life, shard, event });
     }
@@ -712,8 +615,9 @@ impl World {
                 }
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
             }
-            Output::RelayOffer { conn, offer } => {
-                self.with_relay(server, |relay, now| relay.on_offer(now, conn, offer))
+            Output::TestStore(test) => {
+                let due = self.now() + self.store_delay();
+                self.plan(server, shard, due, ReplicaEvent::StoreTested(test));
             }
             Output::Index(job) => {
                 let due = self.now() + self.about(self.settings.upload);
@@ -743,18 +647,10 @@ impl World {
             Output::Note { note, .. } if self.loses_notes.as_ref().is_some_and(|is_lost| is_lost(&note)) => {}
             Output::Note { to, note } => {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
-<<<<<<< main
-                for peer in self.servers() {
-                    let hops = if peer == server { 0 } else { Shard::NOTE_HOPS };
-||||||| base
-                for peer in self.servers() {
-                    let may_relay = peer != server;
-=======
                 let others = Vec::from_iter(self.servers().into_iter().filter(|&peer| peer != server));
                 let leader = self.replica(server, to).and_then(|replica| replica.status().leader);
                 for peer in self.hosted(server, shard).note_routes.choose(&note, leader, &others) {
-                    let may_relay = peer != server;
->>>>>>> shelf
+                    let hops = if peer == server { 0 } else { Shard::NOTE_HOPS };
                     self.send_to_peer(
                         server,
                         peer,

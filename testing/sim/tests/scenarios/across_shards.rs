@@ -237,17 +237,16 @@ fn a_rename_across_shards_is_lost_with_the_changes_below_it_on_a_third() {
 }
 
 #[test]
-fn a_mount_that_alone_cannot_save_the_earlier_change_is_evicted_or_relays_it_on_time() {
+fn a_mount_that_alone_cannot_save_the_earlier_change_is_evicted_on_time() {
     let cut_from_shard = |world: &mut World, a| FAR_SERVERS.into_iter().for_each(|it| world.cut(a, it));
-    let faults = [cut_from_shard, |world: &mut World, a| world.set_cut_from_store(a, true)];
-    for (fault, is_saved) in faults.into_iter().zip([false, true]) {
+    for fault in [cut_from_shard, |world: &mut World, a| world.set_cut_from_store(a, true)] {
         for signal in [Signal::Create, Signal::Chmod, Signal::RenameDirectory] {
             let (mut world, a, b) = job();
             fault(&mut world, a);
             publish(&mut world, a, ("d/p/moved", signal));
             let reader = world.spawn(b, async move |fs| signal.is_seen(fs).await);
             assert!(world.run_until(millis(5200), |_| reader.is_done()), "{signal:?}");
-            assert_eq!(world.join(reader), is_saved);
+            assert!(!world.join(reader));
             world.heal();
             world.audit();
         }

@@ -189,14 +189,14 @@ fn a_sync_of_what_has_been_uploaded_needs_no_store_after_every_server_has_restar
         must(&mut world, a, async |fs| fs.put("d/f", "uploaded").await);
         let sync = world.spawn(a, async |fs| fs.syncfs().await);
         world.run_for(secs(2));
-        world.set_packs_stuck(a, true);
+        world.set_cut_from_store(a, true);
         if restarts {
             restart_servers(&mut world);
         } else {
             world.servers().into_iter().for_each(|server| world.resume(server));
         }
         let is_in_time = world.run_until(secs(30), |_| sync.is_done());
-        world.set_packs_stuck(a, false);
+        world.set_cut_from_store(a, false);
         assert_eq!(world.join(sync), Ok(()));
         world.audit();
         is_in_time

@@ -252,31 +252,6 @@ fn a_dead_holder_and_an_election_fit_in_the_recall_timeout() {
 }
 
 #[test]
-fn a_holder_without_the_store_and_three_handovers_fit_in_the_recall_timeout() {
-    for gap in [100, 260, 1300].map(millis) {
-        let mut farm = Farm::new(1, 1, Duration::ZERO);
-        farm.world.set_cut_from_store(farm.holders[0], true);
-        work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
-        let walk = farm.walk();
-        for _ in 0..3 {
-            farm.world.run_for(gap);
-            farm.world.rotate_leader(ShardId(0));
-        }
-        assert!(farm.world.run_until(RECALL_TIMEOUT - 3 * gap, |_| walk.task.is_done()));
-        assert_eq!(syncfs(&mut farm.world, farm.holders[0]), Ok(()));
-    }
-}
-
-#[test]
-fn a_holder_that_alone_lacks_a_slow_and_uneven_store_fits_in_the_recall_timeout() {
-    let mut farm = Farm::new(1, 1, Duration::ZERO);
-    farm.world.script_store([2000, 3000, 3000, 3000].into_iter().chain([2500; 100]).map(millis));
-    farm.world.set_cut_from_store(farm.holders[0], true);
-    work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
-    farm.walk_within(RECALL_TIMEOUT);
-}
-
-#[test]
 fn a_holder_that_alone_lacks_a_store_with_writes_of_two_seconds_fits_in_the_recall_timeout() {
     for beat in beats() {
         let mut farm = Farm::new(1, 1, beat);

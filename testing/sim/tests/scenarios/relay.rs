@@ -32,7 +32,7 @@ fn more_mounts_without_the_store_than_the_servers_have_room_for_wait_and_lose_no
     let (mut world, reader, _) = cluster();
     let writers = writers(&mut world, 40);
     world.script_store([millis(500); 1000]);
-    writers.iter().for_each(|&(_, writer)| world.set_cut_from_store(writer, true));
+    writers.iter().for_each(|&(_, writer)| world.set_unanswered_by_store(writer, true));
     let began = world.now();
     write_and_read(&mut world, &writers, reader);
     // Three servers take four packs each at a time.
@@ -53,7 +53,7 @@ fn a_store_that_is_slow_for_twenty_holders_gets_one_pack_twice() {
 #[test]
 fn an_upload_is_relayed_only_once_somebody_waits() {
     let (mut world, a, _) = cluster();
-    world.set_cut_from_store(a, true);
+    world.set_unanswered_by_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/f", "bytes").await);
     world.run_for(secs(20));
     assert_eq!(world.repeated_uploads(), 0);
@@ -66,7 +66,7 @@ fn a_server_that_dies_at_any_step_of_relaying_loses_nothing() {
     for step in 0..20 {
         let (mut world, a, b) = cluster();
         world.script_store([millis(100); 100]);
-        world.set_cut_from_store(a, true);
+        world.set_unanswered_by_store(a, true);
         must(&mut world, a, async |fs| fs.put("d/f", "bytes").await);
         let read = world.spawn(b, async |fs| fs.cat("d/f").await);
         world.run_for(millis(240 + 7 * step));
@@ -86,7 +86,7 @@ fn a_mount_without_the_store_saves_what_it_had_uploaded_before_every_server_rest
     must(&mut world, a, async |fs| fs.put("d/f", "uploaded").await);
     let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
     world.run_for(secs(2));
-    world.set_cut_from_store(a, true);
+    world.set_unanswered_by_store(a, true);
     restart_servers(&mut world);
     assert!(world.run_until(secs(30), |_| sync.is_done()));
     world.heal();

@@ -38,7 +38,7 @@ fn is_found(reply: &Reply) -> bool {
 fn known_bytes_need_no_store_and_writing_them_waits_for_nothing() {
     let (mut world, a, b) = known_source(Settings::default());
     let before = world.counters(a);
-    world.set_packs_stuck(a, true);
+    world.set_cut_from_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/third", source()).await);
     assert_eq!(world.counters(a).blocking_round_trips, before.blocking_round_trips);
     assert_eq!(syncfs(&mut world, a), Ok(()));
@@ -91,7 +91,7 @@ fn a_writer_goes_on_while_two_batches_that_are_mostly_found_wait_for_anothers_up
     }
     must(&mut world, b, async |fs| fs.mkdir("b").await.and(fs.syncfs().await));
     world.run_for(secs(10));
-    world.set_packs_stuck(b, true);
+    world.set_cut_from_store(b, true);
     world.spawn(b, async |fs| {
         for number in 0..3 {
             fs.put(&format!("b/{number}"), vec![number; 20_000]).await?;
@@ -229,7 +229,7 @@ fn a_sync_or_a_reader_ends_the_wait_for_an_upload_that_never_comes() {
         let stuck = world.add_client();
         must(&mut world, stuck, async |fs| fs.mkdir("e").await.and(fs.syncfs().await));
         must(&mut world, a, async |fs| fs.touch("d/mine").await.and(fs.syncfs().await));
-        world.set_packs_stuck(stuck, true);
+        world.set_cut_from_store(stuck, true);
         must(&mut world, stuck, async |fs| fs.put("e/source", source()).await);
         world.run_for(millis(100));
         must(&mut world, a, async |fs| fs.put("d/source", source()).await);
@@ -399,7 +399,7 @@ fn answers_to_a_repeated_question_point_no_file_at_other_bytes() {
             assert_eq!(syncfs(&mut world, a), Ok(()));
         }
         must(&mut world, b, async |fs| fs.mkdir("b").await.and(fs.syncfs().await));
-        world.set_packs_stuck(b, is_stalled);
+        world.set_cut_from_store(b, is_stalled);
         write(&mut world, b, "b/third", vec![3, 4, 5]);
         write(&mut world, a, "d/fourth", (0..9).collect());
         world.script_store([millis(rng.u64(..1500))]);
@@ -434,7 +434,7 @@ fn answers_to_a_repeated_question_point_no_file_at_other_bytes() {
 fn claim_three_files(world: &mut World, client: ClientId, bytes: usize) {
     must(world, client, async |fs| fs.mkdir("claimed").await.and(fs.syncfs().await));
     world.run_for(secs(10));
-    world.set_packs_stuck(client, true);
+    world.set_cut_from_store(client, true);
     world.spawn(client, async move |fs| {
         for number in 0..3 {
             fs.put(&format!("claimed/{number}"), vec![number; bytes]).await?;

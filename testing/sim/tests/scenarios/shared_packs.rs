@@ -385,7 +385,7 @@ fn a_sync_does_not_rely_on_a_shared_pack_that_the_store_has_lost_or_replaced() {
 fn a_batch_that_finds_only_some_of_its_bytes_waits_for_its_remainder() {
     let (mut world, a, b, dir) = about_to_retire(0, 0);
     let (path, found_before) = (dir.clone(), world.counters(b).found_bytes);
-    world.set_packs_stuck(b, true);
+    world.set_cut_from_store(b, true);
     let sync = world.spawn(b, async move |fs| {
         unpack(&fs, &path).await?;
         fs.put(&format!("{path}/new"), vec![7; 40_000]).await.and(fs.syncfs().await)

@@ -195,7 +195,7 @@ fn shelving_a_pack_that_can_still_grow_is_caught() {
 /// and then the bounce, with no turn for its timers in between.
 fn recall_just_before_a_bounce(call: fn(Place) -> Call) {
     // Only a distant client takes a batch for ready that may bounce.
-    // With the longest lag, no timer of the relay's has it answer before the bounce has come.
+    // With the longest lag, no timer has it answer before the bounce has come.
     for (distance, lag) in [(0, 50), (300, 650), (300, 900)] {
         recall_before_a_bounce_at(millis(distance), millis(lag), call);
     }

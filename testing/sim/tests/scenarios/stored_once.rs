@@ -79,7 +79,7 @@ fn a_dead_or_stalled_uploader_holds_up_a_sync_for_no_longer_than_a_patience() {
     {
         let (mut world, clients) = farm(0, 2);
         let (failing, healthy) = (clients[0], clients[1]);
-        world.set_packs_stuck(failing, true);
+        world.set_cut_from_store(failing, true);
         world.spawn(failing, async move |fs| unpack(fs, failing, 0..FILES).await);
         world.await_that("it has sealed its batch", |world| world.counters(failing).hashed_bytes > 0);
         world.run_for(notice);

@@ -331,9 +331,8 @@ fn a_mount_that_has_lost_a_transaction_finds_saved_names_while_the_store_is_away
     assert!(is_in_time);
 }
 
-/// Seed 7614. The cache has the times that the lost change gave, and the shard can't be asked before the session ends.
+/// Seed 7614.
 #[test]
-#[should_panic(expected = "known issue: a lost transaction hides the times")]
 fn true_times_are_shown_beside_a_lost_transaction_while_the_store_is_away() {
     let (mut world, a, _) = two_trees(Settings::default().latency);
     world.set_store_stalled(true);
@@ -341,7 +340,7 @@ fn true_times_are_shown_beside_a_lost_transaction_while_the_store_is_away() {
     world.evict(a, ShardId(1));
     world.await_that("it had heard", |world| world.counters(a).evictions > 0);
     let links = must(&mut world, a, async |fs| fs.stat("d").await).attr.nlink;
-    assert_ne!(links, 1, "known issue: a lost transaction hides the times");
+    assert_ne!(links, 1);
 }
 
 #[test]
@@ -454,14 +453,14 @@ fn with_a_lost_commit() -> (World, ClientId, ClientId) {
 fn after_a_cold_start_a_transaction_commits_only_when_its_bytes_are_sure_to_be_there() {
     let (mut world, a, b) = with_a_lost_commit();
     let before = world.shard(ShardId(0)).status().changes;
-    world.set_packs_stuck(a, true);
+    world.set_cut_from_store(a, true);
     restart_servers(&mut world);
     readmit(&mut world, a);
     let sync = world.spawn(a, async |fs| fs.syncfs().await);
     world.run_for(secs(10));
     assert_eq!((world.shard(ShardId(0)).status().changes, sync.is_done()), (before, false));
 
-    world.set_packs_stuck(a, false);
+    world.set_cut_from_store(a, false);
     assert_eq!((world.join(sync), moved(&mut world, b), evictions(&mut world)), (Ok(()), 2, 0));
     assert_eq!(must(&mut world, b, async |fs| fs.cat("far/large").await), vec![7; 100_000]);
     world.audit();

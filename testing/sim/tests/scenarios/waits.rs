@@ -61,12 +61,12 @@ fn what_is_saved_stays_within_reach_while_the_store_is_away() {
 }
 
 #[test]
-fn a_holder_that_alone_cannot_reach_the_store_answers_on_time_and_loses_nothing() {
+fn a_holder_that_alone_cannot_reach_the_store_is_evicted_on_time() {
     let (mut world, a, b) = cluster();
     world.set_cut_from_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
-    assert!(time(&mut world, b, async |fs| fs.ls("d").await) < millis(500));
-    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    assert!(time(&mut world, b, async |fs| fs.ls("d").await) < millis(5200));
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (LOST, 1));
     world.audit();
 }
 
@@ -292,18 +292,10 @@ fn the_lock_of_a_mount_that_alone_lacks_the_store_is_free_on_time() {
         for then in [Then::Unlock, Then::Close, Then::Downgrade, Then::Sync] {
             let (mut world, _, waiter) =
                 wait_for_a_writers_lock(shard, then, |world, holder| world.set_cut_from_store(holder, true));
-            // It has not failed, so a lock that it keeps stands.
-            let is_free = world.run_until(millis(5500), |_| waiter.is_done());
-            assert_eq!(
-                (is_free, evictions(&mut world)),
-                (!matches!(then, Then::Sync), 0),
-                "{then:?}, shard {shard}"
-            );
-            if is_free {
-                world.heal();
-                assert_eq!(world.join(waiter), Ok(()));
-                world.audit();
-            }
+            assert!(world.run_until(millis(5500), |_| waiter.is_done()), "{then:?}, shard {shard}");
+            world.heal();
+            assert_eq!(world.join(waiter), Ok(()));
+            world.audit();
         }
     }
 }
@@ -335,12 +327,11 @@ fn leaders_that_pause_in_turn_evict_nobody_while_the_store_is_away() {
 }
 
 #[test]
-fn a_holder_that_alone_lacks_a_slow_store_answers_on_time() {
+fn a_holder_that_alone_lacks_a_slow_store_is_evicted_on_time() {
     let (mut world, a, b) = cluster_with(Settings { upload: secs(2), ..Settings::default() }, |_| ());
     world.set_cut_from_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
-    let waited =
-        time(&mut world, b, async |fs| fs.ls("d").await.map(|names| assert_eq!(names, ["f", "old"])));
+    let waited = time(&mut world, b, async |fs| fs.ls("d").await.map(|names| assert_eq!(names, ["old"])));
     assert!(waited < secs(5), "{waited:?}");
 }
 
@@ -431,7 +422,7 @@ fn holders_that_lose_the_store_in_turn_share_one_recall_timeout() {
     must(&mut world, a, async |fs| fs.put("d/new", "stuck").await.and(fs.chmod("d", 0o700).await));
     let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
     must(&mut world, b, async move |fs| fs.append(fs.create(place(dir, "new"), true).await?, "stuck").await);
-    assert_eq!(world.join(listing).unwrap(), ["f", "new"]);
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
     assert!(world.now() - began < secs(5), "the reader took {:?}", world.now() - began);
 }
 

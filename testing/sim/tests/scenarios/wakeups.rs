@@ -85,7 +85,6 @@ fn one_input_retries_only_so_many_calls_and_the_timer_brings_the_rest() {
         lease: secs(60),
         term: 1,
         era: 0,
-        era_began: Default::default(),
     };
     client.on_reply(now, ServerId(0), ShardId(0), welcome);
     assert!((1..calls / 2).contains(&client.counters().retries));

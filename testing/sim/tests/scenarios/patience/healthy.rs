@@ -132,7 +132,7 @@ fn a_few_slow_replies_do_not_mark_a_distant_holder_as_failed() {
     }
 }
 
-/// Its uploads are as starved as the rest of it.
+/// Its uploads are as starved as the rest of it, so the leader's overtake them all.
 #[test]
 fn a_holder_that_seldom_gets_a_processor_is_not_taken_to_lack_the_store() {
     let mut farm = Farm::new(1, 2, Duration::ZERO);
@@ -149,7 +149,7 @@ fn a_holder_that_seldom_gets_a_processor_is_not_taken_to_lack_the_store() {
 }
 
 #[test]
-fn a_starved_holder_that_does_lack_the_store_still_answers_within_the_recall_timeout() {
+fn a_starved_holder_that_does_lack_the_store_still_goes_within_the_recall_timeout() {
     let mut farm = Farm::new(1, 2, Duration::ZERO);
     let (holder, ino) = (farm.holders[0], append(&mut farm));
     farm.world.set_cut_from_store(holder, true);

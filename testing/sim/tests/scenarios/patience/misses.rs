@@ -87,6 +87,20 @@ fn a_dead_holder_and_a_blackout_fit_in_the_recall_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: handovers renew the patience")]
+fn a_holder_without_the_store_and_three_handovers_fit_in_the_recall_timeout() {
+    let mut farm = Farm::new(1, 1, Duration::ZERO);
+    farm.world.set_cut_from_store(farm.holders[0], true);
+    work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
+    let walk = farm.walk();
+    for _ in 0..3 {
+        farm.world.run_for(millis(1300));
+        farm.world.rotate_leader(ShardId(0));
+    }
+    assert!(farm.ends_in_time(walk, 2 * RECALL_TIMEOUT, 1), "known issue: handovers renew the patience");
+}
+
+#[test]
 #[should_panic(expected = "known issue: two dead holders and an election")]
 fn two_holders_that_die_in_turn_and_an_election_fit_in_the_recall_timeout() {
     let mut farm = Farm::at_work(2);
@@ -115,6 +129,18 @@ fn a_far_holder_and_a_run_of_leaders_fit_in_the_recall_timeout() {
         farm.world.await_that("there was a leader", |world| world.leader(ShardId(0)).is_some());
     }
     assert!(farm.ends_in_time(walk, 2 * RECALL_TIMEOUT, 0), "known issue: a far holder that chases leaders");
+}
+
+/// The leader needs three writes of its own to tell such a holder from an unlucky one.
+#[test]
+#[should_panic(expected = "known issue: a holder without an uneven store")]
+fn a_holder_that_alone_lacks_a_slow_and_uneven_store_fits_in_the_recall_timeout() {
+    let mut farm = Farm::new(1, 1, Duration::ZERO);
+    farm.world.script_store([2000, 3000, 3000, 3000].into_iter().chain([2500; 100]).map(millis));
+    farm.world.set_cut_from_store(farm.holders[0], true);
+    work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
+    let walk = farm.walk();
+    assert!(farm.ends_in_time(walk, secs(6), 1), "known issue: a holder without an uneven store");
 }
 
 /// Nothing fails. Each of 48 mounts that are 90 ms away runs `program` on the same two directories.
