@@ -3,7 +3,7 @@
 //! The client core decides everything about the tree, and `deputy-filesystem` what to tell the kernel. What is left here is I/O:
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
-//! - [`filesystem`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
+//! - [`shell`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
 //! - [`job`] is `deputy run`, which gives one job a mount of its own. [`visits`] are its changes on any other.
 //!

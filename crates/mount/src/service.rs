@@ -83,15 +83,9 @@ impl Service {
         let setting: &'static Setting = Box::leak(Box::new(setting));
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
-<<<<<<< main
-        let Choice { transport, deafness, needs_filter } = choose_transport(setting.is_secluded);
-||||||| base
-        let Choice { transport, deafness } = choose_transport(setting.is_secluded);
-=======
         static CHOICE: OnceLock<Choice> = OnceLock::new();
-        let &Choice { transport, ref deafness } =
+        let &Choice { transport, ref deafness, needs_filter } =
             CHOICE.get_or_init(|| choose_transport(setting.is_secluded));
->>>>>>> shelf
         let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
         let caveat = deafness.as_ref().map(|why| {
             format!(
@@ -101,55 +95,23 @@ impl Service {
         });
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
-<<<<<<< main
         let credentials = credentials(options, cluster)?;
-        let store = Store::open_as(cluster, &credentials)?;
-        store.check_rights(!setting.restrictions.read_only)?;
-        let packs = Packs::new(store, (options.cache_mib as usize) << 20);
+        let packs = packs(options, cluster, &credentials, setting.restrictions)?;
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));
-||||||| base
-        let packs = Packs::new(Store::open(cluster)?, (options.cache_mib as usize) << 20);
-=======
-        // A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
-        static PACKS: OnceLock<Packs> = OnceLock::new();
-        let (store, cache_bytes) = (Store::open(cluster)?, (options.cache_mib as usize) << 20);
-        let packs = PACKS
-            .get_or_init(|| {
-                let packs = Packs::with_disk_cache(store, cache_bytes, options.disk_cache());
-                packs.watch_store();
-                packs
-            })
-            .clone();
->>>>>>> shelf
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
-        let credentials = credentials(options, cluster)?;
         let label = full_label(&setting.label, &credentials);
         let driver = Driver::start(
-<<<<<<< main
-            configure(options, cluster, &setting.label, synchronous),
-            dialer(options, cluster, &credentials)?,
-||||||| base
-            configure(options, cluster, &setting.label, synchronous),
-            dialer(options, cluster)?,
-=======
             configure(options, cluster, label.clone(), synchronous),
             dialer(options, cluster, &credentials)?,
->>>>>>> shelf
             packs.clone(),
             move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
-<<<<<<< main
         if !setting.restrictions.read_only {
             packs.show_a_token();
         }
-        let host = Linux::new(driver, slot, path, allows_stores)?;
-||||||| base
-        let host = Linux::new(driver, slot, path, allows_stores)?;
-=======
         let host = Linux::new(driver, slot, path, allows_stores, setting.is_claimed)?;
->>>>>>> shelf
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
@@ -171,7 +133,7 @@ impl Service {
             options: options.made_absolute()?,
             is_for_job: setting.is_for_job,
         };
-        control::serve(connection.device(), mount, ledger, profile)?;
+        control::serve(connection.device(), mount, ledger, visits, profile)?;
         if !options.no_follow
             && let Err(error) = mount.host().placement.start(mount.host().device().as_fd())
         {
@@ -180,16 +142,21 @@ impl Service {
         thread::Builder::new().name("session".into()).spawn(move || on_end(session.run()))?;
         let proof = mount.host().own_calls().prove(connection.root());
         proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
-<<<<<<< main
-        Ok(Service { mount, departure, ledger, visits, connection, packs, transport, synchronous, caveat })
-||||||| base
-        Ok(Service { mount, departure, ledger, connection, packs, transport, synchronous, caveat })
-=======
         if setting.is_claimed {
             mount.host().own_calls().keep_anchor(connection.root())?;
         }
-        Ok(Service { mount, departure, ledger, connection, packs, label, transport, synchronous, caveat })
->>>>>>> shelf
+        Ok(Service {
+            mount,
+            departure,
+            ledger,
+            visits,
+            connection,
+            packs,
+            label,
+            transport,
+            synchronous,
+            caveat,
+        })
     }
 }
 
@@ -236,6 +203,23 @@ fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
     let role = credentials.role();
     ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
     Ok(credentials)
+}
+
+/// A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
+fn packs(
+    options: &Options,
+    cluster: &Cluster,
+    credentials: &Credentials,
+    restrictions: Restrictions,
+) -> Result<Packs> {
+    static PACKS: OnceLock<Packs> = OnceLock::new();
+    if let Some(packs) = PACKS.get() {
+        return Ok(packs.clone());
+    }
+    let store = Store::open_as(cluster, credentials)?;
+    store.check_rights(!restrictions.read_only)?;
+    let packs = Packs::with_disk_cache(store, (options.cache_mib as usize) << 20, options.disk_cache());
+    Ok(PACKS.get_or_init(|| packs).clone())
 }
 
 fn dialer(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Dialer> {

@@ -28,6 +28,7 @@ use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
 use crate::options::Options;
 use crate::shell::Mount;
+use crate::visits::Visits;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);
@@ -61,12 +62,15 @@ pub(crate) fn serve(
     device: DeviceNumber,
     mount: &'static Mount,
     ledger: &'static Ledger,
+    visits: &'static Visits,
     profile: Profile,
 ) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let (driver, site) =
-        (Mutex::new(mount.host().driver.clone()), Site { mount, device, cluster: profile.cluster });
+    let (driver, site) = (
+        Mutex::new(mount.host().driver.clone()),
+        Site { mount, ledger, visits, device, cluster: profile.cluster },
+    );
     let responder = Arc::new(Responder { driver, site, ledger, profile, guests: Mutex::default() });
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +80,7 @@ pub fn has_daemon(path: &Path) -> bool {
     let knock = || {
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        connect(socket, &SocketAddrUnix::new(socket_of(DeviceNumber::at(path)?))?)
+        rustix::net::connect(socket, &SocketAddrUnix::new(socket_of(DeviceNumber::at(path)?))?)
     };
     matches!(knock(), Ok(()) | Err(Errno::AGAIN))
 }

@@ -6,14 +6,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-<<<<<<< main
 use std::process::ExitCode;
-use std::sync::mpsc;
-||||||| base
-use std::sync::mpsc;
-=======
 use std::sync::mpsc::{self, Receiver, Sender};
->>>>>>> shelf
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,15 +20,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, warn};
 
-<<<<<<< main
-use super::link::{self, News, Order};
-use super::receipt::Receipt;
-||||||| base
-use super::link::{self, News, Order};
-=======
 use super::claim::Claimant;
 use super::link::{self, Keep, News, Order};
->>>>>>> shelf
+use super::receipt::Receipt;
 use super::{graft, processes};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
@@ -88,25 +76,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
 
     let (sender, events) = mpsc::channel();
-<<<<<<< main
-    let [on_loss, on_end, on_order] = [(); 3].map(|()| sender.clone());
-    let setting = Setting {
-        view: View::new(&home.mountpoint, Some(&home.root))?,
-        label: default_label(&args.dir),
-        restrictions: Restrictions::default(),
-        is_secluded: true,
-        is_for_job: true,
-        on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
-||||||| base
-    let [on_loss, on_end, on_order] = [(); 3].map(|()| sender.clone());
-    let setting = Setting {
-        view: View::new(&home.mountpoint, Some(&home.root))?,
-        label: default_label(&args.dir),
-        restrictions: Restrictions::default(),
-        is_secluded: true,
-        can_accept_losses: false,
-        on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
-=======
     let label = default_label(&args.dir);
     let start = |is_claimed| {
         let (on_loss, on_end) = (sender.clone(), sender.clone());
@@ -116,90 +85,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
             restrictions: Restrictions::default(),
             is_secluded: true,
             is_claimed,
-            can_accept_losses: false,
+            is_for_job: true,
             on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
         };
         Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))
->>>>>>> shelf
     };
-<<<<<<< main
-    let service = Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))?;
-    service.caveat.iter().for_each(|caveat| warn!("{caveat}"));
-    let (mut orders, root) = (link::receive(&link)?, service.connection.root().try_clone_to_owned()?);
-    thread::Builder::new()
-        .name("orders".into())
-        .spawn(move || on_order.send(Event::Order(orders.next())).ok())?;
-    let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd(), is_nested))).ok();
-    thread::Builder::new().name("graft".into()).spawn(graft)?;
-||||||| base
-    let service = Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))?;
-    service.caveat.iter().for_each(|caveat| warn!("{caveat}"));
-    let (mut orders, root) = (link::receive(&link)?, service.connection.root().try_clone_to_owned()?);
-    thread::Builder::new()
-        .name("orders".into())
-        .spawn(move || on_order.send(Event::Order(orders.next())).ok())?;
-    let graft = move || sender.send(Event::Grafted(graft::replace(&home, root.as_fd()))).ok();
-    thread::Builder::new().name("graft".into()).spawn(graft)?;
-=======
     let shared = start(false)?;
     shared.caveat.iter().for_each(|caveat| warn!("{caveat}"));
     let (orders, on_order) = (link::receive(&link)?, sender.clone());
     let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
     thread::Builder::new().name("orders".into()).spawn(pass_on)?;
     let machines = home.clone();
-    put_in_place(&shared, &sender, move |root| graft::replace(&machines, root))?;
+    put_in_place(&shared, &sender, move |root| graft::replace(&machines, root, is_nested))?;
     let claimed = start(true)?;
     shared.mount.host().sibling.get_or_init(|| claimed.mount);
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
->>>>>>> shelf
 
-<<<<<<< main
-    let served = loop {
-        match events.recv()? {
-            Event::Grafted(Ok(())) => link::send(&link, &News::Ready(service.connection.device())),
-            Event::Grafted(Err(error)) => break Err(error),
-            Event::Loss => link::send(&link, &News::Loss),
-            Event::Order(Some(Order::Leave)) => break Ok(()),
-            Event::Order(None) => {
-                break kill_job(service.connection.device()).context("cannot end the job's processes");
-            }
-            Event::Disconnected => break Err(anyhow!("the kernel has ended the job's mount")),
-        }
-    };
-    // Its own supervisor has had its verdict, or will give none but failure.
-    let saved = service.departure.leave();
-    if served.is_ok() && saved.is_ok() {
-        receipt.sign();
-    }
-    served.map(|()| if saved.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-||||||| base
-    let served = loop {
-        match events.recv()? {
-            Event::Grafted(Ok(())) => link::send(&link, &News::Ready(service.connection.device())),
-            Event::Grafted(Err(error)) => break Err(error),
-            Event::Loss => link::send(&link, &News::Loss),
-            Event::Order(Some(Order::Leave)) => break Ok(()),
-            Event::Order(None) => {
-                break kill_job(service.connection.device()).context("cannot find the job's processes");
-            }
-            Event::Disconnected => break Err(anyhow!("the kernel has ended the job's mount")),
-        }
-    };
-    // The supervisor has had its verdict, or will give none but failure.
-    let _ = service.departure.leave();
-    served
-=======
     let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
     let daemon = Daemon { shared, claimed, path, limits: args.limits, link, sender };
     let served = daemon.serve(&events);
     daemon.claimant().give_up();
-    // The supervisor has had its verdict, or will give none but failure.
-    thread::scope(|scope| {
-        for departure in [daemon.shared.departure, daemon.claimed.departure] {
-            scope.spawn(|| departure.leave());
-        }
-    });
-    served
+    // Its own supervisor has had its verdict, or will give none but failure.
+    let is_saved = daemon.leave();
+    if served.is_ok() && is_saved {
+        receipt.sign();
+    }
+    served.map(|()| if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// `graft` waits for the servers, so it gets a thread.
@@ -228,6 +139,15 @@ struct Daemon {
 impl Daemon {
     fn claimant(&self) -> Claimant<'_> {
         Claimant(&self.claimed.mount.host().driver)
+    }
+
+    /// Returns whether both connections have saved all.
+    fn leave(&self) -> bool {
+        thread::scope(|scope| {
+            let leaving =
+                [self.shared.departure, self.claimed.departure].map(|it| scope.spawn(|| it.leave()));
+            leaving.into_iter().all(|it| it.join().expect("a panic aborts").is_ok())
+        })
     }
 
     fn expiry(&self, Keep { time, parent }: Keep) -> Option<Expiry> {
@@ -289,23 +209,19 @@ impl Daemon {
                 Event::Loss => link::send(&self.link, &News::Loss),
                 Event::Order(Some(Order::Leave)) => return Ok(()),
                 Event::Order(None) => {
-                    let devices = [shared, self.claimed.connection.device()];
-                    return devices
-                        .into_iter()
-                        .try_for_each(kill_job)
-                        .context("cannot find the job's processes");
+                    return kill_job([shared, self.claimed.connection.device()])
+                        .context("cannot end the job's processes");
                 }
                 Event::Disconnected => bail!("the kernel has ended the job's mount"),
             }
         }
     }
->>>>>>> shelf
 }
 
-fn kill_job(device: DeviceNumber) -> io::Result<()> {
+fn kill_job(devices: [DeviceNumber; 2]) -> io::Result<()> {
     let deadline = Instant::now() + TIME_TO_DIE;
     loop {
-        let left = processes::with_mount(device)?;
+        let left = processes::with_mount(&devices)?;
         processes::signal(&left.processes, Signal::KILL);
         processes::signal(&left.inner_daemons, Signal::CONT);
         if left.processes.is_empty() {

@@ -1,7 +1,6 @@
 //! Puts a job's mount in the place of the machine's, in the job's mount namespace.
 //!
 //! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
-//! Its other Deputy mounts become read-only, since nothing that is written there would be saved with the job's work.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -30,38 +29,17 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
     let table = MountTable::own()?;
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
     let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
-<<<<<<< main
     // Other trees of mounts are copied whole, since a path through a FUSE mount fails if that is dead, or a user's.
     let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable);
     let split = BTreeSet::from_iter(special.flat_map(|it| table.lineage(it)).map(|it| it.id));
     let is_in_a_copy = |mount: &MountEntry| {
-        table.lineage(mount).skip(1).any(|it| !split.contains(&it.id) && is_visible(&it))
+        table.lineage(mount).skip(1).any(|it| !split.contains(&it.id) && table.is_visible(it))
     };
-    let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
+    let mut affected = Vec::from_iter(table.visible().filter(is_affected));
     affected.retain(|mount| !is_in_a_copy(mount));
     affected.sort_by_key(|mount| &mount.mountpoint);
     let open = |mount| Some(open_top(mount).transpose()?.map(|top| (mount, top)));
     let affected = affected.into_iter().filter_map(open).collect::<Result<Vec<_>>>()?;
-||||||| base
-    let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
-    affected.sort_by_key(|mount| &mount.mountpoint);
-    // The machine may have unmounted some since the table was read.
-    let open_top = |mount: &'_ MountEntry| {
-        let top = find(CWD, &mount.mountpoint).ok()?;
-        Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
-    };
-    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
-=======
-    let mut affected = Vec::from_iter(table.visible().filter(is_affected));
-    affected.sort_by_key(|mount| &mount.mountpoint);
-    for other in table.visible().filter(|it| it.is_deputy && !is_replaced(it)) {
-        let Some(top) = open_top(other) else { continue };
-        mount_remount(path_of(top.as_fd()), MountFlags::BIND | MountFlags::RDONLY | other.flags, "")
-            .or_else(|errno| open_top(other).map_or(Ok(()), |_| Err(errno)))
-            .with_context(|| format!("cannot make {} read-only", other.mountpoint.display()))?;
-    }
-    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
->>>>>>> shelf
 
     // Before Linux 6.15 only a mount that is attached can be cloned.
     attach(root, &home.mountpoint)?;
@@ -117,12 +95,18 @@ pub(super) fn cover(device: DeviceNumber, root: BorrowedFd<'_>, claimed: &Path, 
         };
         places.extend(table.walk(&place).filter(|it| it.id == mount.id).map(|it| (place, shown, it.flags)));
     }
-    for mount in table.visible() {
-        let above = || places.iter().map(|(place, ..)| place).filter(|it| mount.mountpoint.starts_with(it));
-        if above().max().is_some_and(|nearest| *nearest != mount.mountpoint)
-            && let Some(top) = open_top(mount)
+    let mut others = Vec::from_iter(table.visible());
+    others.sort_by_key(|mount| &mount.mountpoint);
+    for mount in others {
+        let is_above = |path: &&PathBuf| mount.mountpoint.starts_with(path);
+        let place = places.iter().map(|(place, ..)| place).filter(is_above).max();
+        let copy = below.iter().map(|&(copy, ..)| copy).filter(is_above).max();
+        // Trees of mounts are copied whole, as in `replace`.
+        if place > copy
+            && place != Some(&mount.mountpoint)
+            && let Some(top) = open_top(mount)?
         {
-            below.push((&mount.mountpoint, clone(top.as_fd())?, None));
+            below.push((&mount.mountpoint, clone(top.as_fd(), true)?, None));
         }
     }
 
@@ -134,17 +118,11 @@ pub(super) fn cover(device: DeviceNumber, root: BorrowedFd<'_>, claimed: &Path, 
     ensure!(inode(source(claimed).context(moved)?.as_fd())? == ino, moved);
     let mut layers = below;
     for (place, shown, flags) in &places {
-        layers.push((place, clone(source(shown)?.as_fd())?, Some(*flags | MountFlags::NOATIME)));
+        layers.push((place, clone(source(shown)?.as_fd(), false)?, Some(*flags | MountFlags::NOATIME)));
     }
     unmount(scaffold, UnmountFlags::DETACH)?;
     layers.sort_by_key(|&(place, ..)| place);
     layers.iter().try_for_each(|(place, layer, flags)| attach_with(layer.as_fd(), place, *flags))
-}
-
-/// `None` if the machine has unmounted it since the table was read.
-pub(super) fn open_top(mount: &MountEntry) -> Option<OwnedFd> {
-    let top = find(CWD, &mount.mountpoint).ok()?;
-    Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
 }
 
 impl Graft<'_> {

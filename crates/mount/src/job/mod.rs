@@ -81,7 +81,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let user = args.user.as_deref().map(find_user).transpose()?;
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
-<<<<<<< main
+    ensure!(args.keep.is_none() || destination.existing != destination.dir, NOT_NEW);
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
     let command_in = command(&args.command, user.clone(), &options)?;
     options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
@@ -91,12 +91,6 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let name = JobName::assume()?;
     let _interest = Interest::declare(name).context("cannot keep track of the job's work on other mounts")?;
     let elsewhere = Elsewhere::begin(name, &inherited)?;
-||||||| base
-    let inherited = inherited_files()?;
-=======
-    ensure!(args.keep.is_none() || destination.existing != destination.dir, NOT_NEW);
-    let inherited = inherited_files()?;
->>>>>>> shelf
     enter_namespace().context("cannot make a mount namespace, which takes root")?;
     std::env::set_current_dir("/")?;
     // Inside another job, that one's listener serves this mount too.
@@ -107,18 +101,12 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     }
     daemon.arg(&destination.existing).arg(&destination.dir).args(args.limits.words());
     let (mut supervisor, device) = Supervisor::start(daemon)?;
-<<<<<<< main
-    let workplace = match destination.make(device, user.as_ref(), elsewhere) {
-||||||| base
-    let workplace = match destination.make(device, args.user.as_ref(), inherited) {
-=======
     let claim = |(dir, parent): (OwnedFd, Option<u64>)| {
         let keep = args.keep.map(|time| parent.map(|parent| link::Keep { time, parent }).context(NOT_NEW));
         let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, keep.transpose()?)?;
-        destination.enter(dir, claimed, inherited)
+        destination.enter(dir, claimed, elsewhere)
     };
-    let workplace = match destination.make(device, args.user.as_ref()).and_then(claim) {
->>>>>>> shelf
+    let workplace = match destination.make(device, user.as_ref()).and_then(claim) {
         Ok(workplace) => workplace,
         Err(error) => {
             supervisor.dismiss_daemon();

@@ -32,10 +32,10 @@ pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Found> {
     Ok(with_descendants(own, daemon))
 }
 
-/// Those that have the daemon's mount, which has `device`, with their descendants.
-pub(super) fn with_mount(device: DeviceNumber) -> io::Result<Found> {
+/// Those that have one of the daemon's mounts, which have `devices`, with their descendants.
+pub(super) fn with_mount(devices: &[DeviceNumber]) -> io::Result<Found> {
     let has_mount = |process: &Pid| {
-        mounts_of(*process).is_ok_and(|table| table.iter().any(|mount| mount.device == device))
+        mounts_of(*process).is_ok_and(|table| table.iter().any(|mount| devices.contains(&mount.device)))
     };
     let all = fs::read_dir("/proc")?.flatten().filter_map(|entry| parse(entry.file_name().to_str()?));
     Ok(with_descendants(all.filter(has_mount).collect(), getpid()))

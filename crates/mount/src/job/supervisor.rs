@@ -63,16 +63,12 @@ pub(super) struct Supervisor {
     daemon: Pid,
     has_daemon: bool,
     has_loss: bool,
-<<<<<<< main
     /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
     inner_daemons: FxHashSet<Pid>,
     /// Of those in other PID namespaces.
     receipts: FxHashMap<Pid, Option<Receipt>>,
     has_inner_loss: bool,
-||||||| base
-=======
     claimed: Option<DeviceNumber>,
->>>>>>> shelf
     /// Until it has been reaped.
     command: Option<Pid>,
     status: Option<u8>,
@@ -158,15 +154,7 @@ impl Supervisor {
         let saved = self.save(Arc::clone(&workplace));
         let mut report = Vec::new();
         if saved.is_err() && self.has_daemon && !self.is_interrupted() {
-<<<<<<< main
-            // The verdict stands without it.
-            let _ = control::loss::describe(&path_of(workplace.dir()), &mut report);
-||||||| base
-            // The verdict stands without it.
-            let _ = control::loss::describe(&path_of(workplace.dir()), &mut io::stderr());
-=======
-            workplace.describe_losses();
->>>>>>> shelf
+            workplace.describe_losses(&mut report);
         }
         self.dismiss_daemon();
         self.speaker.take().map(JoinHandle::join);

@@ -5,16 +5,9 @@
 //! descriptor stays open as long as the thread lives. Only another process can break that circle. A shell is enough.
 //! It must outlive the daemon, so it leaves that one's process group and cgroup.
 
-<<<<<<< main
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
-||||||| base
-use std::io;
-=======
-use std::io::{self, Read};
-use std::os::fd::OwnedFd;
->>>>>>> shelf
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -23,18 +16,10 @@ use rustix::fs::{Mode, OFlags, openat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-<<<<<<< main
 /// `read` ends at the signal, or when we close the pipe. The empty line says that the signal would no longer kill the shell.
 const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; echo >&2; read -r _; echo 1";
 /// Where the top of the cgroups of version 2 is: alone, or beside those of version 1. To mount it anew would reset its options.
 const TOP_CGROUP: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
-||||||| base
-/// `read` ends at the signal, or when we close the pipe.
-const SCRIPT: &str = "trap : USR1; read -r _; echo 1";
-=======
-/// `read` ends at the signal, or when we close the pipe. The empty line says that the signal would no longer kill the shell.
-const SCRIPT: &str = "trap 'echo 1; exit' USR1; echo >&2; read -r _; echo 1";
->>>>>>> shelf
 
 /// Aborts the connection when it is dropped, or when the thread that started it dies.
 pub(super) struct Guardian(Child);
@@ -48,7 +33,6 @@ impl Guardian {
         let controls = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
         let switch = format!("{connection}/abort");
         let switch = openat(controls, switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
-<<<<<<< main
         let guardian = Guardian::with_switch(switch)?;
         // A container may allow no other.
         guardian
@@ -56,11 +40,6 @@ impl Guardian {
             .unwrap_or_else(|error| tracing::debug!(%error, "the guardian stays in this cgroup"));
         Ok(guardian)
     }
-||||||| base
-=======
-        Guardian::with_switch(switch)
-    }
->>>>>>> shelf
 
     #[allow(unsafe_code)]
     fn with_switch(switch: OwnedFd) -> Result<Guardian> {
@@ -70,7 +49,6 @@ impl Guardian {
         let ask_for_signal = || set_parent_process_death_signal(Some(Signal::USR1)).map_err(io::Error::from);
         // SAFETY: one system call, which neither allocates nor locks.
         unsafe { shell.pre_exec(ask_for_signal) };
-<<<<<<< main
         let mut guardian = Guardian(shell.spawn()?);
         guardian.0.stderr.as_mut().expect("it is piped").read_exact(&mut [0])?;
         Ok(guardian)
@@ -83,13 +61,6 @@ impl Guardian {
         }
         let open = |top| File::options().write(true).open(format!("{top}/cgroup.procs"));
         open(TOP_CGROUP[0]).or_else(|_| open(TOP_CGROUP[1]))?.write_all(self.0.id().to_string().as_bytes())
-||||||| base
-        Ok(Guardian(shell.spawn()?))
-=======
-        let mut guardian = Guardian(shell.spawn()?);
-        guardian.0.stderr.as_mut().expect("it is piped").read_exact(&mut [0])?;
-        Ok(guardian)
->>>>>>> shelf
     }
 }
 

@@ -13,7 +13,6 @@ mod mount_table;
 mod mounts_below;
 mod namespaces;
 mod own_calls;
-mod page_pipes;
 mod syncfs;
 mod tag;
 

@@ -81,13 +81,7 @@ impl MountTable {
         fs::read(format!("/proc/{process}/mountinfo")).map(|text| MountTable::parse(&text))
     }
 
-<<<<<<< main
     pub(crate) fn parse(text: &[u8]) -> MountTable {
-||||||| base
-    fn parse(text: &[u8]) -> MountTable {
-=======
-    pub(super) fn parse(text: &[u8]) -> MountTable {
->>>>>>> shelf
         MountTable(text.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect())
     }
 
@@ -99,9 +93,13 @@ impl MountTable {
         self.0.iter()
     }
 
-    /// Those that no other covers.
+    /// Whether no other covers it.
+    pub(crate) fn is_visible(&self, mount: &MountEntry) -> bool {
+        self.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id)
+    }
+
     pub(crate) fn visible(&self) -> impl Iterator<Item = &MountEntry> {
-        self.iter().filter(|mount| self.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id))
+        self.iter().filter(|mount| self.is_visible(mount))
     }
 
     /// `mount`, the one that it is mounted on, and so on.

@@ -5,14 +5,13 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 
-use deputy_filesystem::{Cached, KeptPage, Progress};
+use deputy_filesystem::{Cached, Progress};
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Timestamp};
 use parking_lot::Mutex;
@@ -22,7 +21,6 @@ use rustix::io::Errno;
 
 use super::connection::Superblock;
 use super::device_number::DeviceNumber;
-use super::page_pipes::PagePipes;
 
 /// Why a thread of the daemon's has the kernel send it requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +46,6 @@ pub(crate) struct OwnCalls {
     errands: Mutex<FxHashMap<Tid, Errand>>,
     /// How many there are. Each getattr asks, and there are mostly none.
     under_way: AtomicUsize,
-    page_pipes: PagePipes,
 }
 
 impl OwnCalls {
@@ -60,7 +57,6 @@ impl OwnCalls {
             kept_anchor: OnceLock::new(),
             errands: Mutex::default(),
             under_way: 0.into(),
-            page_pipes: PagePipes::default(),
         }
     }
 
@@ -144,36 +140,10 @@ impl OwnCalls {
     ///
     /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
     /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
-    pub(crate) fn await_pages(&self, node: NodeId, flags: i32) -> io::Result<()> {
-        self.with_pages(node, flags, File::sync_all)
-    }
-
-    /// References to pages that the kernel has, locked or not. It fails where that does, and at a lease.
-    pub(crate) fn keep_pages(&self, node: NodeId, range: Range<u64>) -> io::Result<Vec<Arc<dyn KeptPage>>> {
-        self.with_pages(node, libc::O_NONBLOCK, |file| self.page_pipes.keep(file, range))
-    }
-
-    /// Opens a file for a `call` on its mapped pages.
-    ///
-    /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
-    /// mount is no longer in its place. It breaks a lease on the file, and fails then too.
-<<<<<<< main
     pub(crate) fn with_pages<T>(&self, node: NodeId, call: fn(&File) -> io::Result<T>) -> io::Result<T> {
-||||||| base
-    pub(crate) fn with_pages<T>(&self, node: NodeId, call: impl FnOnce(&File) -> io::Result<()>) -> io::Result<T> {
-=======
-    pub(crate) fn with_pages<T>(&self, node: NodeId, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
->>>>>>> shelf
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
-<<<<<<< main
         let (anchor, flags) = (self.open_anchor(top.as_fd())?, libc::O_RDONLY | libc::O_NONBLOCK);
         self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, flags)?.into()))
-||||||| base
-        self.with_pages(top, node, flags, File::sync_all)
-=======
-        let anchor = self.open_anchor(top.as_fd())?;
-        self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, libc::O_RDONLY | flags)?.into()))
->>>>>>> shelf
     }
 
     fn with_inode<T>(

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::{Allocation, CallId, Handle, NewInode, Sought, XattrChange, op};
 use deputy_filesystem::{
-    AttrReply, Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply,
+    Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply,
     MAX_BACKGROUND_REQUESTS, Opening, Origin, Result, SetAttrRequest, WriteRequest,
 };
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
@@ -234,33 +234,17 @@ impl Adapter {
     }
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
-<<<<<<< main
-        let is_for_job = self.is_for_job;
-        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
-        async move {
-||||||| base
-        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
-        async move {
-=======
         let (own, sibling, thread) = (self.begin(request), self.sibling(request), Tid(request.pid()));
+        let is_for_job = self.is_for_job;
         let save = move |(fs, origin): (&'static Mount, Origin)| async move {
->>>>>>> shelf
             fs.host().write_stores_back(thread).await?;
-<<<<<<< main
             // A drop does not wait for the write-backs that had begun.
             fs.follow_write_backs(origin).await?;
             fs.syncfs(origin).await?;
             if is_for_job && fs.has_given_up_a_read() { Err(deputy_filesystem::Errno::IO) } else { Ok(()) }
-        }
-||||||| base
-            fs.syncfs(origin).await
-        }
-=======
-            fs.syncfs(origin).await
         };
         let saves = Vec::from_iter([own].into_iter().chain(sibling).map(save));
         join_all(saves).map(|outcomes| outcomes.into_iter().collect())
->>>>>>> shelf
     }
 
     /// `ENOSYS` for the others would have the kernel ask for no ACL either.
@@ -300,23 +284,6 @@ impl Adapter {
                 send_created(fs, reply, (open, entry));
             },
         );
-    }
-
-    fn describe<R: Refuse>(
-        &self,
-        request: &Request,
-        ino: INodeNo,
-        file: Option<FileHandle>,
-        reply: R,
-        send: impl FnOnce(R, AttrReply) + Send + 'static,
-    ) {
-        let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
-        let attributes = async move {
-            let attributes = fs.getattr(origin, NodeId(ino.0), file.map(handle)).await?;
-            fs.host().show_times(thread, &attributes.reply).await;
-            Ok(attributes)
-        };
-        self.answer_cacheable(reply, attributes, send);
     }
 
     fn make(
@@ -405,7 +372,8 @@ impl Filesystem for Adapter {
                 discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
             );
         }
-        self.describe(request, ino, file, reply, send_attr);
+        let (fs, origin) = self.begin(request);
+        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
     }
 
     fn setattr(
@@ -571,40 +539,21 @@ impl Filesystem for Adapter {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
         let sibling = self.sibling(request);
-        let unlink = async move {
+        let unlink = move |origin| async move {
             edge::before_removal((fs, origin), &dentry, sibling).await?;
             fs.unlink(origin, dentry).await
         };
-        self.answer_cacheable(
-            reply,
-<<<<<<< main
-            self.change(request, origin, move |origin| fs.unlink(origin, dentry)),
-||||||| base
-            fs.unlink(origin, dentry),
-=======
-            unlink,
->>>>>>> shelf
-            |reply, ()| reply.ok(),
-        );
+        self.answer_cacheable(reply, self.change(request, origin, unlink), |reply, ()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let ((fs, origin), sibling) = (self.begin(request), self.sibling(request));
-        let rmdir = async move {
+        let rmdir = move |origin| async move {
             edge::before_removal((fs, origin), &dentry, sibling).await?;
             fs.rmdir(origin, dentry).await
         };
-        self.acknowledge(
-            reply,
-<<<<<<< main
-            self.change(request, origin, move |origin| fs.rmdir(origin, dentry)).map(keeping_dentries),
-||||||| base
-            fs.rmdir(origin, dentry).map(keeping_dentries),
-=======
-            rmdir.map(keeping_dentries),
->>>>>>> shelf
-        );
+        self.acknowledge(reply, self.change(request, origin, rmdir).map(keeping_dentries));
     }
 
     fn rename(
@@ -625,22 +574,8 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EINVAL);
         }
         let (fs, origin) = self.begin(request);
-<<<<<<< main
-        self.answer_cacheable(
-            reply,
-            self.change(request, origin, move |origin| fs.rename(origin, from, to, flags.is_empty()))
-                .map(keeping_dentries),
-            |reply, ()| reply.ok(),
-        );
-||||||| base
-        self.answer_cacheable(
-            reply,
-            fs.rename(origin, from, to, flags.is_empty()).map(keeping_dentries),
-            |reply, ()| reply.ok(),
-        );
-=======
         let claimed = self.sibling(request).filter(|(it, _)| it.is_claimed());
-        let rename = async move {
+        let rename = move |origin| async move {
             if let Some(claimed) = claimed {
                 Box::pin(fs.save_claim_below(origin, &from, claimed)).await?;
                 if exchanges {
@@ -652,8 +587,11 @@ impl Filesystem for Adapter {
             }
             fs.rename(origin, from, to, flags.is_empty()).await
         };
-        self.answer_cacheable(reply, rename.map(keeping_dentries), |reply, ()| reply.ok());
->>>>>>> shelf
+        self.answer_cacheable(
+            reply,
+            self.change(request, origin, rename).map(keeping_dentries),
+            |reply, ()| reply.ok(),
+        );
     }
 
     fn create(
@@ -709,18 +647,10 @@ impl Filesystem for Adapter {
         owner: Option<fuser::LockOwner>,
         reply: ReplyData,
     ) {
-<<<<<<< main
         // The daemon wants only pages that are there.
         if file == OWN_HANDLE {
             return reply.error(Errno::EIO);
         }
-||||||| base
-=======
-        if file == OWN_HANDLE {
-            // The page that was to be kept has gone.
-            return reply.error(Errno::EIO);
-        }
->>>>>>> shelf
         // Only a read that bypasses the page cache is any one process's.
         let call = op::Read { handle: handle(file), offset, len, fills_pages: owner.is_none() };
         let (fs, origin) = self.begin(request);
@@ -731,24 +661,10 @@ impl Filesystem for Adapter {
         let id = CallId(request.request_id().0);
         let key = (call.handle, Tid(request.pid()), id);
         let reserves = flags.0 & libc::O_ACCMODE == libc::O_RDWR;
-<<<<<<< main
         let answer = fs.fill(origin, Ino(ino.0), call, reserves).map(move |outcome| match outcome {
             Ok((pieces, _unsent)) => send_pieces(reply, pieces),
-||||||| base
-        let answer = fs.fill(origin, Ino(ino.0), call, reserves).map(move |outcome| match outcome {
-            Ok(pieces) => send_pieces(reply, pieces),
-=======
-        let task = Task(request.pid());
-        let filled = async move {
-            fs.host().note_filler(NodeId(ino.0), task).await;
-            fs.fill(origin, Ino(ino.0), call, reserves).await
-        };
-        let answer = filled.map(move |outcome| match outcome {
-            Ok(pieces) => send_pieces(reply, pieces),
->>>>>>> shelf
             Err(errno) => reply.refuse(errno),
         });
-<<<<<<< main
         let task = Task(request.pid());
         let is_in_way = move || {
             (reserves || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0)))) && task.has_ended()
@@ -758,14 +674,6 @@ impl Filesystem for Adapter {
                 .read_ahead
                 .begin(key, (Ino(ino.0), reserves), answer, is_in_way, move || fs.host().interrupt(id)),
         );
-||||||| base
-        let task = Task(request.pid());
-        let is_in_way = move || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0))) && task.has_ended();
-        self.serve(fs.host().read_ahead.begin(key, answer, is_in_way, move || fs.host().interrupt(id)));
-=======
-        let is_in_way = move || fs.inspect_cache(|cache| cache.is_unsettled(Ino(ino.0))) && task.has_ended();
-        self.serve(fs.host().read_ahead.begin(key, answer, is_in_way, move || fs.host().interrupt(id)));
->>>>>>> shelf
     }
 
     fn write(
@@ -791,7 +699,7 @@ impl Filesystem for Adapter {
         };
         let (fs, origin) = self.begin(request);
         if write.is_mapped_page && fs.host().writes_back_copies {
-            fs.expect_write_back(origin, len);
+            fs.expect_write_back(origin, data.len() as u32);
         }
         self.answer_cacheable(
             reply,
@@ -882,8 +790,6 @@ impl Filesystem for Adapter {
         let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
         self.acknowledge(reply, async move {
             closing.await;
-            // If that is interrupted, the last release saves them.
-            let _ = fs.save_late_reads(origin, Ino(ino.0), 0..u64::MAX).await;
             if fs.host().read_ahead.may_lock(handle(file)) {
                 // A process that is being killed loses its locks all the same.
                 let _ = fs.follow_write_backs(origin).await;
@@ -913,7 +819,7 @@ impl Filesystem for Adapter {
         // `close` has returned already, and the next request may be for a lock that this one frees.
         let released = async move {
             fs.save_landed_at_release(origin, Ino(ino.0), handle(file)).await;
-             fs.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).await;
+            fs.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).await;
             fs.host().page_holder.close(NodeId(ino.0)).await;
         };
         fs.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));
@@ -938,18 +844,13 @@ impl Filesystem for Adapter {
         _data_only: bool,
         reply: ReplyEmpty,
     ) {
-<<<<<<< main
         if file == OWN_HANDLE {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
-||||||| base
-=======
-        if self.fs.is_claimed() {
-            let (fs, origin) = self.begin(request);
+        if fs.is_claimed() {
             return self.acknowledge(reply, fs.syncfs(origin));
         }
->>>>>>> shelf
         self.acknowledge(reply, fs.fsyncdir(origin, NodeId(dir.0), handle(file)));
     }
 
@@ -1011,7 +912,8 @@ impl Filesystem for Adapter {
         _: fuser::StatxMask,
         reply: fuser::ReplyStatx,
     ) {
-        self.describe(request, ino, file, reply, send_statx);
+        let (fs, origin) = self.begin(request);
+        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_statx);
     }
 
     fn ioctl(

@@ -1,13 +1,7 @@
 //! The real clock, client and kernel behind a [`Filesystem`].
 
-<<<<<<< main
-use std::fs::File;
-||||||| base
-use std::io;
-=======
 use std::ffi::OsStr;
-use std::io;
->>>>>>> shelf
+use std::fs::File;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
@@ -19,90 +13,30 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-<<<<<<< main
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
-||||||| base
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
-=======
-use bytes::Bytes;
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
->>>>>>> shelf
 use deputy_driver::Driver;
-<<<<<<< main
-use deputy_filesystem::{Cached, ClientCore, Errno, Filesystem, Job, Kernel, PageHold, Result, Runtime};
+use deputy_filesystem::{
+    Cached, ClientCore, Errno, Filesystem, Job, Kernel, PageHold, Progress, Result, Runtime,
+};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, LockCheck, Name};
-||||||| base
-use deputy_filesystem::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, Filesystem, FromEnd, Job, Kernel, MappedBuffer, Pieces,
-    Result, Runtime,
-};
-use deputy_kernel_cache::{NodeId, Tid};
-use deputy_proto::{Ino, Instant, Name};
-=======
-use deputy_filesystem::{
-    AppendFlag, AttrReply, Cached, Callers, ClientCore, DirectRead, Errno, Filesystem, FromEnd, Job,
-    KeptPage, Kernel, MappedBuffer, Mounted, Pieces, Progress, Result, Runtime,
-};
-use deputy_kernel_cache::{Dentry, NodeId, Tid};
-use deputy_proto::{Ino, Instant, Name};
->>>>>>> shelf
 use fuser::{INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
 
-use super::descriptors::Descriptors;
-use super::file_clock::FileClock;
+use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
 use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
-<<<<<<< main
-||||||| base
-use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, paths_to_change,
-};
-=======
-use super::system_call::{
-    Batch, Flock, Source, Vector, append_flag, has_pass_to_spare, is_exchange, is_ftruncate, may_be_rename,
-    paths_to_change,
-};
->>>>>>> shelf
 use super::tasks::{Pool, run};
-<<<<<<< main
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files};
 use crate::placement::{Placement, become_real_time};
-||||||| base
-use crate::kernel::{Device, Errand, OwnCalls};
-use crate::placement::Placement;
-=======
-use crate::kernel::{Device, Errand, OwnCalls, mounted_at};
-use crate::placement::Placement;
->>>>>>> shelf
 use crate::task::Task;
 
-<<<<<<< main
-||||||| base
-const LOOK_INTERVAL: Duration = Duration::from_micros(50);
-const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
-/// Another of the caller's threads may have its memory locked while it waits for this mount.
-const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
-/// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
-const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
-=======
-const LOOK_INTERVAL: Duration = Duration::from_micros(50);
-const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
-/// Another of the caller's threads may have its memory locked while it waits for this mount.
-const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
-/// For the daemon's own read of cached pages, in case its stack does not show that one is missing. To give up can be a loss.
-const PATIENCE_WITH_PAGES: Duration = Duration::from_secs(60);
-const MISS_INTERVAL: Duration = Duration::from_millis(5);
-/// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
-const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
->>>>>>> shelf
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
 /// The first whose `munmap` waits until its write-backs have been answered.
@@ -121,14 +55,10 @@ pub(crate) struct Linux {
     reader: OnceLock<Reader>,
     pub(super) mappable_files: MappableFiles,
     pub(super) read_ahead: ReadAhead,
-<<<<<<< main
     pub(super) page_holder: PageHolder,
-||||||| base
-=======
     is_claimed: bool,
     /// A job's other connection. A `syncfs` of either saves both.
     pub(crate) sibling: OnceLock<&'static Mount>,
->>>>>>> shelf
     allows_stores: bool,
     /// It is set before the first request.
     pub(super) caches_reads: AtomicBool,
@@ -139,14 +69,7 @@ pub(crate) struct Linux {
     mount: &'static OnceLock<Mount>,
     pub(super) pool: Arc<Pool>,
     file_clock: FileClock,
-<<<<<<< main
     pub(super) overdue: Overdue,
-||||||| base
-    overdue: Overdue,
-=======
-    overdue: Overdue,
-    descriptors: Arc<Descriptors>,
->>>>>>> shelf
     channel: OnceLock<Arc<Channel>>,
 }
 
@@ -186,23 +109,16 @@ impl Linux {
         }
         let mut leases = LeaseFinder::default();
         Ok(Linux {
-            file_clock: FileClock::new(&driver)?,
             driver,
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
             read_ahead: ReadAhead::default(),
-<<<<<<< main
             page_holder: PageHolder::start(move |node, asked| {
                 mount.wait().host().open_unless_leased(node, asked, &mut leases)
             })?,
             allows_stores: allows_stores && sees_calls,
-||||||| base
-            allows_stores,
-=======
-            allows_stores,
             is_claimed,
             sibling: OnceLock::new(),
->>>>>>> shelf
             caches_reads: AtomicBool::new(false),
             sees_calls,
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
@@ -211,8 +127,8 @@ impl Linux {
             reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,
+            file_clock: FileClock::new()?,
             overdue: Overdue::default(),
-            descriptors: Arc::default(),
             channel: OnceLock::new(),
         })
     }
@@ -268,8 +184,7 @@ impl Linux {
 
     /// On newer kernels a `syncfs` only starts to write mapped pages back, and leaves out as many as it likes.
     /// Fails if `thread` is being killed. A write-back that fails is a loss, which the sync itself reports.
-<<<<<<< main
-    pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
+    pub(crate) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
         self.write_pages_back(self.files_with_stores(), File::sync_all, Unopened::Drop, thread)
             .await
             .map(drop)
@@ -296,21 +211,6 @@ impl Linux {
                 // If that can't be told, an `open` does less harm than a drop.
                 true => self.pool.unblock(move || leased_files(mount)).await.unwrap_or_default(),
                 false => FxHashSet::default(),
-||||||| base
-    pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
-        let mut written = pin!(async {
-            let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
-            let leased: FxHashSet<u64> = match openers.is_empty() {
-                true => FxHashSet::default(),
-                false => self.pool.unblock(|| leases_of(openers)).await,
-=======
-    pub(crate) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
-        let mut written = pin!(async {
-            let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
-            let leased: FxHashSet<u64> = match openers.is_empty() {
-                true => FxHashSet::default(),
-                false => self.pool.unblock(|| leases_of(openers)).await,
->>>>>>> shelf
             };
             let mut left_out = FxHashSet::default();
             for node in nodes {
@@ -324,57 +224,9 @@ impl Linux {
             }
             left_out
         });
-<<<<<<< main
         match select(written, pin!(self.until_dying(thread))).await {
             Either::Left((left_out, _)) => Ok(left_out),
             Either::Right(_) => Err(Errno::INTR),
-||||||| base
-        while let Either::Right(_) = select(written.as_mut(), pin!(self.sleep(SIGNAL_INTERVAL))).await {
-            if self.is_dying(thread) {
-                return Err(Errno::INTR);
-            }
-        }
-        Ok(())
-    }
-
-    /// The kernel names it only once the thread has gone to sleep, as it is about to.
-    async fn system_call(&self, thread: Tid) -> String {
-        loop {
-            match Task::from(thread).call() {
-                Some(call) => return call,
-                None => self.sleep(LOOK_INTERVAL).await,
-            }
-=======
-        while let Either::Right(_) = select(written.as_mut(), pin!(self.sleep(SIGNAL_INTERVAL))).await {
-            if self.is_dying(thread) {
-                return Err(Errno::INTR);
-            }
-        }
-        Ok(())
-    }
-
-    /// Before the getattr of `thread` is answered.
-    pub(super) async fn show_times(&self, thread: Tid, reply: &AttrReply) {
-        let is_only_checked =
-            async { !self.system_call(thread).await.is_empty() && Task::from(thread).is_checking_access() };
-        self.file_clock.show(reply, is_only_checked).await;
-    }
-
-    /// Before a page is filled for `thread`.
-    pub(super) async fn note_filler(&self, node: NodeId, thread: Task) {
-        if let Some(users) = self.mappable_files.users(node).filter(|_| self.allows_stores) {
-            self.pool.unblock(move || users.add(thread)).await;
-        }
-    }
-
-    /// The kernel names it only once the thread has gone to sleep, as it is about to.
-    async fn system_call(&self, thread: Tid) -> String {
-        loop {
-            match Task::from(thread).call() {
-                Some(call) => return call,
-                None => self.sleep(LOOK_INTERVAL).await,
-            }
->>>>>>> shelf
         }
     }
 
@@ -475,14 +327,12 @@ impl ClientCore for Linux {
             answer = Some(receiver);
             |outcome| drop(sender.send(outcome))
         };
-        let stamps = FileClock::is_read_by(&call);
+        let bearing = Bearing::of(&call);
         let done = match self.driver.try_call(id, caller, call, later) {
             Some(outcome) => outcome?,
             None => answer.expect("the call waits").await.expect("every call is answered")?,
         };
-        if stamps {
-            self.file_clock.pass(id).await;
-        }
+        self.file_clock.follow(bearing, &done).await;
         Ok(done)
     }
 
@@ -499,6 +349,7 @@ impl ClientCore for Linux {
     }
 
     fn close(&self, handle: Handle) {
+        self.file_clock.close(handle);
         self.driver.close(handle);
     }
 
@@ -563,7 +414,6 @@ impl Kernel for Linux {
         let _ = self.unblock(drop).await;
     }
 
-<<<<<<< main
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {
         self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, Unopened::Drop, thread)
             .await
@@ -606,21 +456,7 @@ impl Kernel for Linux {
     }
 
     async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
-||||||| base
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
-=======
-    async fn drop_page(&self, node: NodeId, offset: u64, dropper: Arc<OnceLock<Tid>>) {
-        let drop = move |channel: &Channel| {
-            dropper.get_or_init(this_thread);
-            channel.notifier.inval_inode(INodeNo(node.0), offset.cast_signed(), 1)
-        };
-        let _ = self.unblock(drop).await;
-    }
-
-    async fn raise_size(&self, node: NodeId, size: NonZeroU64, raiser: Arc<OnceLock<Tid>>) {
->>>>>>> shelf
         let raise = move |channel: &Channel| {
-            raiser.get_or_init(this_thread);
             channel.device.raise_size(node, size);
             Ok(())
         };
@@ -629,38 +465,6 @@ impl Kernel for Linux {
 
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.unblock(move |channel| channel.own_calls.stat(node)).await
-    }
-
-    async fn own_lookup(&self, dentry: Dentry) -> Result<()> {
-        self.unblock(move |channel| channel.own_calls.look_up(&dentry)).await
-    }
-
-    async fn keep_pages(&self, node: NodeId, range: Range<u64>) -> Result<Vec<Arc<dyn KeptPage>>> {
-        // An old kernel can drop a page while its copy is being written back, and then waits for that before it reads.
-        let (reader, deadline) = (Arc::new(OnceLock::new()), self.now() + PATIENCE_WITH_PAGES);
-        let own = Arc::clone(&reader);
-        let read = pin!(self.unblock(move |channel| {
-            own.get_or_init(|| Task::from(this_thread()));
-            channel.own_calls.keep_pages(node, range)
-        }));
-        let missed = async {
-            while self.now() < deadline && !reader.get().is_some_and(|it| it.has_missed_page()) {
-                self.sleep(MISS_INTERVAL).await;
-            }
-        };
-        match select(read, pin!(missed)).await {
-            Either::Left((pages, _)) => pages,
-            Either::Right(_) => Err(Errno::IO),
-        }
-    }
-
-    async fn read_kept(&self, pages: Vec<Arc<dyn KeptPage>>) -> Result<Vec<Bytes>> {
-        self.unblock(move |_| pages.iter().map(|page| page.read()).collect()).await
-    }
-
-    async fn mounted_at(&self, name: Name) -> Mounted {
-        let device = self.own_calls().device_number();
-        self.pool.unblock(move || mounted_at(device, OsStr::from_bytes(&name))).await
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {
@@ -686,7 +490,6 @@ impl Kernel for Linux {
         self.unblock(move |channel| channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))).await
     }
 
-<<<<<<< main
     /// The kernel lets no newcomer take a lock for which a real-time thread waits.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.unblock(move |channel| {
@@ -700,256 +503,5 @@ impl Kernel for Linux {
             })
         })
         .await
-||||||| base
-impl Callers for Linux {
-    fn sees_calls(&self) -> bool {
-        self.sees_calls
-    }
-
-    fn is_dying(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dying()
-    }
-
-    fn is_exiting(&self, thread: Tid) -> bool {
-        Task::from(thread).is_exiting()
-    }
-
-    fn is_making_name(&self, thread: Tid) -> bool {
-        Task::from(thread).is_making_name()
-    }
-
-    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
-        has_pass_to_spare(&self.system_call(thread).await)
-    }
-
-    async fn is_revalidating(&self, thread: Tid) -> bool {
-        // Its stack too is shown only once it sleeps.
-        self.system_call(thread).await;
-        Task::from(thread).is_revalidating()
-    }
-
-    async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {
-        let addresses = paths_to_change(&self.system_call(thread).await);
-        if addresses.is_empty() {
-            return Vec::new();
-        }
-        let read = move |task: Task| Some(addresses.into_iter().filter_map(|it| task.path_at(it)).collect());
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
-    }
-
-    async fn append_flag(&self, thread: Tid) -> AppendFlag {
-        append_flag(&self.system_call(thread).await)
-    }
-
-    async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
-        let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let read = move |task: Task| batch.flag(&task.memory()?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
-    }
-
-    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
-        let lock = Flock::of(&self.system_call(thread).await)?;
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory()?)).await
-    }
-
-    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
-            return Pieces::NotSought;
-        };
-        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
-    }
-
-    async fn is_truncating(&self, thread: Tid) -> bool {
-        is_ftruncate(&self.system_call(thread).await)
-    }
-
-    fn is_awake(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('R')
-    }
-
-    fn awaits_lock(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('D')
-    }
-
-    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer> {
-        let Some(call) = ReadCall::of(&self.system_call(thread).await) else { return Vec::new() };
-        let (task, mount) = (Task::from(thread), self.own_calls().device_number());
-        let look = move || call.mapped_buffers(task, read, mount);
-        self.overdue
-            .read(&self.pool, (thread, || task.belonging()), PATIENCE_WITH_MEMORY, look)
-            .await
-            .unwrap_or_default()
-    }
-
-    fn is_dropping_pages(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dropping_pages()
-    }
-
-    fn may_be_cutting(&self, thread: Tid) -> bool {
-        self.is_awake(thread) || Task::from(thread).is_cutting()
-    }
-
-    fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
-        Task::from(thread).credentials(uid)
-    }
-
-    fn is_own(&self, thread: Tid) -> bool {
-        self.own_calls().errand(thread) == Some(Errand::Inode)
-    }
-
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
-        Task::from(thread).run_time()
-=======
-impl Callers for Linux {
-    fn sees_calls(&self) -> bool {
-        self.sees_calls
-    }
-
-    fn is_dying(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dying()
-    }
-
-    fn is_exiting(&self, thread: Tid) -> bool {
-        Task::from(thread).is_exiting()
-    }
-
-    fn is_making_name(&self, thread: Tid) -> bool {
-        Task::from(thread).is_making_name()
-    }
-
-    async fn has_pass_to_spare(&self, thread: Tid) -> bool {
-        has_pass_to_spare(&self.system_call(thread).await)
-    }
-
-    async fn may_be_renaming(&self, thread: Tid) -> bool {
-        may_be_rename(&self.system_call(thread).await)
-    }
-
-    async fn is_exchanging(&self, thread: Tid) -> Option<bool> {
-        is_exchange(&self.system_call(thread).await)
-    }
-
-    async fn is_revalidating(&self, thread: Tid) -> bool {
-        // Its stack too is shown only once it sleeps.
-        self.system_call(thread).await;
-        Task::from(thread).is_revalidating()
-    }
-
-    async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {
-        let addresses = paths_to_change(&self.system_call(thread).await);
-        if addresses.is_empty() {
-            return Vec::new();
-        }
-        let read = move |task: Task| Some(addresses.into_iter().filter_map(|it| task.path_at(it)).collect());
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, read).await.unwrap_or_default()
-    }
-
-    async fn append_flag(&self, thread: Tid) -> AppendFlag {
-        append_flag(&self.system_call(thread).await)
-    }
-
-    async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
-        let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let read = move |task: Task| batch.flag(&task.memory()?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(AppendFlag::Hidden)
-    }
-
-    async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
-        let lock = Flock::of(&self.system_call(thread).await)?;
-        self.read_memory(thread, PATIENCE_WITH_MEMORY, move |task| lock.range(&task.memory()?)).await
-    }
-
-    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
-            return Pieces::NotSought;
-        };
-        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
-    }
-
-    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Option<Bytes> {
-        let call = self.system_call(thread).await;
-        let room = move |task: Task| Some(task.longest_file()?.saturating_sub(offset));
-        if let Some(batch) = Batch::of(&call) {
-            let read = move |task: Task| {
-                (has_flag || batch.flag(&task.memory()?) != Some(AppendFlag::Absent)).then_some(())?;
-                batch.write_with(&sent, task, room(task)?)
-            };
-            return self.read_memory(thread, PATIENCE_WITH_BATCH, read).await;
-        }
-        let source = Source::of(&call, sent.len() as u64)
-            .filter(|_| has_flag || append_flag(&call) == AppendFlag::Set)?;
-        let read = move |task: Task| source.read(task, room(task)?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await
-    }
-
-    async fn is_truncating(&self, thread: Tid) -> bool {
-        is_ftruncate(&self.system_call(thread).await)
-    }
-
-    fn is_awake(&self, thread: Tid) -> bool {
-        Task::from(thread).is_awake()
-    }
-
-    fn awaits_lock(&self, thread: Tid) -> bool {
-        Task::from(thread).state() == Some('D')
-    }
-
-    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer> {
-        let Some(call) = ReadCall::of(&self.system_call(thread).await) else { return Vec::new() };
-        let (task, mount) = (Task::from(thread), self.own_calls().device_number());
-        let look = move || call.mapped_buffers(task, read, mount);
-        self.overdue
-            .read(&self.pool, (thread, || task.belonging()), PATIENCE_WITH_MEMORY, look)
-            .await
-            .unwrap_or_default()
-    }
-
-    async fn may_have_descriptor(&self, ino: Ino) -> bool {
-        let (descriptors, mount) = (Arc::clone(&self.descriptors), self.own_calls().device_number());
-        let asked = std::time::Instant::now();
-        !self.sees_calls || self.pool.unblock(move || descriptors.has(mount, ino, asked)).await
-    }
-
-    async fn direct_read_into(&self, ino: Ino, range: Range<u64>) -> DirectRead {
-        let Some(users) = self.mappable_files.users(NodeId::of(ino)) else { return DirectRead::NoSign };
-        let (mount, all) = (self.own_calls().device_number(), Arc::clone(&users));
-        let suspects = self.pool.unblock(move || all.suspects(ino)).await;
-        let mut found =
-            if self.sees_calls { users.when_idle() } else { users.when_idle().max(DirectRead::Over) };
-        for task in suspects {
-            let (all, range) = (Arc::clone(&users), range.clone());
-            let look = move || Some(all.examine(task, mount, ino, &range));
-            let whose = (Tid(task.0), || task.belonging());
-            let read = self.overdue.read(&self.pool, whose, PATIENCE_WITH_MEMORY, look).await;
-            found = found.max(read.unwrap_or_else(|| users.presume(task)));
-        }
-        found
-    }
-
-    fn is_dropping_pages(&self, thread: Tid) -> bool {
-        Task::from(thread).is_dropping_pages()
-    }
-
-    fn may_be_cutting(&self, thread: Tid) -> bool {
-        self.is_awake(thread) || Task::from(thread).is_cutting()
-    }
-
-    fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
-        Task::from(thread).credentials(uid)
-    }
-
-    fn is_own(&self, thread: Tid) -> bool {
-        self.own_calls().errand(thread) == Some(Errand::Inode)
-    }
-
-    fn is_daemons(&self, thread: Tid) -> bool {
-        Task::from(thread).belonging().is_some_and(|it| it.process.cast_unsigned() == std::process::id())
-    }
-
-    fn run_time(&self, thread: Tid) -> Option<Duration> {
-        Task::from(thread).run_time()
->>>>>>> shelf
     }
 }

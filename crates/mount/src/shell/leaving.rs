@@ -81,19 +81,11 @@ impl Departure {
             thread::sleep(POLL_INTERVAL);
         }
         match self.call(op::SyncAll {}, OWN_CALL, timeout.saturating_sub(began.elapsed())) {
-<<<<<<< main
-            Ok(Ok(_)) if self.fs.has_given_up_a_read() => Err("a direct read into a mapping was lost".into()),
-            Ok(Ok(_)) => Ok(()),
-            Ok(Err(error)) => Err(error.to_string()),
-            Err(_) => Err(unsaved()),
-||||||| base
-            Ok(Ok(_)) => Ok(()),
-            Ok(Err(error)) => Err(error.to_string()),
-            Err(_) => Err(unsaved()),
-=======
+            Some(Ok(())) if self.fs.has_given_up_a_read() => {
+                Err("a direct read into a mapping was lost".into())
+            }
             Some(outcome) => outcome.map_err(|error| error.to_string()),
             None => Err(unsaved()),
->>>>>>> shelf
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::collections::hash_map::Entry;
 use std::io;
-use std::sync::Arc;
 
 use deputy_client::Handle;
 use deputy_kernel_cache::NodeId;
@@ -14,7 +13,6 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::kernel::{DeviceNumber, DirtyLimit};
-use super::direct_reads::Users;
 use crate::task::Task;
 
 /// The limit begins above so many files with pages, and ends at half as many.
@@ -37,7 +35,6 @@ struct State {
 struct Mappable {
     /// With each, the thread that has opened it.
     handles: FxHashMap<Handle, Task>,
-    users: Arc<Users>,
 }
 
 impl MappableFiles {
@@ -84,9 +81,6 @@ impl MappableFiles {
     pub(super) fn sole_opener(&self, node: NodeId) -> Option<Task> {
         let state = self.0.lock();
         state.files.get(&node).filter(|it| it.handles.len() == 1)?.handles.values().next().copied()
-    }
-    pub(super) fn users(&self, node: NodeId) -> Option<Arc<Users>> {
-        self.0.lock().files.get(&node).map(|file| Arc::clone(&file.users))
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {

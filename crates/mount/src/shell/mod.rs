@@ -1,8 +1,6 @@
 //! The shell around `deputy-filesystem`, which decides what each request is answered.
 
 mod callers;
-mod descriptors;
-mod direct_reads;
 mod dispatch;
 mod edge;
 mod file_clock;

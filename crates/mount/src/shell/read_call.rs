@@ -100,23 +100,6 @@ impl ReadCall {
         position.ok_or_else(|| invalid("its descriptor has no offset"))
     }
 
-    pub(super) fn is_from(&self, caller: Task, mount: DeviceNumber) -> bool {
-        let path = format!("/proc/{0}/task/{0}/fd/{1}", caller.0, self.descriptor);
-        DeviceNumber::at(path.as_ref()) == Ok(mount)
-    }
-
-    /// Whether its buffers are seen to have none of the bytes `range` of `ino`. This may block.
-    pub(super) fn misses(&self, caller: Task, mount: DeviceNumber, ino: Ino, range: &Range<u64>) -> bool {
-        let page_bytes = rustix::param::page_size() as u64;
-        let meets = |it: &MappedBuffer| {
-            let (start, end) = (it.offset - it.offset % page_bytes, it.offset + it.bytes.len() as u64);
-            it.ino == ino && start < range.end && range.start < end
-        };
-        let found =
-            self.buffers(caller).and_then(|all| in_mappings(caller, &select(&all, 0..u64::MAX), mount));
-        found.is_some_and(|found| !found.iter().any(meets))
-    }
-
     fn buffers(&self, caller: Task) -> io::Result<Vec<Range<u64>>> {
         let range = |&[start, len]: &[u64; 2]| start..start.saturating_add(len);
         if !self.is_list {
@@ -147,13 +130,7 @@ impl Mapping {
     /// Those that take stores to files of `mount`.
     fn writable(caller: Task, mount: DeviceNumber) -> io::Result<Vec<Mapping>> {
         let mut found = Vec::new();
-<<<<<<< main
         for line in BufReader::new(File::open(caller.path("maps"))?).split(b'\n') {
-||||||| base
-        for line in BufReader::new(File::open(path("maps"))?).split(b'\n') {
-=======
-        for line in BufReader::new(File::open(format!("/proc/{0}/task/{0}/maps", caller.0))?).split(b'\n') {
->>>>>>> shelf
             let mapping = Mapping::parse(&line?).ok_or_else(|| invalid("a mapping can't be parsed"))?;
             found.extend((mapping.device == mount && mapping.takes_stores).then_some(mapping));
         }
@@ -185,35 +162,6 @@ impl Mapping {
             MappedBuffer { bytes: first..first + (end - start) as usize, ino: self.ino, offset }
         })
     }
-}
-
-fn in_mappings(
-    caller: Task,
-    parts: &[(usize, Range<u64>)],
-    mount: DeviceNumber,
-) -> Option<Vec<MappedBuffer>> {
-    let mut found = Vec::new();
-<<<<<<< main
-    for map in MemoryMaps::from_file(caller.path("maps")).ok()? {
-||||||| base
-    for map in MemoryMaps::from_file(path("maps")).ok()? {
-=======
-    for map in MemoryMaps::from_file(format!("/proc/{0}/task/{0}/maps", caller.0)).ok()? {
->>>>>>> shelf
-        let is_ours = DeviceNumber::new(map.dev.0.cast_unsigned(), map.dev.1.cast_unsigned()) == mount;
-        for (skipped, addresses) in
-            parts.iter().filter(|_| is_ours && map.perms.contains(MMPermissions::SHARED))
-        {
-            let (start, end) = (addresses.start.max(map.address.0), addresses.end.min(map.address.1));
-            if start < end {
-                let first = skipped + (start - addresses.start) as usize;
-                let (ino, offset) = (Ino(map.inode), map.offset + (start - map.address.0));
-                found.push(MappedBuffer { bytes: first..first + (end - start) as usize, ino, offset });
-            }
-        }
-    }
-    found.sort_by_key(|it| it.bytes.start);
-    Some(found)
 }
 
 /// The addresses of the `wanted` bytes of all `buffers` together. With each range, how many wanted bytes come before it.

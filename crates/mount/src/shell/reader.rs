@@ -115,17 +115,9 @@ impl Reader {
         while has_requests(self.device) && count() < until {
             Delay::new(LOOK_INTERVAL).await;
         }
-<<<<<<< main
         // It may have one in hand, which is behind it once it sleeps in `read`, and not for a lock, or has counted the next.
         let is_reading =
             |it: &Task| it.call().ok().flatten().is_some_and(|call| number(&call) == Some(libc::SYS_read));
-||||||| base
-        // It may have one in hand, which is behind it once it sleeps or has counted the next.
-=======
-        // It may have one in hand, which is behind it once it sleeps in `read` or has counted the next. If it runs this itself, it has none.
-        let is_reading =
-            |it: &Task| it.call().is_some_and(|call| number(&call).is_none_or(|it| it == libc::SYS_read));
->>>>>>> shelf
         let until = count() + 2;
         while count() < until && !self.thread.get().is_none_or(is_reading) {
             Delay::new(LOOK_INTERVAL).await;

@@ -289,8 +289,7 @@ impl Vector {
         let (number, address, len) =
             (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
         let has_32_bits = VECTOR_WRITES_32.contains(&number);
-        (has_32_bits || LIST_WRITES.contains(&number))
-            .then_some(())?;
+        (has_32_bits || LIST_WRITES.contains(&number)).then_some(())?;
         Vector::new(address, len, has_32_bits)
     }
 

@@ -27,8 +27,10 @@ use rustix::process::{Pid, geteuid};
 use super::{News, Order, QuotaReport, frames};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
+use crate::loss::ledger::Ledger;
 use crate::shell::{Linux, Mount, before_removal_of_tree};
 use crate::task::Task;
+use crate::visits::Visits;
 
 /// A command that has been killed is noticed when it is next sent news.
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +39,8 @@ const NEWS_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy)]
 pub(crate) struct Site {
     pub(crate) mount: &'static Mount,
+    pub(crate) ledger: &'static Ledger,
+    pub(crate) visits: &'static Visits,
     pub(crate) device: DeviceNumber,
     pub(crate) cluster: ClusterId,
 }
