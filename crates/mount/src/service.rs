@@ -214,7 +214,7 @@ fn packs(
 ) -> Result<Packs> {
     static PACKS: OnceLock<Packs> = OnceLock::new();
     if let Some(packs) = PACKS.get() {
-        return Ok(packs.clone());
+        return Ok(packs.sibling(packs.store().clone()));
     }
     let store = Store::open_as(cluster, credentials)?;
     store.check_rights(!restrictions.read_only)?;

@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use deputy_client::Credentials;
 use deputy_filesystem::{
     AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime, Splitting,
@@ -16,7 +17,8 @@ use deputy_kernel_cache::Tid;
 use super::host::Linux;
 use super::read_call::ReadCall;
 use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, is_write, paths_to_change, splitting,
+    Batch, Flock, Source, Vector, append_flag, has_pass_to_spare, is_exchange, is_ftruncate, is_write,
+    paths_to_change, splitting,
 };
 use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
@@ -118,6 +120,10 @@ impl Callers for Linux {
         has_pass_to_spare(&self.system_call(thread).await)
     }
 
+    async fn is_exchanging(&self, thread: Tid) -> Option<bool> {
+        is_exchange(&self.system_call(thread).await)
+    }
+
     async fn is_revalidating(&self, thread: Tid) -> bool {
         // Its stack too is shown only once it sleeps.
         self.system_call(thread).await;
@@ -179,6 +185,23 @@ impl Callers for Linux {
         self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
     }
 
+    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Option<Bytes> {
+        let call = self.system_call(thread).await;
+        let room = move |task: Task| Some(task.longest_file()?.saturating_sub(offset));
+        if let Some(batch) = Batch::of(&call) {
+            let read = move |task: Task| {
+                (has_flag || batch.flag(&task.memory().ok()?).ok() != Some(AppendFlag::Absent))
+                    .then_some(())?;
+                batch.write_with(&sent, task, room(task)?)
+            };
+            return self.read_memory(thread, PATIENCE_WITH_BATCH, read).await;
+        }
+        let source = Source::of(&call, sent.len() as u64)
+            .filter(|_| has_flag || append_flag(&call) == AppendFlag::Set)?;
+        let read = move |task: Task| source.read(task, room(task)?);
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await
+    }
+
     async fn is_writing(&self, thread: Tid) -> bool {
         is_write(&self.system_call(thread).await)
     }
@@ -219,6 +242,10 @@ impl Callers for Linux {
 
     fn is_own(&self, thread: Tid) -> bool {
         self.own_calls().errand(thread) == Some(Errand::Inode)
+    }
+
+    fn is_daemons(&self, thread: Tid) -> bool {
+        Task::from(thread).belonging().is_some_and(|it| it.process.cast_unsigned() == std::process::id())
     }
 
     fn run_time(&self, thread: Tid) -> Result<Option<Duration>> {

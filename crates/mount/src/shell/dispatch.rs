@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::{Allocation, CallId, Handle, NewInode, Sought, XattrChange, op};
 use deputy_filesystem::{
-    Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply,
-    MAX_BACKGROUND_REQUESTS, Opening, Origin, Result, SetAttrRequest, WriteRequest,
+    Cacheable, ClientCore, DirEntry, EntryReply, Kernel, LAST_BYTE, LockRequest, LookupReply, Opening,
+    Origin, Result, SetAttrRequest, WriteRequest,
 };
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
 use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Place, Xattrs};
@@ -66,6 +66,8 @@ const FOR_ACLS: InitFlags =
     InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK).union(InitFlags::FUSE_SETXATTR_EXT);
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// Read-ahead that waits for the store must not hold up other files'.
+const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
 /// The handle of what the daemon opens on its own errands. The client core counts up from zero.
 const OWN_HANDLE: FileHandle = FileHandle(u64::MAX);
@@ -786,7 +788,6 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
-        fs.note_close(Ino(ino.0), handle(file));
         let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
         self.acknowledge(reply, async move {
             closing.await;
@@ -819,7 +820,7 @@ impl Filesystem for Adapter {
         // `close` has returned already, and the next request may be for a lock that this one frees.
         let released = async move {
             fs.save_landed_at_release(origin, Ino(ino.0), handle(file)).await;
-            fs.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).await;
+            fs.release(Ino(ino.0), handle(file), Opening(flags.0)).await;
             fs.host().page_holder.close(NodeId(ino.0)).await;
         };
         fs.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));

@@ -16,9 +16,9 @@ use std::{io, thread};
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_filesystem::{
-    Cached, ClientCore, Errno, Filesystem, Job, Kernel, PageHold, Progress, Result, Runtime,
+    Cached, ClientCore, Errno, Filesystem, Job, Kernel, Mounted, PageHold, Progress, Result, Runtime,
 };
-use deputy_kernel_cache::{NodeId, Tid};
+use deputy_kernel_cache::{Dentry, NodeId, Tid};
 use deputy_proto::{Ino, Instant, LockCheck, Name};
 use fuser::{INodeNo, Notifier, Session};
 use futures_channel::oneshot;
@@ -33,7 +33,7 @@ use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files};
+use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
 use crate::task::Task;
 
@@ -414,6 +414,14 @@ impl Kernel for Linux {
         let _ = self.unblock(drop).await;
     }
 
+    async fn drop_page(&self, node: NodeId, offset: u64, dropper: Arc<OnceLock<Tid>>) {
+        let drop = move |channel: &Channel| {
+            dropper.get_or_init(this_thread);
+            channel.notifier.inval_inode(INodeNo(node.0), offset.cast_signed(), 1)
+        };
+        let _ = self.unblock(drop).await;
+    }
+
     async fn send_stores(&self, node: NodeId, thread: Tid) -> Result<()> {
         self.write_pages_back(FxHashSet::from_iter([node]), sync_pages, Unopened::Drop, thread)
             .await
@@ -465,6 +473,15 @@ impl Kernel for Linux {
 
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.unblock(move |channel| channel.own_calls.stat(node)).await
+    }
+
+    async fn own_lookup(&self, dentry: Dentry) -> Result<()> {
+        self.unblock(move |channel| channel.own_calls.look_up(&dentry)).await
+    }
+
+    async fn mounted_at(&self, name: Name) -> Mounted {
+        let device = self.own_calls().device_number();
+        self.pool.unblock(move || mounted_at(device, OsStr::from_bytes(&name))).await
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {

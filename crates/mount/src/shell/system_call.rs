@@ -35,11 +35,6 @@ const PLAIN_WRITES_32: &[libc::c_long] =
 
 /// `write` and `pwrite64`, for 32-bit programs.
 const BUFFER_WRITES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[4, 181] } else { &[] };
-/// `writev`, `pwritev` and `pwritev2`, for 32-bit programs.
-const VECTOR_WRITES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[146, 334, 379] } else { &[] };
-
-/// `rename`, `renameat` and `renameat2`, for 32-bit programs.
-const RENAMES_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[38, 302, 353] } else { &[] };
 
 /// The calls that write a list of pieces, and the same for 32-bit programs.
 const LIST_WRITES: [libc::c_long; 3] = [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
@@ -108,16 +103,12 @@ pub(super) fn has_pass_to_spare(call: &str) -> bool {
     number(call).is_some_and(|number| !NAME_MAKERS.contains(&number)) && paths_to_change(call).is_empty()
 }
 
-pub(super) fn may_be_rename(call: &str) -> bool {
-    let has_two_paths = |number| NAME_CHANGES.iter().any(|&(it, paths)| it == number && paths.len() == 2);
-    number(call).is_none_or(|number| has_two_paths(number) || RENAMES_32.contains(&number))
-}
-
 /// `None` if the call can't be read, or is known here as no rename, as a 32-bit program's is.
 pub(super) fn is_exchange(call: &str) -> Option<bool> {
-    match number(call).filter(|_| may_be_rename(call))? {
+    let has_two_paths = |number| NAME_CHANGES.iter().any(|&(it, paths)| it == number && paths.len() == 2);
+    match number(call)? {
         libc::SYS_renameat2 => Some(argument(call, 4)? & u64::from(libc::RENAME_EXCHANGE) != 0),
-        number => NAME_MAKERS.contains(&number).then_some(false),
+        number => has_two_paths(number).then_some(false),
     }
 }
 
@@ -234,25 +225,16 @@ impl Batch {
         flags.dedup();
         Ok(flags.pop().filter(|_| flags.is_empty()).unwrap_or(AppendFlag::Hidden))
     }
-}
-
-pub(super) fn splitting(call: &str) -> Splitting {
-    let takes_list = number(call).is_some_and(|it| LIST_WRITES.contains(&it) || LIST_WRITES_32.contains(&it));
-    match argument(call, 2) {
-        _ if read_flag(call).is_none() => Splitting::Unknown,
-        Some(len) if takes_list && u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN => Splitting::Possible,
-        _ => Splitting::Never,
-    }
 
     /// All the bytes of the write that begins with `sent`. Any that does may be the one under way, so they must agree.
     pub(super) fn write_with(&self, sent: &[u8], caller: Task, room: u64) -> Option<Bytes> {
         (self.len <= Batch::MAX_JOINED_LEN).then_some(())?;
-        let (memory, mut found) = (caller.memory()?, None);
-        let word = |address, offset| read(&memory, address, offset).map(u64::from_ne_bytes);
+        let (memory, mut found) = (caller.memory().ok()?, None);
+        let word = |address, offset| read(&memory, address, offset).ok().map(u64::from_ne_bytes);
         for n in 0..self.len {
             let entry = word(self.list, 8 * n)?;
             let (address, len) = (word(entry, Batch::BUFFER_AT)?, word(entry, Batch::LENGTH_AT)?);
-            let opcode = u16::from_ne_bytes(read(&memory, entry, Batch::OPCODE_AT)?);
+            let opcode = u16::from_ne_bytes(read(&memory, entry, Batch::OPCODE_AT).ok()?);
             let source = match Batch::WRITES.map(|it| it == opcode) {
                 [true, _] => (len <= Vector::MAX_BYTES).then_some(Source::Buffer { address, len })?,
                 [_, true] => Source::Vector(Vector::new(address, len, false)?),
@@ -264,6 +246,15 @@ pub(super) fn splitting(call: &str) -> Splitting {
             }
         }
         found
+    }
+}
+
+pub(super) fn splitting(call: &str) -> Splitting {
+    let takes_list = number(call).is_some_and(|it| LIST_WRITES.contains(&it) || LIST_WRITES_32.contains(&it));
+    match argument(call, 2) {
+        _ if read_flag(call).is_none() => Splitting::Unknown,
+        Some(len) if takes_list && u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN => Splitting::Possible,
+        _ => Splitting::Never,
     }
 }
 
@@ -288,7 +279,7 @@ impl Vector {
     fn any_of(call: &str) -> Option<Vector> {
         let (number, address, len) =
             (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
-        let has_32_bits = VECTOR_WRITES_32.contains(&number);
+        let has_32_bits = LIST_WRITES_32.contains(&number);
         (has_32_bits || LIST_WRITES.contains(&number)).then_some(())?;
         Vector::new(address, len, has_32_bits)
     }

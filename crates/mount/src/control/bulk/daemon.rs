@@ -106,7 +106,7 @@ impl Site {
         tell: &(impl Fn(News) -> bool + Sync),
     ) -> Result<()> {
         let peer = socket_peercred(stream)?;
-        let who = identify(peer, if let Order::Unpack { umask } = order { umask } else { 0 })?;
+        let mut who = identify(peer, if let Order::Unpack { umask } = order { umask } else { 0 })?;
         let (process, table) = (who.process, MountTable::of(peer.pid)?);
         let shown =
             descriptors.into_iter().map(|it| Shown::by(it, &table, peer.pid)).collect::<Result<Vec<_>>>()?;
@@ -123,6 +123,7 @@ impl Site {
             shown.iter().all(|it| self.shares_cluster_with(it.mount.device)),
             "the original is not on a mount of the same cluster"
         );
+        who.is_synchronous = !only_lists && (self.visits.look(process.0) || self.ledger.is_replaced());
 
         let report = |path: &[u8], errno: Errno| {
             _ = tell(News::Failed { path: path.to_vec(), errno: errno.raw_os_error() })
@@ -197,7 +198,14 @@ fn identify(UCred { pid, uid, gid }: UCred, umask: u16) -> Result<Commander> {
     if uid != 0 && credentials.is_of_machine() {
         credentials.capabilities = 0;
     }
-    Ok(Commander { uid, gid, umask: umask & 0o777, credentials: Arc::new(credentials), process })
+    Ok(Commander {
+        uid,
+        gid,
+        umask: umask & 0o777,
+        credentials: Arc::new(credentials),
+        process,
+        is_synchronous: false,
+    })
 }
 
 /// Others than the mount's owner see only the quotas that limit `dir`, since the rest may lie where they can't look.
