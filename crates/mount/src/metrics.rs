@@ -60,12 +60,11 @@ impl Collector for Figures {
             ("hashed_bytes", "Contents that were looked for in the cluster", core.hashed_bytes),
             ("found_bytes", "Contents that the cluster had already", core.found_bytes),
             ("uploaded_bytes", "Contents sent to the object store", packs.uploaded_bytes),
-            ("relayed_bytes", "Contents sent to the object store through a server", core.relayed_bytes),
             ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
             ("loaded_bytes", "Contents read from the disk cache", packs.loaded_bytes),
             ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
             ("store_retries", "Attempts that found the object store away or full", packs.retries),
-            ("store_repeats", "Slow reads of the object store that were made again", packs.repeats),
+            ("store_repeats", "Slow calls to the object store that were made again", packs.repeats),
             ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),
         ];
         let levels = [

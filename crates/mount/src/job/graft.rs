@@ -13,7 +13,7 @@ use rustix::mount::{
     mount_remount, move_mount, open_tree, unmount,
 };
 
-use crate::kernel::{MountEntry, MountTable};
+use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 
 /// What is to be mounted in the place of `old`, from the bottom up.
 struct Graft<'a> {
@@ -86,7 +86,7 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
 /// serves it, not yet attached, in which it has the path `claimed` and the number `ino`. Waits for the servers.
 pub(super) fn cover(device: DeviceNumber, root: BorrowedFd<'_>, claimed: &Path, ino: u64) -> Result<()> {
     let table = MountTable::own()?;
-    let (mut places, mut below) = (Vec::new(), Vec::new());
+    let (mut places, mut below) = (Vec::new(), Vec::<(&PathBuf, _, _)>::new());
     for mount in table.visible().filter(|it| it.device == device) {
         let (place, shown) = match claimed.strip_prefix(&mount.root) {
             Ok(rest) => (mount.mountpoint.components().chain(rest.components()).collect(), claimed),

@@ -5,7 +5,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use anyhow::Result;
-use deputy_cluster::Store;
+use deputy_cluster::{Store, StoreKeys};
 
 use crate::options::Options;
 
@@ -41,7 +41,7 @@ fn secrets(options: &Options) -> Result<Vec<OsString>> {
     if matches!(cluster.store, Store::Directory { .. }) {
         return Ok(Vec::new());
     }
-    if let Some(keys) = cluster.store_keys()? {
+    if let Some(keys) = StoreKeys::read(&cluster.store_keys_file())? {
         return Ok([keys.secret_access_key].into_iter().chain(keys.session_token).map(Into::into).collect());
     }
     let variables = options.environment.variables.iter();
