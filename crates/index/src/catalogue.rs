@@ -11,6 +11,7 @@ use deputy_proto::{Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, Stock,
 use rustc_hash::FxHashMap;
 
 use crate::config::Config;
+use crate::soundness::{Rereads, Soundness};
 
 /// In all partitions together. Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
 const MAX_CHUNKS: usize = 1 << 22;
@@ -24,6 +25,7 @@ pub(crate) struct Catalogue {
     chunks: FxHashMap<u64, (PackId, u32)>,
     /// Packs of earlier leaders, whose lists have yet to be read.
     unread: Vec<PackId>,
+    rereads: Rereads,
 }
 
 struct Entry {
@@ -50,12 +52,7 @@ struct List {
     asked_bytes: u64,
     scrubbed_at: Instant,
     has_been_used_since: bool,
-    /// What listings showed of it when it was last found sound.
-    verified: Option<PackStamp>,
-    /// What the latest one showed.
-    listed: Option<PackStamp>,
-    /// Questions with a lower number than this may be sent to it.
-    vouched_at: u64,
+    soundness: Soundness,
     /// Roll calls with a lower number than this may have missed it.
     written_at: u64,
 }
@@ -79,7 +76,8 @@ impl List {
 
 impl Catalogue {
     pub(crate) fn new(config: Config) -> Catalogue {
-        Catalogue { config, packs: BTreeMap::new(), chunks: FxHashMap::default(), unread: Vec::new() }
+        let (packs, chunks, unread, rereads) = Default::default();
+        Catalogue { config, packs, chunks, unread, rereads }
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -101,8 +99,8 @@ impl Catalogue {
             return None;
         };
         let chunk = Some(list.chunks[at as usize].0).filter(|chunk| chunk.hash == *hash)?;
-        if list.vouched_at < question {
-            return Some(Whereabouts::Coming);
+        if let Some(objection) = list.soundness.objection(now, question, || self.rereads.queue(pack)) {
+            return Some(objection);
         }
         if list.note_asked(at as usize) {
             *useful_at = now;
@@ -134,22 +132,15 @@ impl Catalogue {
         if let Stage::Open(list) = &mut self.packs.get_mut(&pack)?.stage { Some(list) } else { None }
     }
 
-    /// The roll call with this `number` has found `pack`. Returns false if it must be verified again.
-    pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) -> bool {
-        let Some(list) = self.open(pack) else { return true };
-        list.listed = Some(stamp);
-        let is_unchanged = list.verified == list.listed || probe::planted(probe::Bug::IgnoreRollCall);
-        if is_unchanged {
-            list.vouched_at = list.vouched_at.max(number);
-        }
-        is_unchanged
+    /// The roll call with this `number` has found `pack`.
+    pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) {
+        self.open(pack).into_iter().for_each(|list| list.soundness.on_present(number, stamp));
     }
 
-    /// The store has just confirmed `pack`. With a stamp, that is as good as a roll call with this `number`.
-    pub(crate) fn on_written(&mut self, pack: PackId, number: u64) {
+    /// The store has just confirmed `pack`, whose copy `began` then. Roll calls from this `number` on will find it.
+    pub(crate) fn on_written(&mut self, pack: PackId, began: Instant, number: u64, stamp: PackStamp) {
         if let Some(list) = self.open(pack) {
-            list.written_at = number;
-            list.vouched_at = if list.verified.is_some() { number } else { 0 };
+            (list.written_at, list.soundness) = (number, Soundness::of_written(began, number, stamp));
         }
     }
 
@@ -158,18 +149,30 @@ impl Catalogue {
         self.open(pack).is_some_and(|list| list.written_at < number)
     }
 
-    /// The stamp that a checkup which begins now would verify, unless that has been.
-    pub(crate) fn unverified_stamp(&mut self, pack: PackId) -> Option<PackStamp> {
-        self.open(pack).filter(|list| list.listed != list.verified)?.listed
+    /// A pack that questions have asked to have read, if its turn has come.
+    pub(crate) fn next_reread(&mut self) -> Option<PackId> {
+        self.rereads.start(|pack| match &self.packs.get(&pack)?.stage {
+            Stage::Open(list) if list.soundness.is_queued() => Some(list.bytes),
+            _ => None,
+        })
     }
 
-    pub(crate) fn on_verified(&mut self, pack: PackId, stamp: PackStamp) {
-        self.open(pack).into_iter().for_each(|list| list.verified = Some(stamp));
+    /// A checkup begins, which does for a scrub too.
+    pub(crate) fn on_checking(&mut self, now: Instant, pack: PackId) {
+        if let Some(list) = self.open(pack) {
+            (list.scrubbed_at, list.has_been_used_since) = (now, false);
+            list.soundness.on_reading(now);
+        }
+    }
+
+    pub(crate) fn on_checked(&mut self, now: Instant, pack: PackId, is_sound: bool) {
+        self.rereads.on_checked(pack);
+        self.open(pack).into_iter().for_each(|list| list.soundness.on_read(now, is_sound));
     }
 
     /// The pack in use that was read through longest ago, if that is due again, and its size.
-    pub(crate) fn take_due_scrub(&mut self, now: Instant) -> Option<(PackId, u64)> {
-        let due = self.packs.iter_mut().filter_map(|(&pack, entry)| match &mut entry.stage {
+    pub(crate) fn due_scrub(&self, now: Instant) -> Option<(PackId, u64)> {
+        let due = self.packs.iter().filter_map(|(&pack, entry)| match &entry.stage {
             Stage::Open(list)
                 if list.has_been_used_since && now.since(list.scrubbed_at) >= SCRUB_INTERVAL =>
             {
@@ -178,7 +181,6 @@ impl Catalogue {
             _ => None,
         });
         let (pack, list) = due.min_by_key(|(_, list)| list.scrubbed_at)?;
-        (list.scrubbed_at, list.has_been_used_since) = (now, false);
         Some((pack, list.bytes))
     }
 
@@ -211,13 +213,7 @@ impl Catalogue {
         Some(pack)
     }
 
-    pub(crate) fn on_listed(
-        &mut self,
-        now: Instant,
-        pack: PackId,
-        list: Option<Vec<Chunk>>,
-        verified: Option<PackStamp>,
-    ) {
+    pub(crate) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
         let Some(entry) = self.packs.get_mut(&pack).filter(|it| matches!(it.stage, Stage::Expected)) else {
             return;
         };
@@ -236,9 +232,7 @@ impl Catalogue {
             asked_bytes: 0,
             scrubbed_at: now,
             has_been_used_since: false,
-            verified,
-            listed: None,
-            vouched_at: 0,
+            soundness: Soundness::default(),
             written_at: 0,
         };
         (entry.stage, entry.useful_at) = (Stage::Open(list), now);

@@ -12,7 +12,7 @@
 //! The first batch to ask for a chunk uploads it, and others wait for as long as `uploaders` says.
 //!
 //! Damage to a shared pack would spread to every new file with those bytes. So `roll_calls` has it listed before each answer,
-//! and `repairs` has it read through now and then, and mended if it is damaged.
+//! `soundness` has it read through unless that was lately done, and `repairs` has it mended.
 
 mod catalogue;
 mod config;
@@ -20,6 +20,7 @@ mod messages;
 mod repairs;
 mod roll_calls;
 mod sightings;
+mod soundness;
 mod uploaders;
 
 use std::collections::VecDeque;
@@ -62,15 +63,20 @@ pub struct Index {
     catalogue: Catalogue,
     roll_calls: RollCalls,
     repairs: Repairs,
-    /// What the checkup under way verifies, if it finds its pack sound.
-    verifying: Option<(PackId, PackStamp)>,
-    /// The shared packs that jobs are under way for, each with the private ones that are being copied to it.
-    jobs: Vec<(PackId, Vec<PackId>)>,
+    jobs: Vec<Job>,
     copied_at: Instant,
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
     reading: Option<Reading>,
     outputs: VecDeque<Output>,
+}
+
+/// One that is under way.
+struct Job {
+    pack: PackId,
+    /// The private packs that are being copied to it.
+    from: Vec<PackId>,
+    began: Instant,
 }
 
 /// Of what earlier leaders have shared.
@@ -92,7 +98,6 @@ impl Index {
             catalogue: Catalogue::new(config),
             roll_calls: RollCalls::new(leader),
             repairs: Repairs::default(),
-            verifying: None,
             jobs: Vec::new(),
             copied_at: now,
             next_name: PackId::shared_in(config.partition, leader as u32, first_number).signed(),
@@ -127,7 +132,7 @@ impl Index {
 
     /// Whether the job under way for `pack` is to write it.
     pub fn is_writing(&self, pack: PackId) -> bool {
-        self.jobs.iter().any(|(it, from)| *it == pack && !from.is_empty())
+        self.jobs.iter().any(|job| job.pack == pack && !job.from.is_empty())
     }
 
     /// The server is short of memory.
@@ -205,8 +210,7 @@ impl Index {
         let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
         for (pack, stamp) in packs.into_iter().zip(stamps) {
             match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
-                Some(stamp) if self.catalogue.on_present(pack, number, stamp) => {}
-                Some(_) => self.repairs.suspect(pack),
+                Some(stamp) => self.catalogue.on_present(pack, number, stamp),
                 None if self.catalogue.should_be_in(pack, number) => {
                     probe::reached("a roll call missed a shared pack");
                     self.repairs.suspect(pack);
@@ -235,11 +239,11 @@ impl Index {
         let number = self.roll_calls.next_number();
         self.outputs
             .extend(self.uploaders.start_test(now, number).map(|bytes| Output::TimeStore { number, bytes }));
-        self.start_checkup(now);
+        self.start_checkups(now);
         while self.jobs.len() < MAX_JOBS
             && let Some(pack) = self.catalogue.next_unread()
         {
-            self.jobs.push((pack, Vec::new()));
+            self.jobs.push(Job { pack, from: Vec::new(), began: now });
             self.outputs.push_back(Output::Job(IndexJob::ReadList(pack)));
         }
         if !self.is_reading(now) {
@@ -259,12 +263,18 @@ impl Index {
             && (pause >= gathering || !self.roll_calls.is_crowded())
     }
 
-    fn start_checkup(&mut self, now: Instant) {
-        let Some((pack, known)) = self.repairs.start_checkup(now, || self.catalogue.take_due_scrub(now))
-        else {
-            return;
-        };
-        self.verifying = self.catalogue.unverified_stamp(pack).map(|stamp| (pack, stamp));
+    fn start_checkups(&mut self, now: Instant) {
+        while let Some(pack) = self.catalogue.next_reread() {
+            self.check(now, pack, None);
+        }
+        if let Some((pack, known)) = self.repairs.start_checkup(now, || self.catalogue.due_scrub(now)) {
+            self.check(now, pack, known);
+        }
+    }
+
+    /// Its list is `known` if it has been found damaged.
+    fn check(&mut self, now: Instant, pack: PackId, known: Option<Vec<Chunk>>) {
+        self.catalogue.on_checking(now, pack);
         let looks_abroad = known.iter().flatten().any(|chunk| !self.config.owns(chunk));
         let list = known.unwrap_or_else(|| self.catalogue.list(pack));
         let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
@@ -295,22 +305,21 @@ impl Index {
         let to = self.next_name;
         (self.next_name.batch, self.copied_at) = (to.batch.next(), now);
         self.catalogue.expect(now, to);
-        self.jobs.push((to, from.iter().map(|&(source, _)| source).collect()));
+        self.jobs.push(Job { pack: to, from: from.iter().map(|&(source, _)| source).collect(), began: now });
         self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
         true
     }
 
     /// A job has ended, with the shared pack's list or in failure. It may have been an earlier leader's.
     fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
-        let Some(at) = self.jobs.iter().position(|&(it, _)| it == pack) else { return };
-        let (_, from) = self.jobs.swap_remove(at);
-        let is_written = !from.is_empty() && list.is_some();
+        let Some(at) = self.jobs.iter().position(|job| job.pack == pack) else { return };
+        let Job { from, began, .. } = self.jobs.swap_remove(at);
+        let stamp = stamp.filter(|_| !from.is_empty());
         from.into_iter().for_each(|from| self.sightings.withdraw(from));
         self.repairs.on_shared(list.as_deref().unwrap_or_default());
-        self.catalogue.on_listed(now, pack, list, stamp);
-        if is_written {
-            self.catalogue.on_written(pack, self.roll_calls.next_number());
-            self.outputs.push_back(Output::Verified { pack, stamp });
+        self.catalogue.on_listed(now, pack, list);
+        if let Some(stamp) = stamp {
+            self.catalogue.on_written(pack, began, self.roll_calls.next_number(), stamp);
         }
     }
 
@@ -318,17 +327,10 @@ impl Index {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
+        self.catalogue.on_checked(now, pack, health == Health::Sound);
         self.repairs.on_checked(pack, &health, |chunk| self.catalogue.has(&chunk.hash));
-        match (health, self.verifying.take_if(|(it, _)| *it == pack)) {
-            (Health::Damaged(list), _) => self.on_damaged(now, pack, list),
-            (Health::Sound, Some((_, stamp))) => {
-                probe::reached("verified a shared pack that had changed");
-                self.catalogue.on_verified(pack, stamp);
-                self.outputs.push_back(Output::Verified { pack, stamp: Some(stamp) });
-            }
-            // Those who wait for it would do so for ever.
-            (Health::Unknown, Some(_)) => self.catalogue.condemn(now, pack),
-            (Health::Sound | Health::Unknown, None) => {}
+        if let Health::Damaged(list) = health {
+            self.on_damaged(now, pack, list);
         }
     }
 

@@ -14,7 +14,7 @@ pub enum Event<'a> {
     StillUploading { batch: PackId, bytes: u32 },
     /// Somebody could not read this pack.
     Suspect(PackId),
-    /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed, and the stamp under which it was verified, if any.
+    /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed, and the stamp of one that it has written.
     Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp> },
     /// Ends an [`Output::ListSharedPacks`], with those that are not retired.
     SharedPacks(Vec<PackId>),
@@ -47,11 +47,6 @@ pub enum Output {
     TimeStore {
         number: u64,
         bytes: u32,
-    },
-    /// Log that the store has confirmed `pack`, and that it was sound with this `stamp`.
-    Verified {
-        pack: PackId,
-        stamp: Option<PackStamp>,
     },
     /// Log that no batch may point into these any more. It may be dropped: the next stock brings it again.
     Retire(Retired),

@@ -1,6 +1,6 @@
 //! Which shared pack to check next, and what the damaged ones should hold.
 //!
-//! A server checks a pack when anybody has failed to read it, when a listing shows it changed, and now and then while clients are being sent to it. A damaged
+//! A server checks a pack when anybody has failed to read it, and now and then while clients are being sent to it. A damaged
 //! one leaves the catalogue, so the next client with those bytes uploads them. Once they are in another shared pack, the
 //! damaged one is checked again, and mended from that.
 

@@ -74,7 +74,7 @@ pub use right::{
 };
 pub use sharing::{
     CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, MAX_CHUNK_BYTES, MAX_CHUNKS, PackStamp, Retired,
-    RollCall, Stock, Whereabouts, partition_of, partitions,
+    RollCall, SHARING_WINDOW, Stock, Whereabouts, partition_of, partitions,
 };
 pub use stamp::{Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};

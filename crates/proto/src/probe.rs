@@ -98,6 +98,8 @@ pub enum Bug {
     ShareUnconfirmedPack,
     /// Saved: an index sends clients to a shared pack that a listing no longer shows as it was.
     IgnoreRollCall,
+    /// Saved: an index sends clients to a shared pack however long ago a server has read it.
+    TrustOldRead,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
@@ -214,6 +216,7 @@ impl Bug {
         Bug::ShelveUnderUsedKey,
         Bug::ShareUnconfirmedPack,
         Bug::IgnoreRollCall,
+        Bug::TrustOldRead,
         Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,9 @@ const MAX_PARTITIONS: u16 = 8;
 pub const MAX_CHUNK_BYTES: u32 = 1 << 20;
 /// The most hashes in one question to the index, or in one offer.
 pub const MAX_CHUNKS: usize = 1 << 14;
+
+/// The index spares a writer an upload only for bytes that a server has read and checked within this time.
+pub const SHARING_WINDOW: Duration = Duration::from_secs(5 * 60);
 
 /// The index is in so many *partitions*, which the leaders of the first shards keep.
 ///
@@ -68,8 +72,8 @@ pub struct Chunk {
 /// What the index knows of one hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
-    /// A server has verified bytes with this hash there, and has seen that pack unchanged since the question came. So a
-    /// file may [point](crate::Edit::Point) at them.
+    /// A server has [lately](SHARING_WINDOW) verified bytes with this hash there, and has seen that pack unchanged since the
+    /// question came. So a file may [point](crate::Edit::Point) at them.
     Shared { pack: PackId, offset: u32 },
     /// Somebody is uploading or copying them. It is worth asking again in a moment.
     Coming,

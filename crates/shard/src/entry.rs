@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use deputy_proto::{
     Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening, PackId,
-    PackStamp, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId,
-    ShardId, Span, Target, Timestamp,
+    Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId,
+    Span, Target, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -223,8 +223,6 @@ pub(crate) enum Command {
     Away {
         session: SessionId,
     },
-    /// The same as [`Shared`](Command::Shared), with the stamp under which a server has found it sound.
-    Verified(PackId, Option<PackStamp>),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next,

@@ -508,8 +508,7 @@ impl State {
                 self.retired = Arc::new(self.retired.union(&more));
                 Arc::make_mut(&mut self.confirmed_packs).forget(&self.retired);
             }
-            Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack, None),
-            Command::Verified(pack, stamp) => Arc::make_mut(&mut self.confirmed_packs).insert(pack, stamp),
+            Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
             Command::Disown { conn } => {

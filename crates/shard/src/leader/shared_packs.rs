@@ -28,12 +28,12 @@ impl Leader {
     pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
         match (&mut self.index, event) {
             (Some(index), mut event) => {
-                if let Event::Listed { pack, list: Some(list), stamp } = &mut event
-                    && !index.is_writing(*pack)
-                {
-                    if state.confirmed_packs().contains(*pack) {
-                        *stamp = state.confirmed_packs().stamp(*pack);
-                    } else if !probe::planted(Bug::ShareUnconfirmedPack) {
+                if let Event::Listed { pack, list: Some(list), .. } = &mut event {
+                    if index.is_writing(*pack) {
+                        self.intake.push(Command::Shared(*pack));
+                    } else if !state.confirmed_packs().contains(*pack)
+                        && !probe::planted(Bug::ShareUnconfirmedPack)
+                    {
                         probe::reached("passed over a shared pack that was never confirmed");
                         list.clear();
                     }
@@ -62,7 +62,6 @@ impl Leader {
                 Wish::Check(checkup) => out.push_back(Output::Check(checkup)),
                 Wish::RollCall(call) => out.push_back(Output::RollCall(call)),
                 Wish::TimeStore { number, bytes } => out.push_back(Output::TimeStore { number, bytes }),
-                Wish::Verified { pack, stamp } => self.intake.push(Command::Verified(pack, stamp)),
                 Wish::Retire(packs) => self.retire(packs, state),
             }
         }

@@ -3,9 +3,9 @@
 //! Any other may be listed, and read, and then vanish. So no index sends anybody to it. A pack whose confirmation
 //! missed the log only stays with the files that it has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use deputy_proto::{PackId, PackStamp, Retired};
+use deputy_proto::{PackId, Retired};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -13,9 +13,6 @@ pub(crate) struct ConfirmedPacks {
     /// Leaders of format 6 logged none. All packs of those up to this one count.
     last_silent_leader: u64,
     packs: BTreeSet<PackId>,
-    /// Under which a server has last found each sound. A checkpoint has them as items of their own.
-    #[serde(skip)]
-    pub(super) stamps: BTreeMap<PackId, PackStamp>,
 }
 
 impl ConfirmedPacks {
@@ -23,23 +20,16 @@ impl ConfirmedPacks {
         u64::from(pack.session.0) <= self.last_silent_leader || self.packs.contains(&pack)
     }
 
-    pub(crate) fn stamp(&self, pack: PackId) -> Option<PackStamp> {
-        self.stamps.get(&pack).copied()
-    }
-
     pub(super) fn include_all_of(&mut self, last_silent_leader: u64) {
         self.last_silent_leader = last_silent_leader;
     }
 
-    pub(super) fn insert(&mut self, pack: PackId, stamp: Option<PackStamp>) {
+    pub(super) fn insert(&mut self, pack: PackId) {
         self.packs.insert(pack);
-        self.stamps.remove(&pack);
-        self.stamps.extend(stamp.map(|stamp| (pack, stamp)));
     }
 
     pub(super) fn forget(&mut self, retired: &Retired) {
         self.packs.retain(|&pack| !retired.contains(pack));
-        self.stamps.retain(|&pack, _| !retired.contains(pack));
     }
 }
 
@@ -51,7 +41,7 @@ mod tests {
     fn the_packs_of_format_6_count_with_no_entry_and_later_ones_until_they_are_retired() {
         let mut confirmed = ConfirmedPacks::default();
         confirmed.include_all_of(3);
-        (0..2).for_each(|number| confirmed.insert(PackId::shared(4, number), None));
+        (0..2).for_each(|number| confirmed.insert(PackId::shared(4, number)));
         confirmed.forget(&Retired::all_before(PackId::shared(4, 1), []));
         let packs = [(3, 9), (4, 0), (4, 1), (4, 2)].map(|(leader, number)| PackId::shared(leader, number));
         assert_eq!(packs.map(|pack| confirmed.contains(pack)), [true, false, true, false]);

@@ -66,7 +66,6 @@ enum Item<'a> {
     Away(SessionId),
     Inodes(Rows<'a>),
     Births(u64, Cow<'a, BirthPage>),
-    PackStamp(PackId, deputy_proto::PackStamp),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next(u64),
@@ -195,9 +194,6 @@ impl Snapshot {
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
-                    (Item::PackStamp(pack, stamp), Some(state)) => {
-                        Arc::make_mut(&mut state.confirmed_packs).stamps.insert(pack, stamp);
-                    }
                     (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
                     (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
                     (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
@@ -246,7 +242,6 @@ impl Snapshot {
             .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
-            .chain(self.0.confirmed_packs.stamps.iter().map(|(&pack, &stamp)| Item::PackStamp(pack, stamp)))
             .chain(self.0.away.iter().copied().map(Item::Away))
             .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
             .chain(self.0.growth.clone().map(Item::Growth))

@@ -2,7 +2,8 @@
 
 use deputy_proto::{
     Batch, Chunk, ChunkHash, Edit, Extent, Handback, Health, Ino, PackId, PackStamp, Record, Refusal, Reply,
-    Request, Retired, Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
+    Request, Retired, SHARING_WINDOW, Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts,
+    encode,
 };
 use deputy_shard::IndexJob;
 
@@ -52,6 +53,21 @@ fn rig_with_shared_pack() -> (Rig, PackId) {
     find(&mut rig, private(2), 0);
     let pack = copy(&mut rig, private(1), true);
     (rig, pack)
+}
+
+/// Returns how many there were.
+fn end_checkups(rig: &mut Rig, health: fn() -> Health) -> usize {
+    let checkups = std::mem::take(&mut rig.checkups);
+    checkups.iter().for_each(|it| rig.shard.on_checked(it.pack, health()));
+    rig.commit();
+    checkups.len()
+}
+
+#[track_caller]
+fn assert_is_shared_after_a_read(rig: &mut Rig, pack: PackId) {
+    assert_eq!(find(rig, private(3), 0), Whereabouts::Coming);
+    assert_eq!(end_checkups(rig, || Health::Sound), 1);
+    assert_eq!(find(rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
 }
 
 fn take_stock(rig: &mut Rig, pack: PackId, is_mostly_dead: bool) {
@@ -123,7 +139,7 @@ fn a_new_leader_calls_nothing_new_until_it_has_read_the_lists_or_given_up() {
         assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
         if can_read {
             rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
-            assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+            assert_is_shared_after_a_read(&mut rig, pack);
         } else {
             rig.wait(11 * SECOND, &[0]);
         }
@@ -157,7 +173,7 @@ fn a_new_leader_reads_the_lists_and_uses_names_of_its_own() {
     take_stock(&mut rig, pack, false);
     assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
     rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
-    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+    assert_is_shared_after_a_read(&mut rig, pack);
     offer(&mut rig, private(3), &[7]);
     find(&mut rig, private(4), 7);
     assert!(copy(&mut rig, private(3), true) > pack);
@@ -172,6 +188,7 @@ fn a_pack_is_withdrawn_and_then_retired_unless_much_of_it_is_used_or_asked_for()
         for _ in 0..4 {
             rig.wait(50 * SECOND, &[]);
             asked.iter().for_each(|&number| _ = find(&mut rig, private(3), number));
+            end_checkups(&mut rig, || Health::Sound);
             take_stock(&mut rig, pack, is_mostly_dead);
         }
         assert_eq!(matches!(find(&mut rig, private(3), 0), Whereabouts::Shared { .. }), is_kept);
@@ -231,14 +248,11 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
     for (has_new_leader, is_sound) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut rig, pack) = rig_with_shared_pack();
         let list = Vec::from([0, 1, 2, 3].map(chunk));
-        let restart = |rig: &mut Rig| {
+        if has_new_leader {
             rig.restart(config(5 * SECOND));
             rig.greet(0);
             rig.shard.on_shared_packs(vec![pack]);
             rig.shard.on_listed(pack, Some(list.clone()), None);
-        };
-        if has_new_leader {
-            restart(&mut rig);
         }
         ask(&mut rig, 3);
         assert_eq!(call_roll(&mut rig, 0, Some(Some(PackStamp(1)))), [(3, Whereabouts::Coming)]);
@@ -246,7 +260,6 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
         rig.shard.on_checked(pack, if is_sound { Health::Sound } else { Health::Damaged(list.clone()) });
         rig.commit();
         if is_sound {
-            restart(&mut rig);
             ask(&mut rig, 3);
             assert_eq!(
                 call_roll(&mut rig, 1, Some(Some(PackStamp(1)))),
@@ -256,6 +269,76 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
             assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Wanted);
         }
     }
+}
+
+#[test]
+fn nobody_is_sent_to_a_pack_unless_a_read_that_began_within_the_window_has_found_it_sound() {
+    let verdicts: [(fn() -> Health, _); 3] = [
+        (|| Health::Sound, None),
+        (|| Health::Damaged(vec![chunk(0)]), Some(Whereabouts::Wanted)),
+        (|| Health::Unknown, Some(Whereabouts::Unknown)),
+    ];
+    for (health, answer) in verdicts {
+        let (mut rig, pack) = rig_with_shared_pack();
+        rig.wait(SHARING_WINDOW, &[0]);
+        assert_eq!([3, 4].map(|asker| find(&mut rig, private(asker), 0)), [Whereabouts::Coming; 2]);
+        assert_eq!(end_checkups(&mut rig, health), 1);
+        assert_eq!(find(&mut rig, private(3), 0), answer.unwrap_or(Whereabouts::Shared { pack, offset: 0 }));
+    }
+}
+
+#[test]
+fn the_window_runs_from_the_start_of_a_slow_copy_or_read_and_writers_upload_meanwhile() {
+    let mut rig = rig();
+    offer(&mut rig, private(1), &[0]);
+    find(&mut rig, private(2), 0);
+    rig.wait(SHARING_WINDOW, &[0]);
+    let pack = copy(&mut rig, private(1), true);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Coming);
+    rig.wait(5 * SECOND, &[0]);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
+    rig.wait(SHARING_WINDOW, &[0]);
+    assert_eq!(end_checkups(&mut rig, || Health::Sound), 1);
+    assert_is_shared_after_a_read(&mut rig, pack);
+}
+
+#[test]
+fn a_read_that_has_failed_is_made_again_after_a_pause() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    rig.wait(SHARING_WINDOW, &[0]);
+    let reads = [0, 0, 5].map(|pause| {
+        rig.wait(pause * SECOND, &[0]);
+        find(&mut rig, private(3), 0);
+        end_checkups(&mut rig, if pause == 0 { || Health::Unknown } else { || Health::Sound })
+    });
+    assert_eq!(reads, [1, 0, 1]);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+}
+
+/// Scrubs alone would take half an hour to get through them.
+#[test]
+fn packs_in_steady_use_keep_nobody_waiting_and_are_read_no_more_often_for_more_jobs() {
+    let reads = [1, 20].map(|jobs| {
+        let (mut rig, mut reads) = (rig(), 0);
+        for number in 0..60 {
+            let large = Chunk { len: 30 << 20, ..chunk(number) };
+            rig.send(0, Request::Offer { pack: private(number.into()), chunks: vec![large] });
+            find(&mut rig, private(99), number);
+            copy(&mut rig, private(number.into()), true);
+        }
+        for _ in 0..20 {
+            rig.wait(30 * SECOND, &[0]);
+            for (job, number) in (0..jobs).flat_map(|job| (0..60).map(move |number| (job, number))) {
+                assert!(matches!(find(&mut rig, private(100 + job), number), Whereabouts::Shared { .. }));
+            }
+            while !rig.checkups.is_empty() {
+                assert!(rig.checkups.len() <= 3, "each is held in memory");
+                reads += end_checkups(&mut rig, || Health::Sound);
+            }
+        }
+        reads
+    });
+    assert!(reads[0] == reads[1] && reads[0] <= 60 * 5 + 20, "{reads:?}");
 }
 
 #[test]

@@ -1,0 +1,152 @@
+//! Whether a shared pack may take the place of an upload.
+//!
+//! A pack can rot while a listing shows it unchanged. So it counts only for a few minutes after a server has read and checked all
+//! of it, and only while roll calls show the stamp that it had then. A question has it read again well before that time is up.
+//! So packs in steady use keep nobody waiting, and what is read depends on those packs, not on how many ask.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Instant, PackId, PackStamp, SHARING_WINDOW, Whereabouts};
+
+/// From the start of a read. The rest of the window is for a result that is an earlier leader's: no read takes over a minute.
+const TRUSTED_FOR: Duration = SHARING_WINDOW.saturating_sub(Duration::from_secs(60));
+const REREAD_AFTER: Duration = Duration::from_secs(120);
+/// For so long writers are told to wait for a read. Then they upload.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+/// After a read that the store has not answered.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// Each holds its pack in the server's memory.
+const MAX_REREADS: usize = 16;
+const MAX_REREAD_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+pub(crate) struct Soundness {
+    /// The latest that found it sound.
+    last_read: Option<Read>,
+    /// The number of the latest roll call that has found it, and what that showed.
+    listed: Option<(u64, PackStamp)>,
+    next_read: NextRead,
+    /// Since when writers have been told to wait.
+    awaited_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Read {
+    began: Instant,
+    /// What had been listed before that.
+    stamp: PackStamp,
+}
+
+#[derive(Default)]
+enum NextRead {
+    #[default]
+    Unasked,
+    Queued,
+    UnderWay(Read),
+    Failed {
+        at: Instant,
+    },
+}
+
+impl Soundness {
+    /// For a pack that a server `began` to copy then. The `stamp` that it saw afterwards is as good as a roll call with this `number`.
+    pub(crate) fn of_written(began: Instant, number: u64, stamp: PackStamp) -> Soundness {
+        Soundness {
+            last_read: Some(Read { began, stamp }),
+            listed: Some((number, stamp)),
+            ..Soundness::default()
+        }
+    }
+
+    pub(crate) fn on_present(&mut self, number: u64, stamp: PackStamp) {
+        self.listed = self.listed.filter(|&(latest, _)| latest > number).or(Some((number, stamp)));
+    }
+
+    /// What the `question` with that number is told, unless it may be sent to the pack. Calls `queue` if that is to be read.
+    pub(crate) fn objection(
+        &mut self,
+        now: Instant,
+        question: u64,
+        queue: impl FnOnce(),
+    ) -> Option<Whereabouts> {
+        let Some((_, stamp)) = self.listed.filter(|&(number, _)| number > question) else {
+            return Some(Whereabouts::Coming);
+        };
+        let read = self.last_read.filter(|it| it.stamp == stamp || probe::planted(Bug::IgnoreRollCall));
+        let is_read_within =
+            |limit| read.is_some_and(|it| now.since(it.began) < limit || probe::planted(Bug::TrustOldRead));
+        let may_queue = match self.next_read {
+            NextRead::Unasked => true,
+            NextRead::Queued | NextRead::UnderWay(_) => false,
+            NextRead::Failed { at } => now.since(at) >= RETRY_AFTER,
+        };
+        if may_queue && !is_read_within(REREAD_AFTER) {
+            self.next_read = NextRead::Queued;
+            queue();
+        }
+        if is_read_within(TRUSTED_FOR) {
+            return None;
+        }
+        let is_worth_waiting = now.since(*self.awaited_since.get_or_insert(now)) < MAX_WAIT
+            && !matches!(self.next_read, NextRead::Failed { .. });
+        Some(if is_worth_waiting { Whereabouts::Coming } else { Whereabouts::Unknown })
+    }
+
+    pub(crate) fn is_queued(&self) -> bool {
+        matches!(self.next_read, NextRead::Queued)
+    }
+
+    /// A checkup begins, for any reason.
+    pub(crate) fn on_reading(&mut self, now: Instant) {
+        if let Some((_, stamp)) = self.listed.filter(|_| !matches!(self.next_read, NextRead::UnderWay(_))) {
+            self.next_read = NextRead::UnderWay(Read { began: now, stamp });
+        }
+    }
+
+    pub(crate) fn on_read(&mut self, now: Instant, is_sound: bool) {
+        match self.next_read {
+            NextRead::UnderWay(read) if is_sound => {
+                probe::reached("read a shared pack again");
+                (self.last_read, self.next_read, self.awaited_since) = (Some(read), NextRead::Unasked, None);
+            }
+            NextRead::UnderWay(_) => self.next_read = NextRead::Failed { at: now },
+            _ => {}
+        }
+    }
+}
+
+/// The reads that questions have asked for.
+#[derive(Default)]
+pub(crate) struct Rereads {
+    /// No pack is queued again before its turn.
+    queued: VecDeque<PackId>,
+    /// With their sizes.
+    under_way: BTreeMap<PackId, u64>,
+}
+
+impl Rereads {
+    pub(crate) fn queue(&mut self, pack: PackId) {
+        self.queued.push_back(pack);
+    }
+
+    /// The next to read, if there is room. `size` has none for a pack that no longer needs it.
+    pub(crate) fn start(&mut self, size: impl Fn(PackId) -> Option<u64>) -> Option<PackId> {
+        while !self.queued.is_empty()
+            && self.under_way.len() < MAX_REREADS
+            && self.under_way.values().sum::<u64>() < MAX_REREAD_BYTES
+        {
+            let pack = self.queued.pop_front()?;
+            if let Some(bytes) = size(pack) {
+                self.under_way.insert(pack, bytes);
+                return Some(pack);
+            }
+        }
+        None
+    }
+
+    pub(crate) fn on_checked(&mut self, pack: PackId) {
+        self.under_way.remove(&pack);
+    }
+}
