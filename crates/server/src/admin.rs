@@ -94,7 +94,8 @@ impl Operator<'_> {
                 self.answer(outcome)
             }
             Call::ActsAs(who) => {
-                let own = Credentials::load(&self.shared.client_credentials);
+                let own =
+                    Credentials::load(&self.shared.client_credentials, self.shared.credentials.cluster());
                 self.answer(Ok(own.is_ok_and(|own| own.principal() == who)))
             }
             Call::Audit(request) => {

@@ -18,8 +18,10 @@ pub(crate) struct Errand(Driver);
 impl Errand {
     /// `liveness/src/earshot.rs` must know the `purpose`, or it takes this client for a sign that mounts can be heard.
     pub(crate) fn start(shared: &Shared, cluster: &Cluster, purpose: &str) -> anyhow::Result<Errand> {
-        let (credentials, roster) =
-            (Credentials::load(&shared.client_credentials)?, shared.membership.roster());
+        let (credentials, roster) = (
+            Credentials::load(&shared.client_credentials, shared.credentials.cluster())?,
+            shared.membership.roster(),
+        );
         let (servers, label) =
             (roster.addresses.keys().copied().collect(), format!("server-{}:{purpose}", shared.id));
         let config = Config::new(cluster.shards, servers, label);

@@ -210,7 +210,7 @@ impl Worker {
 
     fn tell(&mut self, slot: usize, news: StoreNews) {
         if self.connections.contains(slot) {
-            self.send(slot, &ToClient::Store(news));
+            self.send(slot, ToClient::Store(news));
         }
     }
 

@@ -188,7 +188,7 @@ fn follow_the_guide(cluster: &TestCluster, first: &str) {
 /// The lines that begin with `first`, as scripts that run them for each server where they name one.
 fn steps_of_the_guide(cluster: &TestCluster, first: &str) -> Vec<String> {
     let id = format!("/{}", cluster.description().id);
-    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let guide = include_str!("../../../../docs/RECOVERY.md");
     let lines = guide.lines().skip_while(|line| !line.starts_with(&format!("    {first}")));
     let steps = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
     assert!(!steps.is_empty());

@@ -2,16 +2,12 @@
 
 use std::error::Error;
 
+use deputy_cluster::Cluster;
 use deputy_local::Node::Server;
-use deputy_proto::{Instant, ServerId, ShardId};
-use deputy_replica::{Limits, Machine, PeerMessage, Role};
+use deputy_proto::{Batch, Instant, Principal, Request, Seq, ServerId, ShardId};
+use deputy_replica::{Limits, Machine, PeerMessage, Role, ShardInput};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
-<<<<<<< main
 use deputy_shard::{Config, ConnId, Shard};
-||||||| base
-use deputy_shard::{Build, Config, ConnId, Shard};
-=======
->>>>>>> shelf
 
 use crate::harness::{TestCluster, bash, eventually, fail};
 
@@ -90,7 +86,7 @@ fn commit_nonsense(cluster: &TestCluster) -> u64 {
 }
 
 #[test]
-fn an_entry_that_cannot_be_applied_stops_no_other_shard_of_its_server() {
+fn the_other_shards_of_the_same_server_go_on() {
     let cluster = TestCluster::up("--servers 1 --shards 2");
     bash(&cluster.mount(0), "echo before > f; sync f");
     cluster.kill(&[Server(0)]);
@@ -105,7 +101,6 @@ fn an_entry_that_cannot_be_applied_stops_no_other_shard_of_its_server() {
     assert!(cluster.log(Server(0)).lines().any(|line| line.contains("ERROR") && line.contains(&complaint)));
     assert!(cluster.metrics(Server(0)).contains("deputy_shard_is_stopped{shard=\"1\"} 1"));
     assert_eq!(bash(&cluster.mount(0), "echo after >> f; sync f; cat f"), "before\nafter\n");
-<<<<<<< main
 }
 
 fn bare_shards(cluster: &TestCluster) -> Host<Shard> {
@@ -137,60 +132,4 @@ fn a_log_that_ends_in_a_refused_batch_needs_no_operator_after_a_crash() {
     }
     drop(host);
     cluster.revive();
-||||||| base
-}
-
-fn other_build(cluster: &TestCluster) -> Host<Shard> {
-    let Cluster { shards, recall_timeout, reconnect_window, .. } = cluster.description();
-    let policy = Default::default();
-    host(cluster, |id| Config { id, shards, build: Build(1), recall_timeout, reconnect_window, policy })
-}
-
-/// Another build leaves a log that ends in a batch which this one can't decode. Nothing says whether it was confirmed.
-fn waiting_in_doubt() -> TestCluster {
-    let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 0");
-    cluster.kill(&[Server(0)]);
-    let host = other_build(&cluster);
-    let shard = &host.handles()[0];
-    let mut index = await_commit(shard, 0);
-    for request in [
-        Request::Hello {
-            sent: Instant::default(),
-            resume: None,
-            label: String::new(),
-            seen: Default::default(),
-            in_touch_for: Default::default(),
-        },
-        Request::Batch(Batch { seq: Seq(1), records: vec![0xff; 64].into() }),
-    ] {
-        shard.submit([ShardInput::Request { conn: ConnId(0), who: Principal(0), request }], 0);
-        index = await_commit(shard, index);
-    }
-    drop(host);
-
-    let complaint = "this build refuses changes that the last leader, another build, may have confirmed";
-    assert!(fail(&mut cluster.up_command()).contains(complaint));
-    let status = fail(&mut cluster.command("status"));
-    assert!(status.contains("UNAVAILABLE") && status.contains(complaint), "{status}");
-    assert!(cluster.log(Server(0)).lines().any(|line| line.contains("ERROR") && line.contains(complaint)));
-    cluster
-}
-
-#[test]
-fn a_build_that_refuses_the_last_batch_of_another_waits_until_that_one_has_spoken() {
-    let cluster = waiting_in_doubt();
-    cluster.kill(&[Server(0)]);
-    await_commit(&other_build(&cluster).handles()[0], 0);
-    cluster.revive();
-}
-
-#[test]
-fn the_operator_can_let_it_go_on_without_that_batch() {
-    let cluster = waiting_in_doubt();
-    succeed(&mut cluster.command("override --accept-data-loss"));
-    cluster.revive();
-    cluster.kill(&[Server(0)]);
-    cluster.revive();
-=======
->>>>>>> shelf
 }

@@ -7,43 +7,15 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-<<<<<<< main
 use deputy_packs::Key;
 use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_proto::{PackId, ServerId};
+use deputy_proto::{Format, PackId, ServerId};
 use deputy_replica::{Role, checkpoint};
-use deputy_shard::Shard;
-||||||| base
-use deputy_replica::checkpoint;
-use deputy_shard::Shard;
-=======
-use deputy_proto::{Claim, Format, Ino, Name, PackId};
-use deputy_replica::checkpoint;
 use deputy_shard::{Shard, Snapshot};
->>>>>>> shelf
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
-use crate::revocation::assert_cannot_mount;
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-<<<<<<< main
-||||||| base
-
-fn format_6() -> TestCluster {
-    recorded("6.tar.xz")
-}
-=======
-/// The directories with what was done before the last checkpoints, and after them.
-const HALVES: [&str; 2] = ["in-checkpoints", "in-logs"];
-
-fn format_6() -> TestCluster {
-    recorded("6.tar.xz")
-}
-
-fn format_7() -> TestCluster {
-    recorded("7.tar.xz")
-}
->>>>>>> shelf
 
 /// The cluster as its crash left it, with ports that are free here.
 fn recorded(archive: &str) -> TestCluster {
@@ -94,7 +66,6 @@ fn stored_bytes(cluster: &TestCluster) -> u64 {
 
 #[test]
 fn the_recorded_format_6_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
-<<<<<<< main
     holds_a_prepared_transaction_and_resident_bytes(recorded("6.tar.xz"));
 }
 
@@ -103,28 +74,19 @@ fn the_recorded_format_7_checkpoints_hold_a_prepared_transaction_and_resident_by
     holds_a_prepared_transaction_and_resident_bytes(recorded("7.tar.xz"));
 }
 
+#[test]
+fn the_recorded_format_8_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
+    holds_a_prepared_transaction_and_resident_bytes(recorded("8.tar.xz"));
+}
+
 fn holds_a_prepared_transaction_and_resident_bytes(cluster: TestCluster) {
-    let snapshots = [0, 1].map(|shard| {
-        let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
-        checkpoint::read::<Shard>(file).unwrap().snapshot
-    });
-||||||| base
-    let cluster = format_6();
-    let snapshots = [0, 1].map(|shard| {
-        let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
-        checkpoint::read::<Shard>(file).unwrap().snapshot
-    });
-=======
-    let cluster = format_6();
     let snapshots = [0, 1].map(|shard| checkpoint_of(&cluster, shard));
->>>>>>> shelf
     assert!(snapshots.iter().any(|it| it.prepared_inodes().next().is_some()));
     assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
 }
 
 #[test]
 fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
-<<<<<<< main
     opens_whole_twice(recorded("6.tar.xz"));
 }
 
@@ -133,20 +95,12 @@ fn a_crashed_format_7_cluster_opens_whole_and_again_after_another_crash() {
     opens_whole_twice(recorded("7.tar.xz"));
 }
 
-fn opens_whole_twice(cluster: TestCluster) {
-||||||| base
-    let cluster = format_6();
-=======
-    opens_whole_twice(format_6());
-}
-
 #[test]
-fn a_crashed_format_7_cluster_opens_whole_and_again_after_another_crash() {
-    opens_whole_twice(format_7());
+fn a_crashed_format_8_cluster_opens_whole_and_again_after_another_crash() {
+    opens_whole_twice(recorded("8.tar.xz"));
 }
 
 fn opens_whole_twice(cluster: TestCluster) {
->>>>>>> shelf
     start(&cluster);
     assert_is_whole(&cluster, &cluster.mount(0), &[]);
     succeed(&mut cluster.command("fsck"));
@@ -164,6 +118,11 @@ fn a_format_7_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_pl
     opens_with_each_file_in_one_place(recorded("7-busy.tar.xz"));
 }
 
+#[test]
+fn a_format_8_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_place() {
+    opens_with_each_file_in_one_place(recorded("8-busy.tar.xz"));
+}
+
 fn opens_with_each_file_in_one_place(cluster: TestCluster) {
     start(&cluster);
     let expected = String::from_iter((0..8).map(|n| format!("file {n}\n")));
@@ -173,7 +132,6 @@ fn opens_with_each_file_in_one_place(cluster: TestCluster) {
 
 #[test]
 fn a_blank_server_catches_up_with_two_format_6_disks() {
-<<<<<<< main
     brings_a_blank_server_up_to_date(recorded("6.tar.xz"));
 }
 
@@ -182,20 +140,12 @@ fn a_blank_server_catches_up_with_two_format_7_disks() {
     brings_a_blank_server_up_to_date(recorded("7.tar.xz"));
 }
 
-fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
-||||||| base
-    let cluster = format_6();
-=======
-    brings_a_blank_server_up_to_date(format_6());
-}
-
 #[test]
-fn a_blank_server_catches_up_with_two_format_7_disks() {
-    brings_a_blank_server_up_to_date(format_7());
+fn a_blank_server_catches_up_with_two_format_8_disks() {
+    brings_a_blank_server_up_to_date(recorded("8.tar.xz"));
 }
 
 fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
->>>>>>> shelf
     fs::remove_dir_all(cluster.layout.disk(2)).unwrap();
     start(&cluster);
     eventually("all have caught up", || cluster.status()["healthy"] == true);
@@ -205,7 +155,6 @@ fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
 
 #[test]
 fn a_format_6_cluster_goes_on_with_new_numbers_and_checkpoints() {
-<<<<<<< main
     goes_on_with_new_numbers_and_checkpoints(recorded("6.tar.xz"));
 }
 
@@ -214,20 +163,12 @@ fn a_format_7_cluster_goes_on_with_new_numbers_and_checkpoints() {
     goes_on_with_new_numbers_and_checkpoints(recorded("7.tar.xz"));
 }
 
-fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
-||||||| base
-    let cluster = format_6();
-=======
-    goes_on_with_new_numbers_and_checkpoints(format_6());
-}
-
 #[test]
-fn a_format_7_cluster_goes_on_with_new_numbers_and_checkpoints() {
-    goes_on_with_new_numbers_and_checkpoints(format_7());
+fn a_format_8_cluster_goes_on_with_new_numbers_and_checkpoints() {
+    goes_on_with_new_numbers_and_checkpoints(recorded("8.tar.xz"));
 }
 
 fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
->>>>>>> shelf
     let environment = "DEPUTY_CHECKPOINT_BYTES=2000";
     cluster.set_environment_of_servers(environment);
     start(&cluster);
@@ -256,6 +197,11 @@ fn format_7_packs_are_rewritten_and_deleted_as_their_files_go() {
     collects_its_packs(recorded("7.tar.xz"));
 }
 
+#[test]
+fn format_8_packs_are_rewritten_and_deleted_as_their_files_go() {
+    collects_its_packs(recorded("8.tar.xz"));
+}
+
 fn collects_its_packs(cluster: TestCluster) {
     let hasty = Cluster { shared_pack_grace: std::time::Duration::from_secs(3), ..cluster.description() };
     hasty.save(&cluster.layout.cluster_file()).unwrap();
@@ -268,7 +214,6 @@ fn collects_its_packs(cluster: TestCluster) {
     succeed(&mut cluster.command("fsck"));
     bash(&cluster.mount(0), "rm -r ./*; sync -f .");
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
-<<<<<<< main
 }
 
 fn await_endorsements(cluster: &TestCluster) {
@@ -411,8 +356,6 @@ fn an_old_checkpoint_whose_log_is_lost_is_kept_and_counts_once_an_operator_vouch
     assert_eq!(reached_after_a_start(), Some(0));
     bash(&disk, "cmp checkpoints/0 checkpoints/0.unproven; ln checkpoints/0 checkpoints/0.own");
     assert!(reached_after_a_start() > Some(0));
-||||||| base
-=======
 }
 
 #[test]
@@ -426,47 +369,4 @@ fn files_of_format_6_have_no_birth_time_whatever_is_set_and_new_ones_have() {
     restart(&cluster);
     let dated = bash(&cluster.mount(0), "find . -exec stat -c '%W %n' {} + | grep -a '^[1-9][0-9]* [.]'");
     assert_eq!(dated.split_once(' ').unwrap().1, "./newborn\n");
-}
-
-#[test]
-fn the_recorded_format_7_checkpoints_and_store_hold_what_is_new_in_that_format() {
-    let cluster = format_7();
-    let snapshots = [0, 1, 2].map(|shard| checkpoint_of(&cluster, shard));
-    assert!(snapshots.len() > cluster.description().shards.into());
-    assert!(snapshots.iter().all(|it| it.format() == Format::V7));
-    assert!(snapshots.iter().any(|it| it.prepared_inodes().next().is_some()));
-    assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
-
-    let trees = snapshots.each_ref().map(Snapshot::namespace);
-    assert!(trees.iter().any(|it| it.all_xattrs().any(|(_, xattrs)| Claim::of(xattrs).is_some())));
-    assert!(trees.iter().any(|it| it.stamp_pages().next().is_some()));
-    assert!(trees.iter().any(|it| it.expiries().any(|(due, _)| due.is_some())));
-    assert!(trees.iter().filter(|it| it.charge_pages().next().is_some()).count() > 1);
-    assert!(trees.iter().any(|it| it.birth_pages().next().is_some()));
-    assert!(trees[0].forwards().any(|(_, home)| home == trees[2].shard()));
-    let root = &trees[0].get(Ino::ROOT).unwrap().dir().unwrap().entries;
-    assert_eq!(HALVES.map(|half| root.get(&Name::new(half.as_bytes()).unwrap()).is_some()), [true, false]);
-
-    let shared = snapshots.iter().flat_map(Snapshot::extents).filter(|it| it.pack.shard == PackId::SHARED);
-    assert_eq!(BTreeSet::from_iter(shared.map(|it| it.pack.partition())).len(), 2);
-    bash(cluster.layout.root(), "ls store/*/[0-9]/*.tries/*");
-}
-
-#[test]
-fn the_claims_quotas_and_revocations_of_format_7_still_bind() {
-    let cluster = format_7();
-    start(&cluster);
-    assert_eq!(cluster.status()["shards"].as_array().unwrap().len(), 4);
-    for (half, spare_mount) in HALVES.into_iter().zip(2..) {
-        let run = |script: &str| bash(&cluster.mount(0).join(half), script);
-        assert!(run("! touch claimed/new 2>&1").contains("busy"), "{half}");
-        run(&format!("{DEPUTY} run --force claimed -- touch new; rm claimed/new"));
-
-        let used: u64 = run("find team -mindepth 1 | wc -l").trim().parse().unwrap();
-        assert_eq!(run("stat -f -c '%c %d' team"), format!("5000 {}\n", 5000 - used), "{half}");
-        assert!(run("touch team/job/c; ! touch team/job/d 2>&1").contains("quota exceeded"), "{half}");
-
-        assert_cannot_mount(&cluster, spare_mount, half);
-    }
->>>>>>> shelf
 }

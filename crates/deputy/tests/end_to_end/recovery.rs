@@ -106,7 +106,7 @@ fn a_server_recovers_from_a_log_damaged_in_the_middle() {
 /// Builds of format 7 could set whole logs aside, and begin empty ones.
 #[test]
 fn the_guides_step_gets_back_logs_that_were_set_aside() {
-    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let guide = include_str!("../../../../docs/RECOVERY.md");
     let section = guide.lines().skip_while(|line| *line != "### A log that was set aside");
     let commands = section.skip_while(|line| !line.starts_with("    ")).take_while(|line| !line.is_empty());
     let step = Vec::from_iter(commands).join("\n");

@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn the_backlogs_and_logs_of_all_shards_fit_beside_full_trees() {
-        let shards = [600 << 20, 0, 0, 0, 0, 0, 0, 0].map(|tree| Size { tree, packs: 0 });
+        let shards = [600 << 20, 0, 0, 0, 0, 0, 0, 0].map(|tree| Size { tree, gaps: 0, packs: 0 });
         let footprint = Footprint { shards: shards.into(), resident_bytes: 0, checkpoint_after_bytes: 0 };
         let sizes = |limit| shards.map(|size| footprint.log_sizes(Limits::default(), limit, size));
         assert!(sizes(GIB).iter().map(|it| it.backlog_bytes + it.cached_log_bytes).sum::<u64>() < GIB / 6);

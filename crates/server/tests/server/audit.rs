@@ -100,7 +100,7 @@ fn a_cluster_that_has_stored_files_is_not_formed_again() {
     let (done, uploaded) = mpsc::channel();
     let packs = Packs::new(Store::open(&cluster.description).unwrap(), 0);
     let pack = PackId { shard: ROOT_SHARD, session: SessionId(1), batch: Seq(1) };
-    packs.upload(pack, vec!["contents".into()], false, move |_| done.send(()).unwrap());
+    packs.upload(pack, vec!["contents".into()], false, move || done.send(()).unwrap());
     uploaded.recv().unwrap();
 
     let settings = cluster.settings(FIRST);
