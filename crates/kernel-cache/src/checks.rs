@@ -95,7 +95,14 @@ mod tests {
             mtime: time,
             ctime: time,
         };
-        Stat { ino: Ino(NODE.0), attr, holes: 0, acl: Default::default(), version: gid.into() }
+        Stat {
+            ino: Ino(NODE.0),
+            attr,
+            holes: 0,
+            birth: deputy_proto::Birth::UNKNOWN,
+            acl: Default::default(),
+            version: gid.into(),
+        }
     }
 
     fn reply<T>(cache: &mut KernelCache, thread: u32, say: impl FnOnce(&mut Reply<'_>) -> T) -> T {
