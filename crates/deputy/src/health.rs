@@ -459,8 +459,6 @@ mod tests {
             has_store_gone_back: false,
             twin: None,
             refused_node: None,
-            relay_bytes: 0,
-            store_troubles: Default::default(),
             roster,
             shards: vec![shard],
         }
