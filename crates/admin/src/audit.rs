@@ -28,6 +28,7 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,
     plan: Plan,
+    mischarged: BTreeSet<Ino>,
     /// Replicas that were not compared, and why.
     pub absent: Vec<(ShardId, AdminError)>,
 }
@@ -38,7 +39,7 @@ impl Findings {
         self.violations
             .iter()
             .filter_map(Violation::suspect)
-            .chain(self.plan.unsettled.iter().copied())
+            .chain(self.plan.unsettled.iter().chain(&self.mischarged).copied())
             .collect()
     }
 }
@@ -143,7 +144,7 @@ impl Admin {
         if let Focus::Suspects(suspects) = focus {
             findings.plan = plan(suspects, &Vec::from_iter(summaries.iter().zip(&inspections)));
         }
-        Ok(Findings { unsettled: verdict.unsettled, ..findings })
+        Ok(Findings { unsettled: verdict.unsettled, mischarged: verdict.mischarged, ..findings })
     }
 }
 

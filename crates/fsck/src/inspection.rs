@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_namespace::{Inode, Namespace};
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Charge, Ino, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::Entry;
@@ -22,6 +22,7 @@ pub(crate) struct Instance {
     pub(crate) ino: Ino,
     pub(crate) kind: Kind,
     pub(crate) nlink: u32,
+    pub(crate) charge: Charge,
     /// Only a directory has these.
     pub(crate) parent: Option<Ino>,
     pub(crate) entries: Vec<Entry>,
@@ -32,6 +33,8 @@ pub(crate) struct Link {
     pub(crate) entry: Entry,
     /// The nearest directory from there upwards that is a suspect, or has no parent on this shard.
     pub(crate) below: Option<Ino>,
+    /// The one that its directory gives.
+    pub(crate) charge: Charge,
 }
 
 impl Inspection {
@@ -44,6 +47,7 @@ impl Inspection {
                 ino,
                 kind: attr.kind,
                 nlink: attr.nlink,
+                charge: tree.charge_of(ino),
                 parent,
                 entries: entries(ino).collect(),
             })
@@ -57,7 +61,13 @@ impl Inspection {
         let wanted = tree.iter().flat_map(|(ino, _)| entries(ino)).filter(is_wanted);
         Inspection {
             copies: suspects.iter().filter_map(copy).collect(),
-            links: wanted.map(|entry| Link { below: ancestry.top(entry.dir), entry }).collect(),
+            links: wanted
+                .map(|entry| Link {
+                    below: ancestry.top(entry.dir),
+                    charge: tree.charge_below(entry.dir),
+                    entry,
+                })
+                .collect(),
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// Inodes that were checked only within each shard, because they were being renamed or relocated.
     pub unsettled: usize,
+    /// Inodes that count for other quotas than their directories say. The violations name only one for each quota.
+    pub mischarged: BTreeSet<Ino>,
 }
 
 /// `summaries` has one for each shard.
@@ -53,7 +55,7 @@ pub fn join(summaries: &[Summary]) -> Findings {
             }
         }
     }
-    Findings { violations, unsettled: unsettled.len() }
+    Findings { violations, unsettled: unsettled.len(), mischarged: charges.mischarged() }
 }
 
 /// `entries` are the inode's names on other shards.

@@ -8,14 +8,14 @@ use deputy_namespace::Namespace;
 use deputy_proto::{Amount, Charge, Claim, Ino};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Violation};
+use crate::{Entry, MAX_VIOLATIONS, Violation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Charges {
     /// The directories here that have a quota. Not those of running jobs, whose trees other shards' snapshots may show from before that.
     tops: BTreeSet<Ino>,
-    /// For each top, one entry whose inode and directory disagree about it.
-    disputed: BTreeMap<Ino, Entry>,
+    /// For each top, the first entries whose inodes and directories disagree about it.
+    disputed: BTreeMap<Ino, Vec<Entry>>,
 }
 
 impl Charges {
@@ -30,18 +30,31 @@ impl Charges {
 
     pub(crate) fn of_all<'a>(shards: impl Iterator<Item = &'a Charges> + Clone) -> Charges {
         let tops = shards.clone().flat_map(|it| it.tops.clone()).collect();
-        Charges { tops, disputed: shards.flat_map(|it| it.disputed.clone()).collect() }
+        let mut disputed = BTreeMap::<_, Vec<_>>::new();
+        for (&top, entries) in shards.flat_map(|it| &it.disputed) {
+            disputed.entry(top).or_default().extend_from_slice(entries);
+        }
+        Charges { tops, disputed }
     }
 
     pub(crate) fn compare(&mut self, entry: &Entry, expected: &Charge, found: &Charge) {
         for &top in expected.difference(found) {
-            self.disputed.entry(top).or_insert_with(|| entry.clone());
+            let entries = self.disputed.entry(top).or_default();
+            entries.extend((entries.len() < MAX_VIOLATIONS).then(|| entry.clone()));
         }
     }
 
-    pub(crate) fn violations(self) -> impl Iterator<Item = Violation> {
-        let disputed = self.disputed.into_iter().filter(move |(top, _)| self.tops.contains(top));
-        disputed.map(|(top, entry)| Violation::Mischarged { top, entry })
+    /// One for each top.
+    pub(crate) fn violations(&self) -> impl Iterator<Item = Violation> {
+        self.disputes().map(|(&top, entries)| Violation::Mischarged { top, entry: entries[0].clone() })
+    }
+
+    pub(crate) fn mischarged(&self) -> BTreeSet<Ino> {
+        self.disputes().flat_map(|(_, entries)| entries).map(|entry| entry.ino).collect()
+    }
+
+    fn disputes(&self) -> impl Iterator<Item = (&Ino, &Vec<Entry>)> {
+        self.disputed.iter().filter(|(top, _)| self.tops.contains(top))
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Ino, Kind, Name, Place, ShardId, Target};
+use deputy_proto::{Charge, Ino, Kind, Name, Place, ShardId, Target};
 use deputy_shard::Repair;
 
 use crate::inspection::{Instance, Link};
@@ -27,6 +27,10 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
         inspection.copies.iter().for_each(|it| copies.entry(it.ino).or_default().push((summary.shard, it)));
     }
     links().for_each(|it| names.entry(it.entry.ino).or_default().push(&it.entry));
+    // A file with names under different quotas goes by the innermost, so that no two rounds undo each other.
+    let mut by_depth = Vec::from_iter(links());
+    by_depth.sort_by_key(|it| (it.charge.tops().len(), &it.charge));
+    let charges = BTreeMap::from_iter(by_depth.into_iter().map(|it| (it.entry.ino, &it.charge)));
     let homes = BTreeMap::from_iter(shards.iter().flat_map(|(it, _)| &it.forwards).copied());
     let kept = names_to_keep(links(), |dir| copies.get(&dir)?[0].1.parent);
     let is_unsettled = |ino| shards.iter().any(|(it, _)| it.unsettled.contains(&ino));
@@ -43,7 +47,8 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
         let names = names.get(&ino).map_or(&[][..], Vec::as_slice);
         // Such a name would be counted twice.
         let awaits_merger = names.iter().any(|it| copies.get(&it.dir).is_some_and(|it| it.len() > 1));
-        match *copies.get(&ino).map_or(&[][..], Vec::as_slice) {
+        let instances = copies.get(&ino).map_or(&[][..], Vec::as_slice);
+        match *instances {
             ref several @ [_, _, ..] => plan.repairs.extend(merge(several, home)),
             [(shard, _)] if shard != home => {
                 plan.repairs.push((ino.origin(), Repair::Forward { dir: ino, home: shard }))
@@ -73,6 +78,10 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
                 }
             }
         }
+        if let [(shard, instance)] = *instances {
+            let to = charges.get(&ino).copied().unwrap_or(&instance.charge);
+            plan.repairs.extend(recharge(shard, instance, to, shard != home));
+        }
     }
     if let Some(first) = nameless.first() {
         // The same suspects give the same name, so a repeated repair does nothing.
@@ -80,6 +89,19 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
         plan.repairs.push((Ino::ROOT.origin(), Repair::Gather { name, nameless }));
     }
     plan
+}
+
+/// For an inode on `shard`. If it has left its origin, the forward there has its charge too, unless that `is_forward_new`.
+fn recharge(
+    shard: ShardId,
+    instance: &Instance,
+    to: &Charge,
+    is_forward_new: bool,
+) -> Vec<(ShardId, Repair)> {
+    let &Instance { ino, charge: ref from, .. } = instance;
+    let mut shards = BTreeSet::from_iter([shard, ino.origin()].into_iter().filter(|_| from != to));
+    shards.extend((is_forward_new && !to.tops().is_empty()).then_some(ino.origin()));
+    shards.into_iter().map(|it| (it, Repair::Charge { ino, from: from.clone(), to: to.clone() })).collect()
 }
 
 /// One name for each directory, by which it can still be reached from the root if it could. The one in its parent is preferred.

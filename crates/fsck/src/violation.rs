@@ -79,7 +79,9 @@ impl Violation {
     /// The inode to [inspect](crate::Inspection), if this is of a kind that can be repaired.
     pub fn suspect(&self) -> Option<Ino> {
         match *self {
-            Violation::Dangling(ref entry) | Violation::WrongParent { ref entry, .. } => Some(entry.ino),
+            Violation::Dangling(ref entry)
+            | Violation::WrongParent { ref entry, .. }
+            | Violation::Mischarged { ref entry, .. } => Some(entry.ino),
             Violation::NameCount { ino, expected, found } if found > expected => Some(ino),
             Violation::Duplicate { ino, .. }
             | Violation::Stray { ino, .. }

@@ -224,24 +224,11 @@ impl Namespace {
         }
     }
 
-    /// For a repair, which nothing rolls back.
-    pub fn correct_parent(&mut self, dir: Ino, stale: Ino, parent: Ino) {
-        let is_remote = self.get(parent).is_none();
-        let Some(inode) = self.inodes.get_mut(dir) else { return };
-        if let Some(dir) = inode.dir_mut().filter(|dir| dir.parent == stale) {
-            dir.parent = parent;
-            inode.access.is_remote |= is_remote;
-        }
-    }
-
-    /// Takes the name of the directory `child` out of `dir`, and leaves that directory as it is.
-    pub fn disown(&mut self, dir: Ino, child: Ino) {
-        let (Some(inode), target) = (self.get(dir), Target { ino: child, kind: Kind::Dir }) else { return };
-        let entry = inode.dir().and_then(|it| it.entries.iter().find(|(_, named)| *named == target));
-        if let Some(name) = entry.and_then(|(name, _)| deputy_proto::Name::new(name)) {
-            let (place, time) = (&Place { dir, name }, inode.attr.ctime.next());
-            _ = self.change_entry(place, Some(target), None, time);
-        }
+    /// Puts another version in the place of an inode, with the same entries, and counts the difference for its quotas.
+    pub fn amend(&mut self, ino: Ino, inode: Inode) {
+        let before = self.get(ino).map_or(Amount::NOTHING, |old| Amount::of(&old.attr));
+        self.insert(ino, inode);
+        self.recount(ino, || before);
     }
 
     /// Puts an inode in as it is, with no check.
@@ -365,6 +352,14 @@ impl Namespace {
         if home.is_none() && self.get(dir).is_none() {
             self.charge_forward(dir, Charge::default());
         }
+    }
+
+    /// Takes out a directory that was born here and is now at `home`. Its forward keeps its charge.
+    pub fn send_away(&mut self, dir: Ino, home: ShardId) {
+        let charge = self.charge_of(dir);
+        self.remove(dir);
+        self.set_forward(dir, Some(home));
+        self.charge_forward(dir, charge);
     }
 
     /// Makes an inode, held by the session that wrote `pack`, and gives it its first name.
@@ -606,10 +601,7 @@ impl Namespace {
                     self.put_xattrs(dir, xattrs.clone());
                 }
             } else if dir.origin() == self.shard {
-                let charge = self.charge_of(dir);
-                self.remove(dir);
-                self.set_forward(dir, Some(home));
-                self.charge_forward(dir, charge);
+                self.send_away(dir, home);
                 for (_, target) in entries {
                     self.access_mut(target.ino).into_iter().for_each(|access| access.is_remote = true);
                 }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening, PackId,
-    Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId,
-    Span, Target, Timestamp,
+    Batch, Charge, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening,
+    PackId, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId,
+    ShardId, Span, Target, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -257,13 +257,15 @@ pub enum Repair {
     Yield { dir: Ino, home: ShardId, entries: Vec<(Name, Target)> },
     /// A new directory in the root that only root can enter, in which each of `nameless` has its number as its name.
     Gather { name: Name, nameless: Vec<Target> },
+    /// The quotas that an inode counts for. A directory's forward takes `to` whatever it has.
+    Charge { ino: Ino, from: Charge, to: Charge },
 }
 
 impl Repair {
     /// The inode that it changes.
     pub(crate) fn subject(&self) -> Ino {
         match *self {
-            Repair::Blank { ino, .. } | Repair::Links { ino, .. } => ino,
+            Repair::Blank { ino, .. } | Repair::Links { ino, .. } | Repair::Charge { ino, .. } => ino,
             Repair::Forward { dir, .. } | Repair::Parent { dir, .. } | Repair::Yield { dir, .. } => dir,
             Repair::Entry { ref place, .. } => place.dir,
             Repair::Gather { .. } => Ino::ROOT,

@@ -117,12 +117,17 @@ impl Farm {
     }
 
     pub(crate) fn create(&mut self, shard: usize, place: Place, kind: Kind) -> Target {
+        let (target, record) = self.creation(shard, place, kind);
+        self.stream(shard, record);
+        target
+    }
+
+    pub(crate) fn creation(&mut self, shard: usize, place: Place, kind: Kind) -> (Target, Record) {
         let target = Target { ino: self.next_ino[shard], kind };
         self.next_ino[shard] = target.ino.next();
         let edits = (kind == Kind::File).then_some(Edit::Put { offset: 0, len: 10, pack_offset: 0 });
         let (edits, link) = (edits.into_iter().collect(), Bytes::new());
-        self.stream(shard, Record::Create { place, target, time: TIME, settings: SETTINGS, edits, link });
-        target
+        (target, Record::Create { place, target, time: TIME, settings: SETTINGS, edits, link })
     }
 
     /// The three steps of a transaction that shard 0 coordinates.
@@ -134,19 +139,22 @@ impl Farm {
         Farm::steps(change).into_iter().for_each(|step| self.take(step));
     }
 
-    fn part(&self, shard: usize, change: Change) -> Record {
+    pub(crate) fn part(&self, shard: usize, change: Change) -> Record {
         let portion = deputy_namespace::portion(&change, |it| self.shards[shard].namespace().concerns(it));
         Record::Part(change, portion)
+    }
+
+    /// On shard 1, for the next batch of shard 0.
+    pub(crate) fn prepare(&mut self, mut records: Vec<Record>) {
+        let txn = TxnId { coordinator: ShardId(0), session: SessionId(1), batch: self.sent[0].next() };
+        records.push(Record::Prepare { txn });
+        self.send(1, records)
     }
 
     pub(crate) fn take(&mut self, step: Step) {
         match step {
             Step::Local(shard, change) => self.stream(shard, Record::Change(change)),
-            Step::Prepare(change) => {
-                let txn =
-                    TxnId { coordinator: ShardId(0), session: SessionId(1), batch: self.sent[0].next() };
-                self.send(1, vec![self.part(1, change), Record::Prepare { txn }])
-            }
+            Step::Prepare(change) => self.prepare(vec![self.part(1, change)]),
             Step::Commit(change) => {
                 self.send(0, vec![self.part(0, change), Record::Commit { participants: vec![ShardId(1)] }])
             }

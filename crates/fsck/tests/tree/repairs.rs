@@ -2,9 +2,13 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use deputy_fsck::{Inspection, Summary, Violation, check, plan};
-use deputy_proto::{Change, Ino, Instant, Kind, Record, Removal, SessionId, Span, Target};
+use deputy_proto::{
+    Amount, Change, Expiry, Ino, Instant, Kind, Place, Quota, Record, Removal, SessionId, ShardId, Span,
+    Target, Xattrs,
+};
 use deputy_shard::{Shard, Snapshot};
 
 use crate::farm::{Farm, Step, TIME, config, place, rename};
@@ -301,4 +305,153 @@ fn a_tree_and_a_file_whose_new_names_are_lost_get_names_that_only_root_can_reach
     assert_eq!(farm.find(&format!("{top}/{}/file", farm.a.ino.0)), Some(farm.a_file));
     let attr = farm.shards[0].namespace().get(farm.find(&top).unwrap().ino).unwrap().attr;
     assert_eq!((attr.uid, attr.perm), (0, 0o700));
+}
+
+/// Everything but the root is then charged to it.
+fn set_a_quota_on_the_root(farm: &mut Farm) {
+    set_a_quota(farm, 0, Ino::ROOT);
+    let charge = farm.shards[0].namespace().charge_below(Ino::ROOT);
+    for (shard, inodes) in [[farm.a, farm.a_file], [farm.b, farm.b_file]].into_iter().enumerate() {
+        farm.stream(shard, Record::Charge { charge: charge.clone(), inodes: inodes.map(|it| it.ino).into() });
+    }
+}
+
+fn set_a_quota(farm: &mut Farm, shard: usize, ino: Ino) {
+    let xattrs = Xattrs::default().with_quota(Some(Quota::default()));
+    farm.stream(shard, Record::Xattrs { ino, xattrs, grows: true });
+}
+
+fn used(farm: &Farm, top: Ino) -> Amount {
+    farm.shards.iter().map(|it| it.namespace().account(top).used).sum()
+}
+
+#[test]
+fn a_lost_inode_that_comes_back_empty_counts_for_its_quota() {
+    let mut farm = after_forgetting(1, set_a_quota_on_the_root, |farm| {
+        let target = farm.create(1, place(farm.b.ino, "new"), Kind::File);
+        farm.transact(rename(place(farm.b.ino, "new"), place(farm.a.ino, "new"), target));
+    });
+    assert_eq!(farm.repair(), []);
+    assert_eq!(used(&farm, Ino::ROOT), Amount { files: 5, bytes: 20 });
+}
+
+#[test]
+fn a_nameless_file_whose_shard_has_forgotten_its_first_link_is_kept_and_counted() {
+    let file = OnceCell::new();
+    let prepare = |farm: &mut Farm| {
+        set_a_quota_on_the_root(farm);
+        let target = farm.create(1, Place::nameless(farm.b.ino), Kind::File);
+        farm.stream(1, Record::Pin { ino: target.ino, mode: deputy_proto::OpenMode::READ });
+        assert_eq!(*file.get_or_init(|| target), target);
+    };
+    let (mut linked, mut farm) = (Farm::new(), Farm::new());
+    [&mut linked, &mut farm].into_iter().for_each(prepare);
+    let target = file.into_inner().unwrap();
+    linked.transact(Change::FirstLink { place: place(linked.a.ino, "named"), target, time: TIME });
+    linked.release_all();
+    farm.stream(1, Record::Unpin { ino: target.ino });
+    farm.release_all();
+    farm.take_back(0, &linked.snapshots());
+    assert_eq!((farm.shards[1].leftovers().orphans, used(&farm, Ino::ROOT).files), (1, 4));
+
+    assert_eq!(farm.repair(), []);
+    assert_eq!((farm.find("a/named"), farm.shards[1].leftovers().orphans), (Some(target), 0));
+    assert_eq!(used(&farm, Ino::ROOT), Amount { files: 5, bytes: 30 });
+}
+
+#[test]
+fn a_tree_that_is_gathered_counts_no_more_for_the_quota_that_it_was_under() {
+    let prepare = |farm: &mut Farm| {
+        let top = farm.create(0, place(Ino::ROOT, "top"), Kind::Dir).ino;
+        set_a_quota(farm, 0, top);
+        let [far, near] = ["far", "near"].map(|name| farm.create(0, place(top, name), Kind::Dir).ino);
+        farm.transact(Farm::relocation(far, top, &[]));
+        let charge = farm.shards[0].namespace().charge_below(top);
+        farm.stream(1, Record::Charge { charge, inodes: vec![far] });
+        farm.create(0, place(near, "file"), Kind::File);
+    };
+    let mut farm = after_forgetting(1, prepare, |farm| {
+        let [top, far, near] = ["top", "top/far", "top/near"].map(|path| farm.find(path).unwrap());
+        farm.transact(rename(place(top.ino, "near"), place(far.ino, "near"), near));
+    });
+    let top = farm.find("top").unwrap().ino;
+    assert_eq!(used(&farm, top), Amount { files: 3, bytes: 10 });
+    assert_eq!(farm.repair(), []);
+    assert_eq!(used(&farm, top), Amount::FILE);
+}
+
+/// A client finds all of a quota's use by its exits.
+#[test]
+fn a_quota_leads_to_the_new_home_of_a_directory_whose_origin_has_forgotten_it_or_its_move() {
+    for has_directory in [false, true] {
+        let make = |farm: &mut Farm| farm.create(0, place(farm.find("top").unwrap().ino, "new"), Kind::Dir);
+        let prepare = |farm: &mut Farm| {
+            let top = farm.create(0, place(Ino::ROOT, "top"), Kind::Dir).ino;
+            set_a_quota(farm, 0, top);
+            has_directory.then(|| make(farm));
+        };
+        let mut farm = after_forgetting(0, prepare, |farm| {
+            let (top, dir) = (farm.find("top").unwrap().ino, farm.find("top/new"));
+            let dir = dir.unwrap_or_else(|| make(farm)).ino;
+            farm.transact(Farm::relocation(dir, top, &[]));
+            let charge = farm.shards[0].namespace().charge_below(top);
+            farm.stream(1, Record::Charge { charge, inodes: vec![dir] });
+        });
+        let top = farm.find("top").unwrap().ino;
+        farm.repair_once();
+        assert_eq!(Vec::from_iter(farm.shards[0].namespace().exits(top)), [ShardId(1)], "{has_directory}");
+    }
+}
+
+#[test]
+fn both_files_of_an_exchange_that_one_shard_has_forgotten_keep_a_name() {
+    for shard in 0..2 {
+        let sides = OnceCell::new();
+        let prepare = |farm: &mut Farm| _ = farm.create(0, place(farm.a.ino, "one"), Kind::File);
+        let mut farm = after_forgetting(shard, prepare, |farm| {
+            let [one, other] = *sides.get_or_init(|| [farm.find("a/one").unwrap(), farm.b_file]);
+            let sides = [(place(farm.a.ino, "one"), one), (place(farm.b.ino, "file"), other)];
+            farm.transact(Change::Exchange { sides, time: TIME });
+        });
+        let [twice, lost] = [shard, 1 - shard].map(|it| sides.get().unwrap()[it]);
+        assert_eq!(farm.repair(), []);
+        assert_eq!(["a/one", "b/file"].map(|path| farm.find(path)), [Some(twice); 2]);
+        assert_eq!(farm.find(&format!("lost+found.{0}/{0}", lost.ino.0)), Some(lost));
+    }
+}
+
+/// As in `the_names_of_a_committed_batch_that_did_not_fit_are_gathered`, but the batch does more.
+#[test]
+fn a_batch_that_did_not_fit_loses_no_nameless_file_and_leaves_nothing_to_expire() {
+    let mut farm = Farm::new();
+    let (earlier, a, b, old) = (farm.snapshots(), farm.a.ino, farm.b.ino, ("file", farm.a_file));
+    farm.transact(Farm::relocation(a, Ino::ROOT, &[old]));
+    farm.take_back(0, &earlier);
+    farm.greet(0, Some(SessionId(1)));
+    let older = farm.create(1, Place::nameless(b), Kind::File);
+    let (newer, creation) = farm.creation(1, Place::nameless(b), Kind::File);
+    let (job, mkdir) = farm.creation(1, place(b, "job"), Kind::Dir);
+    let (keep, due) = (Duration::ZERO, Some(TIME));
+    let expiry = Expiry { place: place(b, "job"), keep, due, clock: [0; 8], has_struck: false };
+    let xattrs = Xattrs::default().with_expiry(Some(&expiry));
+    let link = |name, target| Record::Change(Change::FirstLink { place: place(b, name), target, time: TIME });
+    let misfit = Farm::relocation(a, Ino::ROOT, &[old]);
+    farm.may_be_evicted = true;
+    farm.prepare(vec![
+        creation,
+        link("older", older),
+        link("newer", newer),
+        mkdir,
+        Record::Xattrs { ino: job.ino, xattrs, grows: true },
+        farm.part(1, misfit.clone()),
+    ]);
+    [Step::Commit(misfit), Step::Finish].into_iter().for_each(|step| farm.take(step));
+    assert_eq!(farm.shards[1].status().dropped_commits, 1);
+    farm.release_all();
+
+    assert_eq!(farm.repair(), []);
+    let tree = farm.shards[1].namespace();
+    let attrs = [older, newer].map(|it| tree.get(it.ino).map(|it| (it.attr.nlink, it.attr.size)));
+    assert_eq!((attrs, farm.shards[1].leftovers().orphans), ([Some((1, 10)); 2], 0));
+    assert!(tree.get(job.ino).is_some() && tree.expiries().next().is_none());
 }

@@ -118,7 +118,7 @@ impl Namespace {
     }
 
     /// `dir` is not here, and so counts for nothing.
-    pub(super) fn charge_forward(&mut self, dir: Ino, charge: Charge) {
+    pub fn charge_forward(&mut self, dir: Ino, charge: Charge) {
         self.put_charge(dir, Amount::NOTHING, charge);
     }
 

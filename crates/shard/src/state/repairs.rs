@@ -45,14 +45,24 @@ impl State {
                     self.moved.extend(from.into_iter().chain(to).map(|target| target.ino));
                 }
             }
+            Repair::Charge { ino, to, .. } if self.tree.forward(ino).is_some() => {
+                self.tree.charge_forward(ino, to)
+            }
+            Repair::Charge { ino, from, to } => {
+                if self.tree.charge_of(ino) == from && self.tree.charge(&[ino], &to).is_ok() {
+                    self.moved.push(ino);
+                }
+            }
             Repair::Gather { name, nameless } => self.gather(name, nameless),
             Repair::Yield { dir, home, entries } => {
                 let stated = entries.iter().map(|(name, target)| (&name[..], *target));
                 let copy = self.tree.get(dir).and_then(Inode::dir).filter(|_| self.check_peer(home).is_ok());
                 if copy.is_some_and(|it| it.entries.iter().eq(stated)) {
-                    self.tree.remove(dir);
+                    match dir.origin() == self.id {
+                        true => self.tree.send_away(dir, home),
+                        false => self.tree.remove(dir),
+                    }
                     self.orphans.forget(dir);
-                    self.tree.set_forward(dir, (dir.origin() == self.id).then_some(home));
                     self.rights.forget_inode(dir);
                     self.moved.push(dir);
                     entries.iter().for_each(|(_, target)| self.amend(target.ino, |_| Some(())));
@@ -83,7 +93,7 @@ impl State {
     }
 
     /// For an inode that has a name on another shard. Nothing changes unless `edit` succeeds.
-    fn amend(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode) -> Option<()>) {
+    pub(super) fn amend(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode) -> Option<()>) {
         let Some(mut inode) = self.tree.get(ino).cloned() else { return };
         let was_orphan = inode.attr.nlink == 0;
         if edit(&mut inode).is_some() {
@@ -92,7 +102,7 @@ impl State {
             }
             inode.access.is_remote = true;
             inode.access.is_known = true;
-            self.tree.insert(ino, inode);
+            self.tree.amend(ino, inode);
             self.moved.push(ino);
         }
     }

@@ -1,7 +1,7 @@
 //! Keeping what a committed batch holds, if it no longer fits the tree.
 //!
-//! Other shards have applied their parts, and two saved changes contradict each other. So no inode that is here changes, and nothing
-//! is removed. All that the batch makes, writes or names goes into a new directory without a name, which no client can have cached.
+//! Other shards have applied their parts, and two saved changes contradict each other. So no inode that has a name here changes, and
+//! nothing is removed. All that the batch makes, writes or names goes into a new directory without a name, which no client can have cached.
 //! `fsck` finds that, and its repair names it and puts the link counts right.
 
 use std::collections::BTreeMap;
@@ -38,11 +38,11 @@ impl State {
                 let session = self.sessions.get_mut(rescue.pack.session);
                 session.into_iter().for_each(|it| _ = it.numbers_mut().spend(target.ino));
                 let is_free = self.tree.get(target.ino).is_none() && self.tree.forward(target.ino).is_none();
-                return self.rescue_inode(rescue, &place.name, *target, is_free, (settings, edits, link));
+                let name = &if place.is_nameless() { word(b"nameless") } else { place.name.clone() };
+                return self.rescue_inode(rescue, name, *target, is_free, (settings, edits, link));
             }
             Record::Update { ino, settings, edits } => {
-                let (target, name) =
-                    (Target { ino: *ino, kind: Kind::File }, Name::new(b"written").expect("it is short"));
+                let (target, name) = (Target { ino: *ino, kind: Kind::File }, word(b"written"));
                 return match rescue.made.get(ino) {
                     Some(&made) => self.tree.update(made, settings, edits, rescue.pack),
                     None if edits.iter().all(|edit| edit.extent(rescue.pack).is_none()) => Ok(()),
@@ -50,12 +50,23 @@ impl State {
                 };
             }
             Record::Xattrs { ino, xattrs, .. } => {
+                // It is in no claim and under no quota now, and must not expire.
+                let xattrs = &xattrs.clone().without_hidden();
                 return rescue.made.get(ino).map_or(Ok(()), |&made| self.tree.set_xattrs(made, xattrs, true));
+            }
+            Record::Birth { ino, birth } => {
+                return rescue.made.get(ino).map_or(Ok(()), |&made| self.tree.set_birth(made, *birth));
             }
             Record::Change(change) => (change, Scope::Local),
             Record::Part(change, portion) => (change, Scope::Spanning(*portion)),
             _ => return Ok(()),
         };
+        // A file that was to get its first name would be freed with the session.
+        for effect in scope.effects(change) {
+            if let Effect::Linked { target, is_first: true, .. } = effect {
+                self.amend(target.ino, |it| (it.attr.nlink == 0).then(|| it.attr.nlink = 1));
+            }
+        }
         let named = scope.effects(change).flat_map(|effect| match effect {
             Effect::Entry { place, now: Some(target), .. } => vec![(place.name.clone(), target)],
             Effect::Relocated { home, entries, .. } if home == rescue.pack.shard => entries.to_vec(),
@@ -92,6 +103,10 @@ impl State {
         rescue.made.insert(target.ino, ino);
         Ok(())
     }
+}
+
+fn word(name: &[u8]) -> Name {
+    Name::new(name).expect("it is short")
 }
 
 impl Rescue {
