@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use bytesize::ByteSize;
 
-/// As for `truncate` and `dd`: K, M, G and T are powers of 1024, as KiB is, and KB is 1000.
+/// As for `truncate` and `dd`: K, M, G, T, P and E are powers of 1024, as KiB is, and KB is 1000.
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    let unit = if text.ends_with(|it: char| "KMGT".contains(it.to_ascii_uppercase())) { "iB" } else { "" };
+    let unit = if text.ends_with(|it: char| "KMGTPE".contains(it.to_ascii_uppercase())) { "iB" } else { "" };
     match format!("{text}{unit}").parse() {
         Ok(ByteSize(u64::MAX)) => Err("it is too large".into()),
         Ok(ByteSize(bytes)) => Ok(bytes),
@@ -29,8 +29,8 @@ mod tests {
 
     #[test]
     fn a_single_letter_is_a_power_of_1024_and_nonsense_is_refused() {
-        let sizes = ["7", "2k", "1.5M", "3GiB", "1T", "5KB"].map(|it| parse_size(it).unwrap());
-        assert_eq!(sizes, [7, 2048, 3 << 19, 3 << 30, 1 << 40, 5000]);
+        let sizes = ["7", "2k", "1.5M", "3GiB", "1T", "1P", "1E", "5KB"].map(|it| parse_size(it).unwrap());
+        assert_eq!(sizes, [7, 2048, 3 << 19, 3 << 30, 1 << 40, 1 << 50, 1 << 60, 5000]);
         assert!(["", "-1", "G", "1X", "99999999999T"].iter().all(|it| parse_size(it).is_err()));
     }
 }

@@ -12,6 +12,7 @@ mod status;
 mod top;
 mod up;
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -231,13 +232,34 @@ impl Command {
 fn main() -> ExitCode {
     abort_on_panic();
     deputy_net::Version::name_ours(VERSION);
-    let result = if mount_helper::is_invoked() {
-        mount_helper::run(mount_helper::Cli::parse()).map(|()| ExitCode::SUCCESS)
+    if mount_helper::is_invoked() {
+        return conclude(mount_helper::run(mount_helper::Cli::parse()).map(|()| ExitCode::SUCCESS));
+    }
+    let Cli { command, logging } = Cli::try_parse().unwrap_or_else(|error| refuse(&error));
+    let is_jobs_daemon = matches!(command, Command::JobMount(_));
+    let status = conclude(
+        logging::start(&logging, command.may_wait_for_its_log()).and_then(|()| command.run(&logging)),
+    );
+    if is_jobs_daemon {
+        // A thread that waits for a stalled disk keeps all descriptors open, and the job's reader waits for the end of this one.
+        let _ = File::create("/dev/null").map(rustix::stdio::dup2_stderr);
+    }
+    status
+}
+
+/// The usual status for a wrong option would pass for that of a job's command.
+fn refuse(error: &clap::Error) -> ! {
+    let _ = error.print();
+    let is_job = std::env::args_os().skip(1).find(|word| Cli::command().find_subcommand(word).is_some())
+        == Some("run".into());
+    std::process::exit(if is_job && error.use_stderr() {
+        deputy_mount::job::FAILURE.into()
     } else {
-        let cli = Cli::parse();
-        logging::start(&cli.logging, cli.command.may_wait_for_its_log())
-            .and_then(|()| cli.command.run(&cli.logging))
-    };
+        error.exit_code()
+    })
+}
+
+fn conclude(result: Result<ExitCode>) -> ExitCode {
     logging::drain();
     let error = match result {
         Ok(status) => return status,

@@ -86,6 +86,8 @@ pub struct Counters {
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,
     pub evictions: u64,
+    /// Trees that this client has spared their removal, by a rename or by a claim in or above them.
+    pub spared_trees: u64,
     /// Bytes of contents that were looked for in the cluster, and those of them that it had.
     pub hashed_bytes: u64,
     pub found_bytes: u64,

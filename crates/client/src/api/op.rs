@@ -143,6 +143,7 @@ operations! {
     WayToClaim { dir: Ino } -> Option<Ino>;
     /// The inode at `place`, if this client has made it and that is not saved yet.
     UnsavedAt { place: Place } -> Option<Ino>;
+    ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;
     /// For a tree whose job has gone. Gives its expiry a time, if that has none by `clock`. If it is due, ends any claim, moves the tree aside, and
     /// returns where to. The caller removes it.
     Expire { dir: Ino, clock: [u8; 8], now: deputy_proto::Timestamp } -> Option<Place>;

@@ -156,6 +156,7 @@ results! {
     Space(Space),
     Losses(Losses),
     Claimed(Option<Hindrance>),
+    Expiry(Option<Box<deputy_proto::Expiry>>),
     Expired(Option<deputy_proto::Place>),
     Way(Option<deputy_proto::Ino>),
     Accounts(Vec<deputy_proto::Account>),

@@ -70,7 +70,7 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
             let mark =
                 |it: Xattrs| it.with_claim(Some(Claim { token: volume.token, ..claim })).with_expiry(expiry);
             at.ensure_whole(top, Mode::Write)?;
-            lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir))?;
+            lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir, top))?;
             if mark(at.wb.cache[top].xattrs().clone()).bytes() > MAX_XATTR_BYTES {
                 return Err(FsError::XattrsFull.into());
             }
@@ -121,12 +121,14 @@ pub(super) fn unsaved_at(at: &mut Attempt<'_>, place: &Place) -> OpResult<Option
     Ok(ino.filter(is_unsaved))
 }
 
-/// Cancels the expiry of an earlier job's tree, all or part of which is being claimed.
-fn spare(at: &mut Attempt<'_>, top: Ino) -> OpResult<()> {
-    match at.expiry_of(top)? {
+/// Cancels the expiry of an earlier job's tree, in which `top` is being claimed. The claim replaces that of `top` itself.
+fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
+    match at.expiry_of(dir)? {
         Some(Expiry { has_struck: true, .. }) => Err(FsError::NotFound.into()),
-        Some(_) => at.ensure_held(top, Mode::Write).map(drop).map(|()| at.wb.cancel_expiry(top)),
-        None => Ok(()),
+        Some(_) if dir != top => {
+            at.ensure_held(dir, Mode::Write).map(drop).map(|()| at.wb.cancel_expiry(dir))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -21,6 +21,7 @@ impl Writeback<'_> {
     pub(crate) fn cancel_expiry(&mut self, ino: Ino) {
         if self.cache.get(ino).is_some_and(|it| it.holds(Mode::Write) && Expiry::of(it.xattrs()).is_some()) {
             self.set_hidden(ino, |xattrs| xattrs.with_expiry(None));
+            self.rt.counters_mut().spared_trees += 1;
         }
     }
 

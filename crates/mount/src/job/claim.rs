@@ -20,6 +20,12 @@ impl Claimant<'_> {
             .call(CALL, Caller::default(), op::EndClaim { dir }, |outcome| done(outcome.map_err(Into::into)));
     }
 
+    pub(super) fn find_expiry(&self, dir: Ino, done: impl FnOnce(Result<Option<Expiry>>) + Send + 'static) {
+        self.0.call(CALL, Caller::default(), op::ExpiryOf { dir }, |outcome| {
+            done(outcome.map(|found| found.map(|it| *it)).map_err(Into::into))
+        });
+    }
+
     /// The servers take the job for gone while no session has its `label`.
     pub(super) fn claim(
         &self,

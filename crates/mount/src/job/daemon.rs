@@ -14,14 +14,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::Hindrance;
 use deputy_cluster::ClusterId;
-use deputy_proto::{Expiry, Ino, Name, Place};
+use deputy_proto::{Expiry, Ino};
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, warn};
 
 use super::claim::Claimant;
-use super::link::{self, Keep, News, Order};
+use super::keep::Wish;
+use super::link::{self, News, Order};
 use super::receipt::Receipt;
 use super::{graft, processes};
 use crate::control::{self, Request};
@@ -51,7 +52,8 @@ pub struct Args {
 
 enum Event {
     Grafted(Result<DeviceNumber>),
-    Claimed(u64, Option<Keep>, Result<Option<Hindrance>>),
+    Found(u64, Wish, Result<Option<Expiry>>),
+    Claimed(u64, Wish, Result<Option<Hindrance>>),
     Checked {
         has_ended: bool,
     },
@@ -150,11 +152,6 @@ impl Daemon {
         })
     }
 
-    fn expiry(&self, Keep { time, parent }: Keep) -> Option<Expiry> {
-        let place = Place { dir: Ino(parent), name: Name::new(self.path.file_name()?.as_encoded_bytes())? };
-        Some(Expiry { place, keep: time, due: None, clock: [0; 8], has_struck: false })
-    }
-
     fn serve(&self, events: &Receiver<Event>) -> Result<()> {
         let (shared, mut patience) = (self.shared.connection.device(), Duration::MAX);
         let (mut has_forced, mut first_refusal) = (false, None);
@@ -171,33 +168,38 @@ impl Daemon {
                     link::send(&self.link, &News::Ready(device));
                     patience = if device == shared { patience } else { CHECK_INTERVAL };
                 }
-                Event::Order(Some(Order::Claim { dir, force: true, keep })) => {
+                Event::Order(Some(Order::Claim { dir, force: true, wish })) => {
                     has_forced = true;
                     let next = move |outcome| match outcome {
-                        Ok(()) => Event::Order(Some(Order::Claim { dir, force: false, keep })),
-                        Err(error) => Event::Claimed(dir, keep, Err(error)),
+                        Ok(()) => Event::Order(Some(Order::Claim { dir, force: false, wish })),
+                        Err(error) => Event::Claimed(dir, wish, Err(error)),
                     };
                     self.claimant().force(Ino(dir), move |outcome| _ = sender.send(next(outcome)));
                 }
-                Event::Order(Some(Order::Claim { dir, force: false, keep })) => {
-                    self.claimant().claim(
-                        Ino(dir),
-                        &self.claimed.label,
-                        keep.and_then(|keep| self.expiry(keep)),
-                        self.limits.get(),
-                        move |it| _ = sender.send(Event::Claimed(dir, keep, it)),
-                    );
+                Event::Order(Some(Order::Claim { dir, force: false, wish })) => {
+                    self.claimant()
+                        .find_expiry(Ino(dir), move |it| _ = sender.send(Event::Found(dir, wish, it)));
                 }
-                Event::Claimed(dir, keep, Ok(Some(Hindrance::Writer(_))))
+                Event::Found(dir, wish, earlier) => {
+                    let expiry = wish.expiry(self.path.file_name(), earlier?)?;
+                    let done = move |it| _ = sender.send(Event::Claimed(dir, wish, it));
+                    self.claimant().claim(Ino(dir), &self.claimed.label, expiry, self.limits.get(), done);
+                }
+                Event::Claimed(dir, wish, Ok(Some(Hindrance::Writer(_))))
                     if has_forced
                         && first_refusal.get_or_insert_with(Instant::now).elapsed() < TIME_TO_YIELD =>
                 {
                     thread::sleep(CHECK_INTERVAL / 2);
-                    _ = sender.send(Event::Order(Some(Order::Claim { dir, force: false, keep })));
+                    _ = sender.send(Event::Order(Some(Order::Claim { dir, force: false, wish })));
                 }
                 Event::Claimed(_, _, Ok(Some(hindrance))) => bail!(hindrance),
                 Event::Claimed(dir, _, outcome) => {
                     let path = outcome.map(|_| self.path.clone())?;
+                    if self.claimed.mount.host().driver.counters().spared_trees > 0 {
+                        warn!(
+                            "this job cancels the --keep of a directory above or below its own, which now stays until it is removed"
+                        );
+                    }
                     self.shared.mount.cover(Ino(dir));
                     put_in_place(&self.claimed, &sender, move |root| graft::cover(shared, root, &path, dir))?;
                 }

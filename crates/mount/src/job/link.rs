@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::keep::Wish;
 use crate::kernel::DeviceNumber;
 
 /// From the daemon.
@@ -22,16 +23,9 @@ pub(super) enum News {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
     /// The job's directory exists, and has this inode number.
-    Claim { dir: u64, force: bool, keep: Option<Keep> },
+    Claim { dir: u64, force: bool, wish: Wish },
     /// No process of the job is left.
     Leave,
-}
-
-/// For how long the job's tree is to outlast it, and the directory in which it was made.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Keep {
-    pub(super) time: std::time::Duration,
-    pub(super) parent: u64,
 }
 
 /// If the other has died, its stream says so.

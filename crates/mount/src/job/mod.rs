@@ -11,6 +11,7 @@ pub mod daemon;
 mod elsewhere;
 mod graft;
 mod inherited;
+mod keep;
 mod keys;
 mod link;
 mod listener;
@@ -28,24 +29,24 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use deputy_cluster::ClusterId;
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{fchdir, getpid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use self::elsewhere::Elsewhere;
+use self::keep::{Keep, Wish};
 use self::seccomp::Filter;
-use self::supervisor::{FAILURE, Supervisor, say};
+pub use self::supervisor::FAILURE;
+use self::supervisor::{Supervisor, say};
 use self::user::User;
-use self::workplace::Destination;
+use self::workplace::{Destination, parent_if_empty};
 use crate::control::{self, Request};
 use crate::kernel::{choose_transport, has_own_mount_namespace};
 use crate::options::{Limits, Options};
 use crate::visits::JobName;
 use crate::visits::notes::Interest;
-
-const NOT_NEW: &str = "--keep is only for a directory that this run makes";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,9 +57,11 @@ pub struct Args {
     user: Option<String>,
     #[command(flatten)]
     limits: crate::limits::LimitArgs,
-    /// Have the cluster remove DIR this long after the job's end or eviction, as in 2h. DIR must not exist yet
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    keep: Option<std::time::Duration>,
+    /// Have the cluster remove DIR this long after the job's end or eviction, as in 90min or 2h; `none` cancels that
+    ///
+    /// DIR must be missing, empty or kept already. Without this option, a DIR that is kept stays so, and its time begins anew.
+    #[arg(long, value_name = "TIME", value_parser = Keep::parse)]
+    keep: Option<Keep>,
     /// End another job's claim on DIR. If that job still runs, it fails
     #[arg(long)]
     force: bool,
@@ -81,7 +84,6 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let user = args.user.as_deref().map(find_user).transpose()?;
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
-    ensure!(args.keep.is_none() || destination.existing != destination.dir, NOT_NEW);
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
     let command_in = command(&args.command, user.clone(), &options)?;
     options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
@@ -101,9 +103,10 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     }
     daemon.arg(&destination.existing).arg(&destination.dir).args(args.limits.words());
     let (mut supervisor, device) = Supervisor::start(daemon)?;
-    let claim = |(dir, parent): (OwnedFd, Option<u64>)| {
-        let keep = args.keep.map(|time| parent.map(|parent| link::Keep { time, parent }).context(NOT_NEW));
-        let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, keep.transpose()?)?;
+    let claim = |dir: OwnedFd| {
+        let empty_in = args.keep.map(|_| parent_if_empty(dir.as_fd())).transpose()?.flatten();
+        let wish = Wish { keep: args.keep, empty_in };
+        let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, wish)?;
         destination.enter(dir, claimed, elsewhere)
     };
     let workplace = match destination.make(device, user.as_ref()).and_then(claim) {

@@ -24,7 +24,8 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SI
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
-use super::link::{self, Keep, News, Order};
+use super::keep::Wish;
+use super::link::{self, News, Order};
 use super::processes::{self, Found};
 use super::receipt::Receipt;
 use super::workplace::Workplace;
@@ -32,7 +33,7 @@ use crate::kernel::DeviceNumber;
 use crate::task::Task;
 
 /// The status for lost work, and for every other failure that is not the command's. The next two are as in a shell.
-pub(super) const FAILURE: u8 = 125;
+pub const FAILURE: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
 const FORWARDED: [i32; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
@@ -126,8 +127,8 @@ impl Supervisor {
     }
 
     /// Returns the device of the claimed directory's mount, once that is in place. The daemon says why it could not be.
-    pub(super) fn claim(&mut self, dir: u64, force: bool, keep: Option<Keep>) -> Result<DeviceNumber> {
-        link::send(&self.link, &Order::Claim { dir, force, keep });
+    pub(super) fn claim(&mut self, dir: u64, force: bool, wish: Wish) -> Result<DeviceNumber> {
+        link::send(&self.link, &Order::Claim { dir, force, wish });
         self.wait_until(None, |it| it.claimed.is_some() || it.is_doomed());
         self.claimed.context("it could not be claimed")
     }
@@ -171,7 +172,12 @@ impl Supervisor {
     /// It says goodbye to the servers, so that nobody waits for its rights.
     pub(super) fn dismiss_daemon(&mut self) {
         link::send(&self.link, &Order::Leave);
-        self.wait_until(None, |it| !it.has_daemon || it.is_interrupted());
+        let is_over = |it: &Supervisor| !it.has_daemon || it.is_interrupted();
+        while !is_over(self) && !Task(self.daemon.as_raw_pid().cast_unsigned()).has_ended() {
+            self.handle_event(Some(LOOK_INTERVAL));
+        }
+        // It can't be reaped while one of its threads waits for the disk of the cache, which may have stalled.
+        self.wait_until(Some(Instant::now() + GRACE), is_over);
     }
 
     /// Does not wait for whoever reads the job's standard error.

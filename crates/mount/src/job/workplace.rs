@@ -64,16 +64,15 @@ impl Destination {
         Ok(Destination { dir: existing.components().chain(rest.components()).collect(), existing })
     }
 
-    /// Call once the job's mount, which has `device`, is in place. Returns the directory and, if it is new, the inode number of its parent.
-    pub(super) fn make(&self, device: DeviceNumber, owner: Option<&User>) -> Result<(OwnedFd, Option<u64>)> {
-        let (mut dir, mut parent) = (enter(device, CWD, &self.existing)?, None);
+    /// Call once the job's mount, which has `device`, is in place.
+    pub(super) fn make(&self, device: DeviceNumber, owner: Option<&User>) -> Result<OwnedFd> {
+        let mut dir = enter(device, CWD, &self.existing)?;
         let mut names = self.dir.strip_prefix(&self.existing)?.iter().peekable();
         while let Some(name) = names.next() {
-            let mut is_new = true;
-            let mut make = || match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
-                Err(Errno::EXIST) => {
-                    is_new = false;
-                    Ok(())
+            let make = || match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
+                Err(Errno::EXIST) => Ok(()),
+                Err(Errno::BUSY) => {
+                    Err(io::Error::other("it is in a directory that another job has claimed"))
                 }
                 made => Ok(made?),
             };
@@ -83,14 +82,13 @@ impl Destination {
                 // A `chown` could find another directory in its place.
                 Some(owner) => owner.owning_new_files(make),
             }?;
-            parent = is_new.then_some(inode(dir.as_fd())?);
             dir = enter(device, dir.as_fd(), name.as_ref())?;
         }
-        if parent.is_some() {
+        if self.dir != self.existing {
             // It is claimed by its number, which the servers must know.
             request_syncfs(dir.as_fd())?;
         }
-        Ok((dir, parent))
+        Ok(dir)
     }
 
     /// Call once the mount with `device` covers the directory that was made.
@@ -110,6 +108,14 @@ fn enter(device: DeviceNumber, start: BorrowedFd<'_>, path: &Path) -> Result<Own
     let dir = find(start, &path.join("."))?;
     ensure!(DeviceNumber::of_file(dir.as_fd())? == device, "it has left its mount meanwhile");
     Ok(dir)
+}
+
+/// The number of the directory that has `dir`, unless that has entries, or is the top of a mount.
+pub(super) fn parent_if_empty(dir: BorrowedFd<'_>) -> Result<Option<u64>> {
+    let parent = find(dir, "..".as_ref())?;
+    let mount_of = |it| MountEntry::of(&path_of(it)).map(|mount| mount.map(|it| it.id));
+    let is_fit = mount_of(dir)? == mount_of(parent.as_fd())? && fs::read_dir(path_of(dir))?.next().is_none();
+    Ok(is_fit.then_some(inode(parent.as_fd())?))
 }
 
 fn mountpoints_of(devices: [DeviceNumber; 2]) -> io::Result<BTreeSet<PathBuf>> {
