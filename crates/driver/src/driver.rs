@@ -24,6 +24,8 @@ use crate::waits::Waits;
 const CLIENT: ClientKey = ClientKey(0);
 /// Most calls hold the lock for less than a microsecond, and sleeping for it costs about as much as this many tries.
 const MAX_TRIES: u32 = 500;
+/// The cache's disk may have stalled, and what it misses costs only fetches.
+const PATIENCE_WITH_CACHE: Duration = Duration::from_secs(2);
 const UNPOISONED: &str = "the client core does not panic";
 
 type Callback = Box<dyn FnOnce(CallResult) + Send>;
@@ -243,7 +245,7 @@ impl Driver {
         let confirmed = !wait.expect(UNPOISONED).1.timed_out();
         shared.stop();
         let packs = shared.lock().agent.packs().clone();
-        packs.flush_disk_cache(patience);
+        packs.flush_disk_cache(patience.min(PATIENCE_WITH_CACHE));
         confirmed
     }
 

@@ -6,8 +6,8 @@ use std::process::Command;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, bash, eventually, list, stop, succeed};
-use crate::jobs::{Job, evict_job, job, on_another_machine};
+use crate::harness::{DEPUTY, bash, list, stop, succeed};
+use crate::jobs::{Job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
 pub(crate) fn python_job(setup: &str, program: &str) -> String {
@@ -189,45 +189,6 @@ input()";
 }
 
 #[test]
-fn a_kept_tree_is_removed_in_its_time_unless_it_is_claimed_again_or_renamed() {
-    let cluster = cluster_with("mkdir old");
-    let script = r#"
-        cd mnt0
-        keep() { "$0" run $1 --keep $2 -- sh -c 'mkdir -p d/e; cd d; seq 100 | xargs touch'; }
-        keep old 1s 2>&1 | grep -c 'only for a directory that this run makes' || :
-        keep later 1h
-        keep claimed 8s; "$0" run claimed -- true
-        keep partly 8s; "$0" run partly/d -- true
-        keep above/job 8s; "$0" run above -- true
-        keep renamed 8s; mv renamed away; mv away renamed
-        keep gone 8s; ln gone/d/1 linked"#;
-    assert_eq!(on_another_machine(&cluster, script), "1\n");
-    let left = ["above", "claimed", "later", "linked", "old", "partly", "renamed"];
-    eventually("the last tree has gone", || list(&cluster.mount(1)) == left);
-    assert_eq!(list(&cluster.mount(1).join("above")), ["job"]);
-    succeed(&mut cluster.command("fsck"));
-}
-
-#[test]
-fn a_kept_tree_is_removed_after_its_dead_jobs_eviction_and_not_while_its_job_runs() {
-    let cluster = cluster_with("true");
-    let [mut alive, dead] = ["alive", "dead"].map(|name| {
-        let mut run = Command::new(DEPUTY);
-        run.arg("run").arg(cluster.mount(0).join(name));
-        let mut job =
-            Job::start(run.args(["--keep", "4s", "--", "sh", "-c", "touch f; sync f; echo; read _"]));
-        job.line();
-        job
-    });
-    kill_process(dead.daemon(), Signal::KILL).unwrap();
-    ["alive", "dead"].iter().for_each(|name| evict_job(&cluster, &cluster.mount(0).join(name)));
-    eventually("the dead job's tree has gone", || list(&cluster.mount(1)) == ["alive"]);
-    alive.go_on();
-    assert_eq!(alive.end().0, Some(0));
-    eventually("the other has gone too", || list(&cluster.mount(1)).is_empty());
-}
-
-#[test]
 fn absolute_paths_into_a_claimed_tree_recall_nothing() {
     let cluster = cluster_with("true");
     let script =
@@ -239,51 +200,6 @@ fn absolute_paths_into_a_claimed_tree_recall_nothing() {
     job.go_on();
     assert_eq!(job.end().0, Some(0));
     assert!(recalls() - before < 10.0, "{} after {before}", recalls());
-}
-
-#[test]
-fn no_server_takes_a_running_job_with_a_named_certificate_for_gone() {
-    let cluster = cluster_with("true");
-    let mut run = Command::new(DEPUTY);
-    run.arg("run").arg(cluster.mount(0).join("job"));
-    let mut job = Job::start(run.args(["--keep", "0s", "--", "sh", "-c", "touch f; sync f; echo; read _"]));
-    job.line();
-    assert!(succeed(&mut cluster.command("who /job")).contains("certificate mount-0"));
-    let recalls = || cluster.metric(Node::Server(0), "deputy_shard_recalls_total");
-    let before = recalls();
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    assert_eq!(recalls(), before);
-    job.go_on();
-    assert_eq!(job.end(), (Some(0), String::new()));
-}
-
-#[test]
-fn a_claim_on_a_directory_that_was_moved_into_a_kept_tree_cancels_its_removal() {
-    let cluster = cluster_with("mkdir moved");
-    let script = r#"
-        cd mnt0
-        "$0" run kept --keep 8s -- true; mv moved kept; "$0" run kept/moved -- touch f
-        "$0" run gone --keep 10s -- true"#;
-    on_another_machine(&cluster, script);
-    eventually("the last tree has gone", || !cluster.mount(1).join("gone").exists());
-    assert!(cluster.mount(1).join("kept/moved/f").exists());
-}
-
-#[test]
-fn the_removal_of_a_kept_tree_stops_when_that_is_renamed() {
-    let cluster = cluster_with("true");
-    on_another_machine(
-        &cluster,
-        r#""$0" run mnt0/job --keep 8s -- mkdir d; "$0" run mnt0/last --keep 11s -- true"#,
-    );
-    without_store(&cluster, || {
-        // The removal has to wait for this.
-        bash(&cluster.mount(1), "head -c 1M /dev/urandom >job/d/unsaved");
-        eventually("the removal has begun", || !cluster.mount(0).join("job").exists());
-        bash(&cluster.mount(0), "mv .deputy-expired-* rescued");
-    });
-    eventually("the last tree has gone", || list(&cluster.mount(0)) == ["rescued"]);
-    assert_eq!(list(&cluster.mount(0).join("rescued")), ["d"]);
 }
 
 #[test]

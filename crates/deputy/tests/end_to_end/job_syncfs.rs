@@ -53,7 +53,8 @@ fn python_job(cluster: &TestCluster, program: &str) -> Job {
 /// As when all of a mount's processes are killed at once.
 fn kill_all_but_the_job(job: &Job) {
     let daemon = job.daemon();
-    let helpers = [await_child(daemon, |_| true), job.supervisor(), daemon];
+    let guardian = await_child(daemon, |_| true);
+    let helpers = [guardian, await_child(daemon, |it| it != guardian), job.supervisor(), daemon];
     helpers.into_iter().rev().for_each(|it| stop(&[it]));
     helpers.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
     eventually("they are dead", || !helpers.into_iter().any(is_running));

@@ -12,19 +12,11 @@ use deputy_local::{Condition, Node};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
-<<<<<<< main
 use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
-||||||| base
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, succeed};
-use crate::loss::{cluster_with, lose, without_store};
-=======
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, stop, succeed};
-use crate::loss::{cluster_with, lose, without_store};
->>>>>>> shelf
 use crate::syncfs::{await_child, is_running};
 
-const LOST: Option<i32> = Some(125);
+pub(crate) const LOST: Option<i32> = Some(125);
 
 /// The arguments that run `script` as a job in `dir`. Each of its commands must succeed, and `$0` is the program.
 pub(crate) fn job_arguments<'a>(command: &'a mut Command, dir: &Path, script: &str) -> &'a mut Command {
@@ -67,7 +59,7 @@ impl Job {
     }
 
     #[track_caller]
-    fn processes(&mut self) -> Vec<Pid> {
+    pub(crate) fn processes(&mut self) -> Vec<Pid> {
         self.line().split(' ').map(|number| Pid::from_raw(number.parse().unwrap()).unwrap()).collect()
     }
 
@@ -313,6 +305,23 @@ fn a_job_is_ended_and_saved_though_nobody_reads_its_standard_error() {
     assert_eq!(supervisor.wait().unwrap().code(), Some(0));
 }
 
+/// The daemon is still there afterwards, since no signal ends a wait for a frozen file system.
+#[test]
+fn a_job_ends_with_its_claim_and_its_output_while_the_disk_of_its_cache_is_stalled() {
+    let script = r#"
+        truncate -s 64M image; mkfs.ext4 -q image; mount --mkdir -o loop image disk; mkdir farm; touch farm.log
+        "$0" mount farm --cluster cluster.toml --cache-dir disk/cache --cache-size 10M 2>farm.log & machines=$!
+        trap 'fsfreeze --unfreeze disk; kill $machines; wait' EXIT
+        until grep -q 'mounted path' farm.log; do kill -0 $machines; sleep 0.05; done
+        fsfreeze --freeze disk
+        job='cat ../input >out; for child in $(cat /proc/$PPID/task/$PPID/children); do
+                grep -qzx job-mount /proc/$child/cmdline && daemon=$child; done
+            until grep -qs percpu_ /proc/$daemon/task/*/stack; do sleep 0.05; done; echo $daemon'
+        daemon=$(timeout --signal KILL 600 "$0" run farm/job -- sh -c "$job" 2>&1 | timeout 600 grep -x "[0-9]*")
+        [[ $daemon && -e /proc/$daemon ]]; cmp mnt1/input mnt1/job/out; rm -r mnt1/job"#;
+    on_another_machine(&cluster_with("head -c 1M /dev/urandom >input"), script);
+}
+
 #[test]
 fn the_death_of_a_jobs_supervisor_ends_the_job_and_its_mount_which_saves_first() {
     let cluster = cluster_with("mkdir job");
@@ -329,6 +338,20 @@ fn the_death_of_a_jobs_supervisor_ends_an_orphan_in_a_mount_namespace_of_its_own
     let cluster = cluster_with("mkdir job");
     let script = "exec unshare --mount sh -c 'sleep 1000 & echo $!; wait'";
     let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+    let orphan = job.processes()[0];
+    kill_process(job.supervisor(), Signal::KILL).unwrap();
+    eventually("it is ended", || !is_running(orphan));
+}
+
+#[test]
+fn the_death_of_a_jobs_supervisor_ends_an_orphan_that_has_only_the_jobs_directory_mounted() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"exec unshare --mount sh -ec '
+        shared=$(stat -c %Hd:%Ld ..); mount --bind $PWD $SCRATCH; cd $SCRATCH
+        while grep -q " $shared " /proc/self/mountinfo; do umount --lazy $TOP; done
+        sleep 1000 & echo $!; wait'"#;
+    let mut command = job(&cluster.mount(0).join("job"), script);
+    let mut job = Job::start(command.env("TOP", cluster.mount(0)).env("SCRATCH", cluster.scratch()));
     let orphan = job.processes()[0];
     kill_process(job.supervisor(), Signal::KILL).unwrap();
     eventually("it is ended", || !is_running(orphan));
@@ -352,7 +375,7 @@ time.sleep(1000)""#;
 #[test]
 fn the_death_of_a_jobs_supervisor_ends_a_stopped_job_inside_it() {
     let cluster = cluster_with("mkdir job");
-    let script = r#"("$0" run inner -- sh -c 'sleep 1000 & echo $PPID $$ $!; wait' &); read"#;
+    let script = r#"("$0" run ../inner -- sh -c 'sleep 1000 & echo $PPID $$ $!; wait' &); read"#;
     let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
     let mut inner = job.processes();
     inner.push(daemon_of(inner[0]));
@@ -542,6 +565,15 @@ fn an_unknown_user_is_a_failure_to_start_and_no_status_of_the_commands() {
 }
 
 #[test]
+fn a_wrong_option_is_a_failure_to_start_and_no_status_of_the_commands() {
+    let status = |words: &str| Command::new(DEPUTY).args(words.split(' ')).output().unwrap().status.code();
+    for words in ["run / --kep 1h -- true", "run / --keep 90M -- true", "--log warn run /", "run"] {
+        assert_eq!(status(words), LOST, "{words}");
+    }
+    assert_eq!(["run --help", "remove --kep run"].map(status), [Some(0), Some(2)]);
+}
+
+#[test]
 fn a_users_symbolic_link_gains_that_user_no_directory() {
     let cluster = cluster_with(
         "mkdir -p home tools closed/open; chmod 700 closed; ln -s home roots
@@ -615,11 +647,13 @@ fn work_on_another_mount_is_saved_before_the_job_succeeds() {
 #[test]
 fn the_end_of_a_job_removes_its_notes_and_a_killed_jobs_but_not_a_running_ones() {
     let cluster = cluster_with("true");
-    let start = |_| {
-        let job = Job::start(job(&cluster.mount(0), "mktemp -p $OTHER; read").env("OTHER", cluster.mount(1)));
+    let start = |name| {
+        let job = Job::start(
+            job(&cluster.mount(0).join(name), "mktemp -p $OTHER; read").env("OTHER", cluster.mount(1)),
+        );
         (format!("/proc/{}/comm", job.supervisor()), job)
     };
-    let mut jobs = [(); 3].map(start);
+    let mut jobs = ["killed", "finished", "running"].map(start);
     let names = jobs.each_mut().map(|(name, job)| (job.line(), fs::read_to_string(name).unwrap()).1);
     let are_noted = || {
         let notes = list("/run/deputy-mounts/visits".as_ref());
@@ -634,11 +668,16 @@ fn the_end_of_a_job_removes_its_notes_and_a_killed_jobs_but_not_a_running_ones()
     assert_eq!(are_noted(), [false, false, true]);
 }
 
-/// The outer job's end kills the inner supervisor while the store is away. Returns the outer status.
-fn end_beside_an_inner_job(cluster: &TestCluster, with_inner_daemon: impl FnOnce(Pid)) -> Option<i32> {
-    let script = r#""$0" run . -- sh -c 'trap "" TERM; echo data >out; echo $PPID; sleep 1000' & read"#;
+/// The outer job's end kills the inner supervisor while the store is away, and `out` is unsaved. Returns the outer status.
+fn end_beside_an_inner_job(
+    cluster: &TestCluster,
+    out: &str,
+    with_inner_daemon: impl FnOnce(Pid),
+) -> Option<i32> {
+    let script =
+        r#""$0" run ../inner -- sh -c 'trap "" TERM; echo data >$OUT; echo $PPID; sleep 1000' & read"#;
     let mut job = without_store(cluster, || {
-        let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+        let mut job = Job::start(job(&cluster.mount(0).join("job"), script).env("OUT", out));
         let inner = job.processes()[0];
         let daemon = daemon_of(inner);
         job.go_on();
@@ -651,23 +690,34 @@ fn end_beside_an_inner_job(cluster: &TestCluster, with_inner_daemon: impl FnOnce
 
 #[test]
 fn the_work_of_an_inner_job_that_outlives_the_outer_command_is_saved() {
-    let cluster = cluster_with("mkdir job");
-    assert_eq!(end_beside_an_inner_job(&cluster, drop), Some(0));
-    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+    for out in ["out", "../beside/out"] {
+        let cluster = cluster_with("mkdir job inner beside");
+        assert_eq!(end_beside_an_inner_job(&cluster, out, drop), Some(0));
+        assert_eq!(fs::read_to_string(cluster.mount(1).join("inner").join(out)).unwrap(), "data\n");
+    }
+}
+
+#[test]
+fn the_outer_job_fails_if_an_inner_job_that_outlives_its_command_loses_work_in_its_directory_or_beside_it() {
+    for out in ["out", "../beside/out"] {
+        let cluster = cluster_with("mkdir job inner beside");
+        let evict = |_| evict_job(&cluster, &cluster.mount(0).join("inner"));
+        assert_eq!(end_beside_an_inner_job(&cluster, out, evict), LOST, "{out}");
+    }
 }
 
 #[test]
 fn the_outer_job_fails_if_an_inner_job_that_outlives_its_command_cannot_save() {
     let kill = |daemon| kill_process(daemon, Signal::KILL).unwrap();
-    assert_eq!(end_beside_an_inner_job(&cluster_with("mkdir job"), kill), LOST);
+    assert_eq!(end_beside_an_inner_job(&cluster_with("mkdir job inner"), "out", kill), LOST);
 }
 
 #[test]
 fn a_killed_inner_jobs_work_on_another_mount_counts_for_the_outer_job() {
     let cluster = cluster_with("mkdir inner");
-    let script = r#"coproc "$0" run inner -- sh -c 'touch $OTHER/made; echo; read line'
+    let script = r#"coproc "$0" run ../inner -- sh -c 'touch $OTHER/made; echo; read line'
         read <&${COPROC[0]}; kill -KILL $COPROC_PID; wait; echo; read"#;
-    let mut job = Job::start(job(&cluster.mount(0), script).env("OTHER", cluster.mount(1)));
+    let mut job = Job::start(job(&cluster.mount(0).join("job"), script).env("OTHER", cluster.mount(1)));
     job.line();
     assert!(cluster.mount(1).join("made").exists());
     cluster.kill(&[Node::Mount(1)]);
@@ -680,12 +730,15 @@ fn work_on_another_mount_fails_the_job_after_a_loss_or_a_crash_there_but_reading
     let cluster = cluster_with("mkdir p; echo input >input");
     let other = cluster.mount(1);
     let statuses_after = |event: &dyn Fn()| {
-        let mut jobs =
-            ["made=$(mktemp -p $OTHER); echo; read", "read <$OTHER/input; echo; read"].map(|script| {
-                let mut job = Job::start(job(&cluster.mount(0), script).env("OTHER", &other));
-                job.line();
-                job
-            });
+        let mut jobs = [
+            ("writer", "made=$(mktemp -p $OTHER); echo; read"),
+            ("reader", "read <$OTHER/input; echo; read"),
+        ]
+        .map(|(name, script)| {
+            let mut job = Job::start(job(&cluster.mount(0).join(name), script).env("OTHER", &other));
+            job.line();
+            job
+        });
         event();
         jobs.each_mut().map(|job| (job.go_on(), job.end().0).1)
     };
@@ -715,7 +768,7 @@ fn work_on_another_mount_fails_the_job_after_a_loss_or_a_crash_there_but_reading
 /// The status of a job that holds `flock`'s lock through a read-only descriptor on another mount during `event`.
 fn status_of_a_locker(cluster: &TestCluster, option: &str, event: impl FnOnce()) -> Option<i32> {
     let script = format!("exec 9<$OTHER/lock; flock {option} 9; echo; read");
-    let mut job = Job::start(job(&cluster.mount(0), &script).env("OTHER", cluster.mount(1)));
+    let mut job = Job::start(job(&cluster.mount(0).join("job"), &script).env("OTHER", cluster.mount(1)));
     job.line();
     event();
     job.go_on();
@@ -763,7 +816,7 @@ fn a_job_fails_if_another_mount_loses_its_shared_lock() {
 fn a_job_from_a_setuid_launcher_fails_if_another_mount_loses_its_lock() {
     let cluster = cluster_with("touch lock");
     let mut launcher = Command::new("setpriv");
-    launcher.args(["--ruid", "4321", DEPUTY, "run", "mnt0", "--", "sh", "-pec"]);
+    launcher.args(["--ruid", "4321", DEPUTY, "run", "mnt0/job", "--", "sh", "-pec"]);
     launcher.arg(format!("exec 9<{:?}; flock 9; echo; read line", cluster.mount(1).join("lock")));
     let mut job = Job::start(launcher.current_dir(cluster.layout.root()));
     job.line();
@@ -791,23 +844,23 @@ fn a_job_fails_if_its_mount_point_has_been_removed() {
 fn a_job_fails_for_another_bind_mount_that_has_gone_only_if_files_have_come_to_its_place() {
     let cluster = cluster_with("mkdir part");
     let script = r#"
-        for last in true 'touch out/late'; do
-            mount --mkdir --bind mnt0/part out
-            coproc job { "$0" run mnt0 -- bash -ec "cd $PWD; echo; read; $last" 2>said; }
+        for dir in mnt0 mnt0/job; do for last in true 'touch out/late'; do
+            rm -f out/late; mount --mkdir --bind mnt0/part out
+            coproc job { "$0" run $dir -- bash -ec "cd $PWD; echo; read; $last" 2>said; }
             supervisor=$job_PID
             read -u ${job[0]}; umount out; rmdir out; mkdir out; echo >&${job[1]}
             wait $supervisor && echo 0 || echo $?
-        done
-        ls out; grep -c 'is no longer on' said"#;
-    assert_eq!(on_another_machine(&cluster, script), "0\n125\nlate\n1\n");
+        done; ls out; grep -c 'is no longer on' said; done"#;
+    assert_eq!(on_another_machine(&cluster, script), "0\n125\nlate\n1\n".repeat(2));
 }
 
 #[test]
 fn the_outer_job_fails_if_it_ends_an_inner_job_together_with_its_pid_namespace() {
     let cluster = cluster_with("true");
-    let script = r#"coproc unshare -fp --mount-proc "$0" run . -- sh -c 'trap "" TERM; echo data >out; echo; sleep 1000'
+    let script = r#"coproc unshare -fp --mount-proc "$0" run ../inner -- sh -c 'trap "" TERM; echo data >out; echo; sleep 1000'
         read <&${COPROC[0]}"#;
-    let (status, said) = without_store(&cluster, || Job::start(&mut job(&cluster.mount(0), script)).end());
+    let (status, said) =
+        without_store(&cluster, || Job::start(&mut job(&cluster.mount(0).join("job"), script)).end());
     assert!(status == LOST && said.contains("still running inside this one"), "{status:?}: {said}");
 }
 
@@ -818,10 +871,10 @@ fn the_outer_job_succeeds_if_an_inner_job_in_a_pid_namespace_outlives_its_comman
     let (lock, sign) = (cluster.scratch().join("lock"), cluster.scratch().join("end"));
     let script = format!(
         r#"exec 3>{lock:?}; flock 3
-        coproc unshare -fp --mount-proc "$0" run . -- sh -c 'echo data >out; echo; until [ -e {sign:?} ]; do sleep .1; done'
+        coproc unshare -fp --mount-proc "$0" run ../inner -- sh -c 'echo data >out; echo; until [ -e {sign:?} ]; do sleep .1; done'
         read <&${{COPROC[0]}}"#
     );
-    let mut outer = Job::start(&mut job(&cluster.mount(0), &script));
+    let mut outer = Job::start(&mut job(&cluster.mount(0).join("job"), &script));
     let mut first = String::new();
     BufReader::new(outer.supervisor.stderr.as_mut().unwrap()).read_line(&mut first).unwrap();
     assert!(first.contains("outlived the command"), "{first}");
@@ -832,7 +885,7 @@ fn the_outer_job_succeeds_if_an_inner_job_in_a_pid_namespace_outlives_its_comman
     kill_process(outer.supervisor(), Signal::CONT).unwrap();
     let (status, said) = outer.end();
     assert_eq!(status, Some(0), "{said}");
-    assert_eq!(fs::read_to_string(cluster.mount(1).join("out")).unwrap(), "data\n");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("inner/out")).unwrap(), "data\n");
 }
 
 /// `start` runs the job `$JOB`, which writes to mount 1 while the store is away.
@@ -856,7 +909,7 @@ fn succeeds_only_once_another_mount_has_saved(start: &str) {
 
 #[test]
 fn work_on_another_mount_is_saved_for_a_job_from_a_setuid_launcher() {
-    succeeds_only_once_another_mount_has_saved(r#"setpriv --ruid 4321 "$0" run mnt0 -- sh -pc "$JOB""#);
+    succeeds_only_once_another_mount_has_saved(r#"setpriv --ruid 4321 "$0" run mnt0/job -- sh -pc "$JOB""#);
 }
 
 #[test]
@@ -864,14 +917,8 @@ fn work_on_another_mount_is_saved_for_a_job_that_has_another_run_directory() {
     let start = r#"
         socket=/run/deputy-mounts/$(mountpoint -d mnt0)
         mkdir own; touch own/${socket##*/}; mount --bind $socket own/${socket##*/}; mount --rbind own ${socket%/*}
-        "$0" run mnt0 -- sh -c "$JOB""#;
+        "$0" run mnt0/job -- sh -c "$JOB""#;
     succeeds_only_once_another_mount_has_saved(start);
-}
-
-#[test]
-fn a_job_reads_the_machines_other_deputy_mounts_and_cannot_write_there() {
-    let script = r#""$0" run mnt0/job -- sh -c "cat $PWD/mnt1/f; touch $PWD/mnt1/new 2>&1 | grep -o Read-only"; touch mnt1/new"#;
-    assert_eq!(on_another_machine(&cluster_with("echo 1 >f"), script), "1\nRead-only\n");
 }
 
 #[test]
@@ -892,24 +939,13 @@ fn work_on_a_deputy_mount_that_appears_during_a_job_counts_as_the_jobs() {
 fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
     let cluster = cluster_with("mkdir outer");
     let script = r#"
-<<<<<<< main
-        "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
-        "$0" run inner -- sh -c '
-            for child in $(cat /proc/$PPID/task/$PPID/children); do grep -qzx job-mount /proc/$child/cmdline && kill -9 $child; done
-            sleep 1000' || echo $?
-        cp inner/out out"#;
-||||||| base
-        "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
-        "$0" run inner -- sh -c 'kill -9 $(pgrep -P $PPID -f "job-moun[t] "); sleep 1000' || echo $?
-        cp inner/out out"#;
-=======
         "$0" run ../inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
         "$0" run ../inner -- sh -c '
             for child in $(cat /proc/$PPID/task/$PPID/children); do grep -qzx job-mount /proc/$child/cmdline && kill -9 $child; done
             sleep 1000' || echo $?
+        "$0" run within -- true 2>&1 | grep -c 'another job has claimed' || :
         cp ../inner/out out"#;
->>>>>>> shelf
-    assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n");
+    assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n1\n");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("outer/out")).unwrap(), "1\n");
 }
 

@@ -8,7 +8,7 @@ use deputy_local::Node::Mount;
 use crate::harness::{TestCluster, bash};
 
 /// The first mount sends no change unless something waits for it.
-fn cluster() -> TestCluster {
+pub(crate) fn cluster() -> TestCluster {
     let cluster = TestCluster::up("--mounts 2 --shards 1 --no-start");
     let file = cluster.layout.environment_file(Mount(0));
     fs::create_dir_all(file.parent().unwrap()).unwrap();

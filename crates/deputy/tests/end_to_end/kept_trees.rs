@@ -1,0 +1,174 @@
+//! `deputy run --keep`: the servers remove a job's tree after a time.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use deputy_local::Node;
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
+use crate::jobs::{Job, evict_job, on_another_machine};
+use crate::loss::{cluster_with, without_store};
+
+/// Until this is dropped no tree's time begins to count, since the servers lack a client's credentials.
+struct NoRemovals([PathBuf; 2]);
+
+impl NoRemovals {
+    fn begin(cluster: &TestCluster) -> NoRemovals {
+        let paths = [cluster.description().client_credentials(), cluster.scratch().join("client.pem")];
+        fs::rename(&paths[0], &paths[1]).unwrap();
+        NoRemovals(paths)
+    }
+}
+
+impl Drop for NoRemovals {
+    fn drop(&mut self) {
+        fs::rename(&self.0[1], &self.0[0]).unwrap();
+    }
+}
+
+/// Returns once the one shard's leader has been through all trees that were due when this was called.
+fn await_removals(cluster: &TestCluster) {
+    // The second is made in a later round than the first is removed in.
+    for _ in 0..2 {
+        on_another_machine(cluster, r#""$0" run mnt0/last --keep 0s -- true"#);
+        eventually("the last tree has gone", || {
+            list(&cluster.mount(1)).iter().all(|it| it != "last" && !it.starts_with(".deputy-expired"))
+        });
+    }
+}
+
+/// `keep DIR TIME [OPTION...]` runs a job that fills DIR. Returns all that `script` says.
+fn with_kept_trees(cluster: &TestCluster, script: &str) -> String {
+    let keep =
+        r#"keep() { "$0" run $1 --keep "${@:2}" -- sh -c 'mkdir -p d/e; cd d; seq 100 | xargs touch'; }"#;
+    let respite = NoRemovals::begin(cluster);
+    let said = on_another_machine(cluster, &format!("exec 2>&1; cd mnt0; {keep}\n{script}"));
+    drop(respite);
+    await_removals(cluster);
+    said
+}
+
+fn start_kept(cluster: &TestCluster, name: &str, script: &str) -> Job {
+    let mut run = Command::new(DEPUTY);
+    run.arg("run").arg(cluster.mount(0).join(name));
+    let mut job = Job::start(run.args([
+        "--keep",
+        "0s",
+        "--",
+        "sh",
+        "-ec",
+        &format!("touch f; sync f; echo; {script}"),
+    ]));
+    job.line();
+    job
+}
+
+#[test]
+fn a_kept_tree_is_removed_in_its_time_unless_it_is_claimed_again_or_renamed() {
+    let cluster = cluster_with("mkdir old; touch old/f");
+    let script = r#"
+        keep old 0s 2>&1 | grep -c 'only for a directory that is missing, empty or kept' || :
+        keep later 1h
+        keep claimed 0s; "$0" run claimed --keep none -- true
+        keep partly 0s; "$0" run partly/d -- true 2>&1 | grep -c 'cancels the --keep'
+        keep above/job 0s; "$0" run above -- true 2>&1 | grep -c 'cancels the --keep'
+        keep renamed 0s; mv renamed away; mv away renamed
+        keep gone 0s; ln gone/d/1 linked"#;
+    assert_eq!(with_kept_trees(&cluster, script), "1\n1\n1\n");
+    assert_eq!(list(&cluster.mount(1)), ["above", "claimed", "later", "linked", "old", "partly", "renamed"]);
+    assert_eq!(list(&cluster.mount(1).join("above")), ["job"]);
+    succeed(&mut cluster.command("fsck"));
+}
+
+/// A run that dies before its claim leaves an empty directory.
+#[test]
+fn a_kept_job_can_be_run_again_and_its_last_time_counts() {
+    let cluster = cluster_with("mkdir empty");
+    let script = "
+        keep again 0s; keep again 0s; keep again 0s --force
+        keep sooner 1h; keep sooner 0s
+        keep later 0s; keep later 1h
+        keep empty 0s";
+    assert_eq!(with_kept_trees(&cluster, script), "");
+    assert_eq!(list(&cluster.mount(1)), ["later"]);
+}
+
+#[test]
+fn a_second_step_leaves_its_tree_kept_for_as_long_as_before() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        keep short 0s; keep long 1h
+        for dir in short long; do "$0" run $dir -- rm d/1; done"#;
+    assert_eq!(with_kept_trees(&cluster, script), "");
+    assert_eq!(list(&cluster.mount(1)), ["long"]);
+}
+
+#[test]
+fn a_users_kept_directory_is_made_as_that_users_and_no_mount_point_can_be_kept() {
+    let cluster = cluster_with("mkdir bound");
+    let script = r#"
+        chmod 755 ..; mount --mkdir --bind bound ../place
+        keep ../place 0s 2>&1 | grep -c 'is no mount point' || :
+        setpriv --bounding-set -chown "$0" run job --user 4321 --keep 0s -- stat -c %u ."#;
+    assert_eq!(with_kept_trees(&cluster, script), "1\n4321\n");
+    assert_eq!(list(&cluster.mount(1)), ["bound"]);
+}
+
+#[test]
+fn a_kept_tree_is_removed_after_its_dead_jobs_eviction_and_not_while_its_job_runs() {
+    let cluster = cluster_with("true");
+    let mut alive = start_kept(&cluster, "alive", "read _; touch g; sync g; echo; read _");
+    let dead = start_kept(&cluster, "dead", "read _");
+    kill_process(dead.daemon(), Signal::KILL).unwrap();
+    let respite = NoRemovals::begin(&cluster);
+    ["alive", "dead"].iter().for_each(|name| evict_job(&cluster, &cluster.mount(0).join(name)));
+    alive.go_on();
+    alive.line();
+    drop(respite);
+    await_removals(&cluster);
+    assert_eq!(list(&cluster.mount(1)), ["alive"]);
+    alive.go_on();
+    assert_eq!(alive.end().0, Some(0));
+    eventually("the other has gone too", || list(&cluster.mount(1)).is_empty());
+}
+
+#[test]
+fn no_server_takes_a_running_job_with_a_named_certificate_for_gone() {
+    let cluster = cluster_with("true");
+    let mut job = start_kept(&cluster, "job", "read _");
+    assert!(succeed(&mut cluster.command("who /job")).contains("certificate mount-0"));
+    let recalls = || cluster.metric(Node::Server(0), "deputy_shard_recalls_total");
+    let before = recalls();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(recalls(), before);
+    job.go_on();
+    assert_eq!(job.end(), (Some(0), String::new()));
+}
+
+#[test]
+fn a_claim_on_a_directory_that_was_moved_into_a_kept_tree_cancels_its_removal() {
+    let cluster = cluster_with("mkdir moved");
+    let script = r#"keep kept 0s; mv moved kept; "$0" run kept/moved -- touch f; keep gone 0s"#;
+    assert!(with_kept_trees(&cluster, script).contains("cancels the --keep"));
+    assert_eq!(list(&cluster.mount(1)), ["kept"]);
+    assert!(cluster.mount(1).join("kept/moved/f").exists());
+}
+
+#[test]
+fn the_removal_of_a_kept_tree_stops_when_that_is_renamed() {
+    let cluster = cluster_with("true");
+    let respite = NoRemovals::begin(&cluster);
+    on_another_machine(&cluster, r#""$0" run mnt0/job --keep 0s -- mkdir d"#);
+    without_store(&cluster, || {
+        // The removal has to wait for this.
+        bash(&cluster.mount(1), "head -c 1M /dev/urandom >job/d/unsaved");
+        drop(respite);
+        eventually("the removal has begun", || !cluster.mount(0).join("job").exists());
+        bash(&cluster.mount(0), "mv .deputy-expired-* rescued");
+    });
+    await_removals(&cluster);
+    assert_eq!(list(&cluster.mount(0)), ["rescued"]);
+    assert_eq!(list(&cluster.mount(0).join("rescued")), ["d"]);
+}
