@@ -297,7 +297,8 @@ fn updatedb_is_told_once_to_skip_the_type_that_a_mount_has() {
 fn a_client_has_shut_down_only_when_its_last_notice_is_handled() {
     let cluster = TestCluster::up("--no-start");
     let description = cluster.description();
-    let credentials = deputy_net::Credentials::load(&description.client_credentials()).unwrap();
+    let credentials =
+        deputy_net::Credentials::load(&description.client_credentials(), description.identity()).unwrap();
     let addresses = description.servers.iter().map(|it| (it.id, it.address.to_string()));
     let dialer = deputy_net::Dialer::new(&credentials, addresses.collect(), Duration::ZERO).unwrap();
     let packs = deputy_packs::Packs::new(deputy_packs::Store::open(&description).unwrap(), 0);
