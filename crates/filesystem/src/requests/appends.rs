@@ -52,7 +52,7 @@ impl<H: Host> Filesystem<H> {
     /// The client core may end a batch within a write, where a chunk ends. Only there is it worth reading the call's own flags.
     pub(super) async fn may_append_across_chunks(&self, thread: Tid, write: &WriteRequest) -> bool {
         let len = write.data.len() as u64;
-        len <= MAX_WHOLE_APPEND
+        write.data.len() <= MAX_WHOLE_APPEND
             && (write.offset + 1).next_multiple_of(MAX_CHUNK_BYTES.into()) < write.offset + len
             && !matches!(
                 Box::pin(self.host.append_flag(thread)).await,

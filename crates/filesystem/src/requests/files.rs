@@ -265,6 +265,9 @@ impl<H: Host> Filesystem<H> {
                 return Cacheable { reply: Err(errno), receipt: Receipt::default() };
             }
         };
+        if !write.appends {
+            self.await_announced_sizes(origin, ino).await;
+        }
         let is_settled = self.settle_append(origin, ino, write, may_be_elsewhere).await;
         let overshoots = is_settled
             && self.inspect_cache(|it| it.has_read_pages(ino) && it.size(ino) < write.offset + write.len);

@@ -18,7 +18,7 @@ use crate::host::{Host, Job};
 use crate::reply::{AttrReply, Cacheable};
 
 /// How often a held request sees whether its thread is being killed.
-const HOLD_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const HOLD_INTERVAL: Duration = Duration::from_millis(10);
 /// Between one `stat` that the kernel has discarded and the next.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const FAILURE_INTERVAL: Duration = Duration::from_secs(1);

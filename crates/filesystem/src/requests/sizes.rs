@@ -16,6 +16,7 @@ use futures_util::future::{Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::hold::HOLD_INTERVAL;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
@@ -30,6 +31,8 @@ pub(super) struct Sizes {
     unstable: Mutex<FxHashMap<CallId, Ino>>,
     /// Those files whose request is a truncation. It has the inode's lock.
     truncated: Mutex<FxHashSet<Ino>>,
+    /// The announced sizes that the kernel has yet to take.
+    arriving: Mutex<Vec<Resize>>,
     creates: AtomicUsize,
 }
 
@@ -88,7 +91,27 @@ impl Sizes {
 impl<H: Host> Filesystem<H> {
     /// For [`Event::Resize`](deputy_client::Event::Resize).
     pub fn begin_resize(&self, resize: Box<Resize>) {
+        self.sizes.arriving.lock().push(*resize);
         self.host.start(Job::Resize(resize));
+    }
+
+    fn end_resize(&self, resize: Resize) {
+        self.sizes.arriving.lock().retain(|other| *other != resize);
+        self.holds.wake_all();
+        self.host.resized(resize);
+    }
+
+    /// A write that has landed on another mount's change of size shows that this has happened, though it has not returned.
+    /// The kernel must not keep the size from before both.
+    pub(super) async fn await_announced_sizes(&self, origin: Origin, ino: Ino) {
+        let earlier = Vec::from_iter(self.sizes.arriving.lock().iter().filter(|it| it.ino == ino).copied());
+        while !earlier.is_empty() && !self.host.is_dying(origin.request.thread) {
+            let progress = self.holds.next_progress();
+            if !self.sizes.arriving.lock().iter().any(|it| earlier.contains(it)) {
+                return;
+            }
+            select(progress, Box::pin(self.host.sleep(HOLD_INTERVAL))).await;
+        }
     }
 
     pub(super) async fn resize(&self, resize: Resize) {
@@ -98,7 +121,7 @@ impl<H: Host> Filesystem<H> {
         }
         let Some(ticket) = self.with(|cache| cache.resized(self.host.now(), ino, stat.as_ref(), at)).await
         else {
-            return self.host.resized(resize);
+            return self.end_resize(resize);
         };
         let mut settled = pin!(self.await_round(ticket));
         // Such a request may in its turn be waiting for the mount that waits for this one.
@@ -108,7 +131,7 @@ impl<H: Host> Filesystem<H> {
             }
         };
         let is_early = matches!(select(settled.as_mut(), pin!(is_unstable)).await, Either::Right(_));
-        self.host.resized(resize);
+        self.end_resize(resize);
         if is_early {
             probe::reached("mount: a kernel could take no size, and was not waited for");
             settled.await;

@@ -14,14 +14,11 @@ use deputy_proto::Ino;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub(super) use self::tails::refuse_later_part;
+pub(super) use self::tails::{MAX_WHOLE_APPEND, refuse_later_part};
 use self::tails::{Sequel, Tails};
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Pieces};
-
-/// The longest append that is promised to be whole.
-pub(super) const MAX_WHOLE_APPEND: u64 = 128 << 10;
 
 /// An append has its file's lock from its first part to its last.
 #[derive(Default)]

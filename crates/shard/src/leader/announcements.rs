@@ -1,14 +1,14 @@
 //! Passing a file's new size on to its [watchers](deputy_proto::Record::Watch), while its writer waits.
 //!
 //! A watcher is told only what is saved, and in the order of the log. It is not asked for any right, so no deadline runs and
-//! nobody is evicted. One whose lease has ended is no longer waited for, and is sent nothing more until it has answered.
+//! nobody is evicted. One that is *overdue* is no longer waited for, and is sent nothing more until it has answered.
 //!
 //! None of this is in the log. Whenever a session greets a leader, it is told the size of each file that it watches.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use deputy_proto::probe::{self, Defence};
-use deputy_proto::{Answer, Entries, Glimpse, Ino, MAX_QUERIES, QueryId, Reply, Seq, SessionId};
+use deputy_proto::{Answer, Entries, Glimpse, Ino, Instant, MAX_QUERIES, QueryId, Reply, Seq, SessionId};
 
 use super::{Leader, answer};
 use crate::output::Output;
@@ -33,6 +33,8 @@ enum Stage {
 struct Debt {
     first: u64,
     last_sent: u64,
+    /// When it began, or the watcher last answered.
+    since: Instant,
     /// A later size has been kept back.
     is_behind: bool,
 }
@@ -113,7 +115,7 @@ impl Leader {
     ) {
         let debt = self.announcements.debts.get_mut(&watch);
         let Some(debt) = debt.filter(|it| (it.first..=it.last_sent).contains(&number)) else { return };
-        debt.first = number + 1;
+        (debt.first, debt.since) = (number + 1, self.liveness.now());
         if debt.is_behind {
             probe::reached("told a watcher the size that it had missed");
             let number = self.announcements.next_number();
@@ -143,9 +145,9 @@ impl Leader {
     ) -> u64 {
         let number = self.announcements.next_number();
         for watcher in state.pins().other_watchers(ino, writer) {
-            let has_lease = self.has_lease(watcher);
+            let is_overdue = self.is_overdue((ino, watcher));
             match self.announcements.debts.get_mut(&(ino, watcher)) {
-                Some(debt) if !has_lease => debt.is_behind = true,
+                Some(debt) if is_overdue => debt.is_behind = true,
                 _ => self.send_size((ino, watcher), number, state, out),
             }
         }
@@ -160,7 +162,7 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         let Some(inode) = state.tree().get(ino) else { return };
-        let new = Debt { first: number, last_sent: number, is_behind: false };
+        let new = Debt { first: number, last_sent: number, since: self.liveness.now(), is_behind: false };
         let debt = self.announcements.debts.entry((ino, watcher)).or_insert(new);
         (debt.last_sent, debt.is_behind) = (number, false);
         let saved = Box::new(Glimpse {
@@ -176,8 +178,11 @@ impl Leader {
         self.clients.send(watcher, Reply::Resize { ino, number, saved }, out);
     }
 
-    fn has_lease(&self, watcher: SessionId) -> bool {
-        self.liveness.promised_until(watcher).is_some_and(|end| end > self.liveness.now())
+    /// Its lease has ended, or it has been in debt for as long as one lasts. A starved thread can hold a kernel up for any time.
+    fn is_overdue(&self, (ino, watcher): (Ino, SessionId)) -> bool {
+        let (now, debt) = (self.liveness.now(), self.announcements.debts.get(&(ino, watcher)));
+        debt.is_some_and(|debt| now.since(debt.since) >= self.config.patience())
+            || self.liveness.promised_until(watcher).is_none_or(|end| end <= now)
     }
 
     /// Answers those that wait for no watcher any more, of one `file` or of all.
@@ -187,7 +192,7 @@ impl Leader {
             let Stage::AwaitsWatchers { number } = stage else { continue };
             let is_awaited = |watcher| {
                 self.announcements.debts.get(&(ino, watcher)).is_some_and(|debt| debt.first <= number)
-                    && self.has_lease(watcher)
+                    && !self.is_overdue((ino, watcher))
             };
             if state.pins().other_watchers(ino, writer).any(is_awaited) && Defence::AwaitWatchers.is_on() {
                 continue;

@@ -24,7 +24,7 @@ use crate::host::{Host, Job, Splitting};
 use crate::requests::{Filesystem, Origin};
 
 /// The longest append that is promised to be whole.
-const MAX_WHOLE_APPEND: usize = 128 << 10;
+pub(crate) const MAX_WHOLE_APPEND: usize = 128 << 10;
 const LOOK_INTERVAL: Duration = Duration::from_micros(200);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
 /// A thread that sleeps this long after its answer, and has not ended its call, waits for the bytes of its next part.
