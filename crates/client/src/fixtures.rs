@@ -124,7 +124,7 @@ impl Rig {
             (Runtime::default(), Sessions::new(&config), Cache::new(&config));
         rt.set_now(at(0));
         let _ = sessions.ensure_attached(&mut rt, SHARD);
-        while let Some(Event::Send { server, request, .. }) = rt.poll_event() {
+        while let Some(Event::Send { server, request, .. }) = next_event(&mut rt) {
             let saved = Seq(0);
             let reply = match request {
                 Request::Hello { sent, .. } => Reply::Welcome {
@@ -177,5 +177,10 @@ pub(crate) fn outgoing(rt: &mut Runtime) -> Vec<String> {
         }
         other => panic!("{other:?}"),
     };
-    std::iter::from_fn(|| rt.poll_event()).map(describe).collect()
+    std::iter::from_fn(|| next_event(rt)).map(describe).collect()
+}
+
+/// It skips what is only for the caches of packs.
+pub(crate) fn next_event(rt: &mut Runtime) -> Option<Event> {
+    std::iter::from_fn(|| rt.poll_event()).find(|it| !matches!(it, Event::Era { .. }))
 }

@@ -123,11 +123,7 @@ impl Settings {
     /// With a balancer to which any load is high, and five seconds are long.
     #[must_use]
     pub fn balancing_eagerly(self) -> Settings {
-        let config = deputy_balance::Config {
-            shards: self.shards,
-            replace_after: secs(5),
-            busy_queries: 1,
-        };
+        let config = deputy_balance::Config { shards: self.shards, replace_after: secs(5), busy_queries: 1 };
         Settings { balance: Some(config), ..self }
     }
 

@@ -11,8 +11,8 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, Extents, Health, PackId, Record, Resident, Seq, SessionId, ShardId, PackStamp, RELAY_PART_BYTES, RelayPart, probe,
-    stable_hash,
+    Checkup, Chunk, Extents, Health, PackId, PackStamp, RELAY_PART_BYTES, Record, RelayPart, Resident, Seq,
+    SessionId, ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 

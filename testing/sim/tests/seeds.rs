@@ -1,7 +1,9 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
 use deputy_proto::probe::{self, Bug, Defence};
-use deputy_sim::{FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed, try_variation};
+use deputy_sim::{
+    FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed, try_variation,
+};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {

@@ -286,8 +286,8 @@ impl Cluster {
                 Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
                 Event::Keep { .. }
- | Event::Era { .. }
- | Event::Losses(_)
+                | Event::Era { .. }
+                | Event::Losses(_)
                 | Event::Purge(_)
                 | Event::PurgeOver { .. }
                 | Event::Resize(_)

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use deputy_proto::{
     Answer, Batch, Change, Edit, Finding, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note,
-    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, Reply, Request,
-    Span,
+    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, Reply, Request, Span,
 };
 
 use crate::transcript::{Detail, span};

@@ -12,7 +12,7 @@ fn sent(rt: &mut Runtime) -> Vec<(u32, Request)> {
         Event::Send { server, request, .. } => (server.0, request),
         other => panic!("{other:?}"),
     };
-    std::iter::from_fn(|| rt.poll_event()).map(request).collect()
+    std::iter::from_fn(|| next_event(rt)).map(request).collect()
 }
 
 fn welcome_in(term: u64, sent: Instant, saved: Seq) -> Reply {
@@ -254,7 +254,7 @@ fn a_pack_that_the_store_has_confirmed_need_only_be_found_in_a_new_era() {
     sessions.on_uploaded(rt, pack);
     assert_eq!(outgoing(rt), ["batch Update"]);
     resume_in(1, sessions, rt);
-    assert!(matches!(rt.poll_event(), Some(Event::Upload { was_stored: true, .. })));
+    assert!(matches!(next_event(rt), Some(Event::Upload { was_stored: true, .. })));
 }
 
 /// The era that is gone may have shelved their pack, under the key of its first try.

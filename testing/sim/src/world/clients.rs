@@ -481,6 +481,8 @@ impl World {
             CheckLock(_) => unreachable!("no simulated client closes late"),
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),
+            Refused { refusal: deputy_proto::Refusal::Revoked, .. }
+                if self.revoked.contains(&client.into()) => {}
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
         }
     }

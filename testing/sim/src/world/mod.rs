@@ -127,6 +127,8 @@ pub struct World {
     balancer: Option<(ServerId, deputy_balance::Balancer)>,
     speeds: BTreeMap<ServerId, u8>,
     moves_ordered: usize,
+    /// The only clients that may be refused.
+    revoked: Vec<Node>,
     /// The servers' own clients, each of which moves one directory.
     movers: BTreeMap<ClientId, balancing::Mover>,
     /// `None` once crashed or shut down.
@@ -167,6 +169,7 @@ impl World {
             balancer: None,
             speeds: BTreeMap::new(),
             moves_ordered: 0,
+            revoked: Vec::new(),
             movers: BTreeMap::new(),
             clients: Vec::new(),
             paused: BTreeMap::new(),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use deputy_packs::Tally;
 use deputy_proto::{
-    Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
+    Handback, Instant, Note, Principal, Record, Refusal, Reply, Request, ServerId, ShardId, decode, encode,
+    probe,
 };
 use deputy_replica::{
     Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
@@ -271,6 +272,7 @@ impl World {
     pub fn revoke(&mut self, client: ClientId, shard: ShardId) -> bool {
         let Some(leader) = self.leader(shard) else { return false };
         trace!(self, "FAULT revoke {client:?} on {shard:?}");
+        self.revoked.push(client.into());
         self.oracle.banish(client, shard);
         self.oracle.health.note_outage(self.now());
         self.hosted(leader, shard).replica.machine_mut().revoke(Principal(client.0 as u128))
@@ -606,6 +608,11 @@ impl World {
     fn output(&mut self, server: ServerId, shard: ShardId, output: Output) {
         match output {
             Output::Reply { conn: super::sharing::LIAR, .. } => {}
+            Output::Reply { reply: reply @ Reply::Refused(Refusal::Revoked), conn }
+                if self.revoked.contains(&self.network.ends(PipeId(conn.0 as usize)).0) =>
+            {
+                self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
+            }
             Output::Reply { reply: Reply::Refused(refusal), conn } => {
                 broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
             }

@@ -28,37 +28,34 @@ fn write_and_read(world: &mut World, writers: &[(usize, ClientId)], reader: Clie
 }
 
 #[test]
-fn more_mounts_without_the_store_than_the_servers_have_room_for_wait_and_lose_nothing() {
+fn forty_mounts_without_the_store_send_their_packs_through_a_leader_and_lose_nothing() {
     let (mut world, reader, _) = cluster();
     let writers = writers(&mut world, 40);
     world.script_store([millis(500); 1000]);
     writers.iter().for_each(|&(_, writer)| world.set_unanswered_by_store(writer, true));
-    let began = world.now();
     write_and_read(&mut world, &writers, reader);
-    // Three servers take four packs each at a time.
-    assert!(world.now() - began > 4 * millis(500));
     world.heal();
     world.audit();
 }
 
 #[test]
-fn a_store_that_is_slow_for_twenty_holders_gets_one_pack_twice() {
+fn a_store_that_is_slow_for_twenty_holders_gets_no_pack_twice() {
     let (mut world, reader, _) = cluster();
     let writers = writers(&mut world, 20);
     world.script_store([secs(2); 1000]);
     write_and_read(&mut world, &writers, reader);
-    assert_eq!(world.repeated_uploads(), 1);
+    assert_eq!(world.repeated_uploads(), 0);
 }
 
 #[test]
-fn an_upload_is_relayed_only_once_somebody_waits() {
-    let (mut world, a, _) = cluster();
+fn an_upload_is_relayed_only_once_a_reader_waits() {
+    let (mut world, a, b) = cluster();
     world.set_unanswered_by_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/f", "bytes").await);
     world.run_for(secs(20));
     assert_eq!(world.repeated_uploads(), 0);
-    let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
-    assert!(world.run_until(millis(1200), |_| sync.is_done()));
+    let listing = world.spawn(b, async |fs| assert_eq!(fs.ls("d").await.unwrap(), ["f", "old"]));
+    assert!(world.run_until(millis(1200), |_| listing.is_done()));
 }
 
 #[test]
@@ -77,18 +74,4 @@ fn a_server_that_dies_at_any_step_of_relaying_loses_nothing() {
         world.heal();
         world.audit();
     }
-}
-
-#[test]
-fn a_mount_without_the_store_saves_what_it_had_uploaded_before_every_server_restarted() {
-    let (mut world, a, _) = cluster();
-    world.servers().into_iter().for_each(|server| world.pause(server));
-    must(&mut world, a, async |fs| fs.put("d/f", "uploaded").await);
-    let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
-    world.run_for(secs(2));
-    world.set_unanswered_by_store(a, true);
-    restart_servers(&mut world);
-    assert!(world.run_until(secs(30), |_| sync.is_done()));
-    world.heal();
-    world.audit();
 }

@@ -113,6 +113,6 @@ fn seconds_until_its_room_is_back(held: Duration) -> u32 {
 #[test]
 #[should_panic(expected = "known issue: room comes back late")]
 fn a_removed_file_gives_its_room_back_ten_seconds_after_another_mounts_last_close() {
-    let seconds = [1, 4, 8, 11, 15].map(|held| seconds_until_its_room_is_back(secs(held)));
+    let seconds = Vec::from_iter((1..=15).map(|held| seconds_until_its_room_is_back(secs(held))));
     assert!(seconds.iter().all(|&it| it <= 12), "known issue: room comes back late: {seconds:?}");
 }
