@@ -325,7 +325,7 @@ pages = mmap.mmap(3, 0); pages[0]; print(flush=True); sys.stdin.read(); pages[0]
 
 /// The kernel sends no request at a store, so it is dated when it is written back.
 #[test]
-#[should_panic(expected = "known issue: a store is dated late")]
+#[should_panic(expected = "limit: a store is dated late")]
 fn a_mapped_file_is_no_newer_than_a_local_one_that_was_written_after_its_last_store() {
     let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
     let path = cluster.mount(0).join("f");
@@ -340,7 +340,7 @@ fn a_mapped_file_is_no_newer_than_a_local_one_that_was_written_after_its_last_st
         thread::sleep(Duration::from_millis(20));
         mapping.sync().unwrap();
         let [stored, written] = [&file, &local].map(|it| it.metadata().unwrap().modified().unwrap());
-        assert!(stored <= written, "known issue: a store is dated late");
+        assert!(stored <= written, "limit: a store is dated late");
     }
 }
 

@@ -53,7 +53,7 @@ fn the_guides_way_to_move_the_store_loses_nothing() {
 
 /// The two halves of `mv`, one after the other.
 #[test]
-#[should_panic(expected = "known issue: mv deletes packs that it has not copied")]
+#[should_panic(expected = "limit: mv deletes packs that it has not copied")]
 fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
     let (cluster, _disk) = with_another_disk();
     let root = cluster.layout.root();
@@ -66,7 +66,7 @@ fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
     assert_eq!(fs::read(cluster.mount(1).join("early")).unwrap(), b"early\n");
     assert!(
         fs::read(cluster.mount(1).join("late")).is_ok(),
-        "known issue: mv deletes packs that it has not copied"
+        "limit: mv deletes packs that it has not copied"
     );
 }
 

@@ -177,7 +177,7 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
 }
 
 #[test]
-#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
+#[should_panic(expected = "limit: Garage has lost a confirmed pack")]
 fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
     // The kernel may write any one round's commit back just before the cut.
     for _ in 0..5 {
@@ -197,7 +197,7 @@ fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
         garage.kill();
         disk.restore_power().unwrap();
         garage.restart();
-        assert!(has_packs(), "known issue: Garage has lost a confirmed pack");
+        assert!(has_packs(), "limit: Garage has lost a confirmed pack");
     }
 }
 

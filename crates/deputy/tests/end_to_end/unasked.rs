@@ -17,16 +17,16 @@ use crate::loss::{assert_lost, cluster_with, lose, without_store};
 use crate::open_files::Mapping;
 
 #[test]
-#[should_panic(expected = "known issue: locks on directories")]
+#[should_panic(expected = "limit: locks on directories")]
 fn a_lock_on_a_directory_keeps_another_mount_out() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_directory(&cluster).map(|dir| File::open(dir).unwrap());
     here.lock().unwrap();
-    assert!(there.try_lock().is_err(), "known issue: locks on directories");
+    assert!(there.try_lock().is_err(), "limit: locks on directories");
 }
 
 #[test]
-#[should_panic(expected = "known issue: locks on FIFOs")]
+#[should_panic(expected = "limit: locks on FIFOs")]
 fn so_does_a_lock_on_a_fifo() {
     let cluster = TestCluster::up("--mounts 2");
     let dirs = shared_directory(&cluster);
@@ -34,11 +34,11 @@ fn so_does_a_lock_on_a_fifo() {
     let [here, there] =
         dirs.map(|dir| File::options().read(true).write(true).open(dir.join("fifo")).unwrap());
     here.lock().unwrap();
-    assert!(there.try_lock().is_err(), "known issue: locks on FIFOs");
+    assert!(there.try_lock().is_err(), "limit: locks on FIFOs");
 }
 
 #[test]
-#[should_panic(expected = "known issue: leases")]
+#[should_panic(expected = "limit: leases")]
 fn no_lease_is_given_on_a_file_that_another_mount_is_writing() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_directory(&cluster);
@@ -46,39 +46,39 @@ fn no_lease_is_given_on_a_file_that_another_mount_is_writing() {
     let script = "import fcntl, os
 try: fcntl.fcntl(os.open('file', os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
 except BlockingIOError: print('refused')";
-    assert!(bash(&here, &format!("python3 -c \"{script}\"")).contains("refused"), "known issue: leases");
+    assert!(bash(&here, &format!("python3 -c \"{script}\"")).contains("refused"), "limit: leases");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bare mount point")]
+#[should_panic(expected = "limit: a bare mount point")]
 fn a_sync_by_path_reports_a_loss_after_root_has_unmounted() {
     let cluster = cluster_with("mkdir p");
     lose(&cluster, 0, "echo lost >p/f");
     assert_lost(syncfs(&cluster.mount(0)));
     rustix::mount::unmount(cluster.mount(0), rustix::mount::UnmountFlags::DETACH).unwrap();
-    assert!(fsync(&cluster.mount(0)).is_err(), "known issue: a bare mount point");
+    assert!(fsync(&cluster.mount(0)).is_err(), "limit: a bare mount point");
 }
 
 #[test]
-#[should_panic(expected = "known issue: read-only superblock")]
+#[should_panic(expected = "limit: read-only superblock")]
 fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
     let cluster = cluster_with("mkdir p");
     lose(&cluster, 0, "echo lost >p/f");
     assert_lost(syncfs(&cluster.mount(0)));
     rustix::mount::mount_remount(cluster.mount(0), rustix::mount::MountFlags::RDONLY, "").unwrap();
     assert_lost(fsync(&cluster.mount(0)));
-    assert!(syncfs(&cluster.mount(0)).is_err(), "known issue: read-only superblock");
+    assert!(syncfs(&cluster.mount(0)).is_err(), "limit: read-only superblock");
 }
 
 #[test]
-#[should_panic(expected = "known issue: short offset")]
+#[should_panic(expected = "limit: short offset")]
 fn the_offset_after_an_append_is_where_that_ended() {
     let cluster = TestCluster::up("--mounts 2");
     let append = |dir: PathBuf| File::options().create(true).append(true).open(dir.join("log"));
     let [mut here, mut there] = shared_directory(&cluster).map(|dir| append(dir).unwrap());
     there.write_all(b"B;").unwrap();
     here.write_all(b"A;").unwrap();
-    assert_eq!(here.stream_position().unwrap(), 4, "known issue: short offset");
+    assert_eq!(here.stream_position().unwrap(), 4, "limit: short offset");
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn a_directory_whose_removal_is_lost_works_again_for_those_inside() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stopped mount keeps old pages")]
+#[should_panic(expected = "limit: a stopped mount keeps old pages")]
 fn a_mapping_on_a_stopped_mount_does_not_show_what_has_been_overwritten() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     bash(&cluster.mount(1), "echo old >f; sync -f .");
@@ -133,7 +133,7 @@ fn a_mapping_on_a_stopped_mount_does_not_show_what_has_been_overwritten() {
     writer.write_all_at(b"new", 0).unwrap();
     let seen = mapping.load(0);
     cluster.resume(&[Node::Mount(0)]);
-    assert_ne!(seen, b'o', "known issue: a stopped mount keeps old pages");
+    assert_ne!(seen, b'o', "limit: a stopped mount keeps old pages");
 }
 
 /// The kernel releases a file only after its reads.

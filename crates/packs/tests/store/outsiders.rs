@@ -12,7 +12,7 @@ use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_upload,
 
 /// As `rsync` does, it lists first.
 #[test]
-#[should_panic(expected = "known issue: a copy misses a pack that moves")]
+#[should_panic(expected = "limit: a copy misses a pack that moves")]
 fn a_copy_of_a_store_that_is_in_use_has_a_pack_that_is_compacted_meanwhile() {
     let (site, mut shard) = (Site::directory(), Shard::new(1, &[(1, 0, 20_000)]));
     site.write(pack(1), MIB);
@@ -21,7 +21,7 @@ fn a_copy_of_a_store_that_is_in_use_has_a_pack_that_is_compacted_meanwhile() {
     assert!(is_copied());
     let mut sweeper = Sweeper::new(site.store(), SHARD);
     assert!((0..2).any(|_| sweeper.sweep(&mut shard).unwrap().compacted == 1));
-    assert!(is_copied(), "known issue: a copy misses a pack that moves");
+    assert!(is_copied(), "limit: a copy misses a pack that moves");
 }
 
 /// The service loses its marker, and so is the wrong bucket. The gateway goes on answering for the marker as the right one did.

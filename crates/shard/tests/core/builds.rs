@@ -104,7 +104,7 @@ fn a_replica_whose_changes_leave_other_attributes_stops() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a leader answers from damaged memory")]
+#[should_panic(expected = "limit: a leader answers from damaged memory")]
 fn a_leader_whose_memory_is_damaged_gives_no_wrong_answer_before_the_next_comparison() {
     let mut rig = Rig::new();
     let client = rig.join();
@@ -122,6 +122,6 @@ fn a_leader_whose_memory_is_damaged_gives_no_wrong_answer_before_the_next_compar
     let reply = rig.send(reader, Request::Query { id: QueryId(0), query });
     assert!(
         !matches!(reply, Some(Reply::Answer { answer: Answer::Gone, .. })),
-        "known issue: a leader answers from damaged memory"
+        "limit: a leader answers from damaged memory"
     );
 }

@@ -56,28 +56,24 @@ fn rewrite_beside_a_starved_thread(look: fn(&File)) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a starved thread keeps an old page")]
+#[should_panic(expected = "limit: a starved thread keeps an old page")]
 fn a_page_that_a_starved_thread_has_locked_goes_before_another_mounts_write_returns() {
     rewrite_beside_a_starved_thread(|file| {
-        assert_ne!(
-            page_of(file).unwrap_or_default(),
-            b"old",
-            "known issue: a starved thread keeps an old page"
-        );
+        assert_ne!(page_of(file).unwrap_or_default(), b"old", "limit: a starved thread keeps an old page");
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: a starved thread keeps an old size")]
+#[should_panic(expected = "limit: a starved thread keeps an old size")]
 fn a_kernel_that_a_starved_thread_holds_up_has_the_size_before_another_mounts_write_returns() {
     rewrite_beside_a_starved_thread(|file| {
-        assert_eq!(file.inode().attr().size, 6, "known issue: a starved thread keeps an old size");
+        assert_eq!(file.inode().attr().size, 6, "limit: a starved thread keeps an old size");
     });
 }
 
 /// The kernel raises its size to the end of a write that has been cut off since, and is put right only afterwards.
 #[test]
-#[should_panic(expected = "known issue: a write brings its end back")]
+#[should_panic(expected = "limit: a write brings its end back")]
 fn a_kernel_has_the_right_size_after_its_write_has_overlapped_another_mounts_cut() {
     let race = with_a_page(async |thread: &mut Thread, file: &File| {
         let machine = Rc::clone(&thread.machine);
@@ -88,7 +84,7 @@ fn a_kernel_has_the_right_size_after_its_write_has_overlapped_another_mounts_cut
         machine.scheduler.sleep(secs(5)).await;
         next_call(thread);
         thread.use_size(file.inode());
-        assert_ne!(at_once, 5, "known issue: a write brings its end back");
+        assert_ne!(at_once, 5, "limit: a write brings its end back");
     });
     rewrite(race, "");
 }
