@@ -81,11 +81,10 @@ pub(crate) fn report(shared: &Shared, settings: &Settings) {
             told = Some((report, Instant::now()));
             shared.peers.report(report);
         }
-        shared
-            .shards
-            .iter()
-            .zip(&replicas)
-            .for_each(|(handle, replica)| shared.capacity.inform(handle, replica));
+        for (handle, replica) in shared.shards.iter().zip(&replicas) {
+            shared.capacity.inform(handle, replica);
+            shared.revocations.follow(handle, replica);
+        }
         thread::sleep(INTERVAL);
     }
 }

@@ -37,6 +37,7 @@ mod metrics;
 mod peer_listener;
 mod peers;
 mod replicas;
+mod revocations;
 mod router;
 mod server;
 mod settings;

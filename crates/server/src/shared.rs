@@ -23,6 +23,7 @@ use crate::marks::Marks;
 use crate::membership::Membership;
 use crate::peers::{Claims, Peers};
 use crate::replicas::Replicas;
+use crate::revocations::Revocations;
 use crate::thread_limit::ThreadLimit;
 use crate::twins::Twins;
 use crate::waits::Waits;
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
     pub(crate) heard_of_shards: AtomicU16,
     pub(crate) store: Store,
     pub(crate) tokens: PeerTokens,
+    pub(crate) revocations: Arc<Revocations>,
     pub(crate) noticeboard: Arc<Noticeboard>,
     /// For each shard that there may be.
     pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,

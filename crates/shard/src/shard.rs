@@ -500,6 +500,10 @@ impl Shard {
         self.leader.as_mut().is_some_and(|leader| leader.revoke(who, &self.state))
     }
 
+    pub fn revoked(&self) -> &std::collections::BTreeSet<Principal> {
+        self.state.revoked()
+    }
+
     /// Begins to add a shard on each of `placements`, if this replica leads the first, and `first` is the next id.
     pub fn add_shards(&mut self, first: ShardId, placements: Vec<Vec<ServerId>>) {
         if let Some(leader) = &mut self.leader {

@@ -4,8 +4,10 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use deputy_admin::Admin;
 use deputy_cluster::Cluster;
 use deputy_local::Node::Server;
+use deputy_proto::{ServerId, ShardId};
 
 use crate::harness::{TestCluster, bash, eventually, succeed, under_load};
 
@@ -49,6 +51,26 @@ fn the_replicas_of_a_server_that_stays_away_are_replaced() {
     });
     cluster.kill(&[Server(1)]);
     assert_eq!(bash(&cluster.mount(0), "echo more >>file; sync -f .; cat file").trim(), "saved\nmore");
+}
+
+/// Each server has a description from a time when the cluster kept fewer.
+#[test]
+fn a_server_that_stays_away_is_replaced_with_as_many_replicas_as_the_log_has() {
+    let cluster = TestCluster::up("--servers 4 --shards 1 --mounts 0");
+    cluster.kill(&cluster.servers());
+    Cluster { replicas: 1, ..cluster.description() }.save(&cluster.layout.cluster_file()).unwrap();
+    cluster.set_environment_of_servers("DEPUTY_REPLACE_AFTER=20\n");
+    cluster.revive();
+    cluster.kill(&[Server(0)]);
+    let mut admin = Admin::new(&cluster.description()).unwrap();
+    sleep(Duration::from_secs(20));
+    eventually("the fourth has taken its place", || {
+        admin.cluster_status().leader(ShardId(0)).is_some_and(|(_, shard)| {
+            let members = &shard.replica.membership;
+            assert_eq!(members.placement.len(), 3, "{members:?}");
+            members.is_settled() && !members.contains(ServerId(0))
+        })
+    });
 }
 
 #[test]

@@ -113,7 +113,9 @@ impl Connection {
             let ToServer { shard, request } =
                 decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
             if let Request::LookFor { token } = request {
-                look_for(token);
+                if shared.revocations.is_cleared(self.who) {
+                    look_for(token);
+                }
                 continue;
             }
             if let Request::Hello { label, .. } = &request {

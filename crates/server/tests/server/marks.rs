@@ -22,7 +22,7 @@ fn await_leader(cluster: &TestCluster, shard: ShardId) {
     eventually("the shard has a leader", || cluster.running.keys().copied().find(leads));
 }
 
-fn servers_store(TestCluster { description, .. }: &TestCluster) -> Store {
+pub(crate) fn servers_store(TestCluster { description, .. }: &TestCluster) -> Store {
     let credentials = Credentials::load(&description.server_credentials(FIRST), description.identity());
     Store::open_as(description, &credentials.unwrap()).unwrap()
 }

@@ -15,10 +15,10 @@ use deputy_server::Server;
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
 
-const ALL: [ServerId; 3] = [ServerId(0), ServerId(1), LAST];
-const LAST: ServerId = ServerId(2);
+pub(crate) const ALL: [ServerId; 3] = [ServerId(0), ServerId(1), LAST];
+pub(crate) const LAST: ServerId = ServerId(2);
 
-fn shell(cluster: &TestCluster, script: &str) {
+pub(crate) fn shell(cluster: &TestCluster, script: &str) {
     let mut shell = Command::new("sh");
     assert!(shell.args(["-ec", script]).current_dir(&cluster.description.base).status().unwrap().success());
 }
@@ -27,7 +27,7 @@ fn replica(cluster: &TestCluster, id: ServerId) -> Status {
     cluster.status(id).shards[0].replica.clone()
 }
 
-fn await_all(cluster: &TestCluster) {
+pub(crate) fn await_all(cluster: &TestCluster) {
     let is_well = |it: Status| it.waiting.is_none() && it.leader.is_some();
     eventually("all take part", || ALL.iter().all(|id| is_well(replica(cluster, *id))).then_some(()));
 }
@@ -39,7 +39,7 @@ fn stamps_on_disk(cluster: &TestCluster, id: ServerId) -> (Option<Stamp>, Vec<St
 }
 
 /// Has audits add to the log until every disk has a new stamp.
-fn work(cluster: &TestCluster) {
+pub(crate) fn work(cluster: &TestCluster) {
     await_all(cluster);
     let stamps = || ALL.map(|id| stamps_on_disk(cluster, id).0);
     let before = stamps();
@@ -49,12 +49,12 @@ fn work(cluster: &TestCluster) {
     });
 }
 
-fn work_and_stop(cluster: &mut TestCluster) {
+pub(crate) fn work_and_stop(cluster: &mut TestCluster) {
     work(cluster);
     ALL.into_iter().for_each(|id| cluster.stop(id));
 }
 
-fn start_without_the_store(cluster: &mut TestCluster, id: ServerId) {
+pub(crate) fn start_without_the_store(cluster: &mut TestCluster, id: ServerId) {
     let store = Store::Directory { path: "unmounted".into() };
     let description = Cluster { store, ..cluster.description.clone() };
     cluster.running.insert(id, Server::start(&description, cluster.settings(id)).unwrap());
