@@ -1,6 +1,6 @@
 //! A shard's interface to the replica that runs it: requests and committed entries in, proposals and replies out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_index::Event;
@@ -500,7 +500,7 @@ impl Shard {
         self.leader.as_mut().is_some_and(|leader| leader.revoke(who, &self.state))
     }
 
-    pub fn revoked(&self) -> &std::collections::BTreeSet<Principal> {
+    pub fn revoked(&self) -> &BTreeSet<Principal> {
         self.state.revoked()
     }
 

@@ -9,13 +9,16 @@ use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
 use deputy_packs::Key;
 use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_proto::{Format, PackId, ServerId};
+use deputy_proto::{Claim, Format, Ino, Name, PackId, ServerId};
 use deputy_replica::{Role, checkpoint};
 use deputy_shard::{Shard, Snapshot};
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
+use crate::revocation::assert_cannot_mount;
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
+/// The directories with what was done before the last checkpoints, and after them.
+const HALVES: [&str; 2] = ["in-checkpoints", "in-logs"];
 
 /// The cluster as its crash left it, with ports that are free here.
 fn recorded(archive: &str) -> TestCluster {
@@ -369,4 +372,86 @@ fn files_of_format_6_have_no_birth_time_whatever_is_set_and_new_ones_have() {
     restart(&cluster);
     let dated = bash(&cluster.mount(0), "find . -exec stat -c '%W %n' {} + | grep -a '^[1-9][0-9]* [.]'");
     assert_eq!(dated.split_once(' ').unwrap().1, "./newborn\n");
+}
+
+fn go_through_history(cluster: &TestCluster, shards: u16, steps: &str) -> String {
+    let (root, work) = (cluster.layout.root(), cluster.scratch());
+    let settings = format!("deputy={DEPUTY} c={} work={} shards={shards}", root.display(), work.display());
+    bash(root, &format!("{settings}; . {FORMATS}/history; {steps}"))
+}
+
+/// Like a recorded one, but stored by today's build. `tree.txt` is what its mounts showed before the crash.
+fn crashed_in_todays_format() -> TestCluster {
+    let cluster = TestCluster::up("--shards 2 --mounts 2 --no-start");
+    cluster.set_environment_of_servers("DEPUTY_CHECKPOINT_BYTES=2000\n");
+    start(&cluster);
+    go_through_history(&cluster, 2, "everything_untimed in-checkpoints");
+    let fillers = go_through_history(&cluster, 3, "for shard in 0 1 2; do directory_on fillers $shard; done");
+    let mut admin = deputy_admin::Admin::new(&cluster.description()).unwrap();
+    let mut first_servers = || {
+        let status = admin.call::<deputy_admin::ServerStatus>(ServerId(0), &deputy_admin::Call::Status);
+        status.map(|it| Vec::from_iter(it.shards.into_iter().map(|it| it.replica)))
+    };
+    let mut ends = None;
+    eventually("checkpoints have all that", || {
+        for dir in fillers.lines() {
+            bash(&cluster.mount(1).join(dir), "touch {1..200}; sync -f .; rm {1..200}; sync -f .");
+        }
+        let Ok(replicas) = first_servers() else { return false };
+        let ends = ends.get_or_insert_with(|| Vec::from_iter(replicas.iter().map(|it| it.last_index)));
+        replicas.iter().zip(ends).all(|(replica, end)| replica.checkpoint_index >= *end)
+    });
+    cluster.kill(&cluster.servers());
+    cluster.set_environment_of_servers("");
+    start(&cluster);
+    go_through_history(
+        &cluster,
+        3,
+        &format!("everything_untimed in-logs; sync -f mnt?; cd mnt1; {FORMATS}/describe >$c/tree.txt"),
+    );
+    cluster.kill(&cluster.layout.started_nodes());
+    cluster
+}
+
+fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
+    let snapshots = [0, 1, 2].map(|shard| checkpoint_of(cluster, shard));
+    assert!(snapshots.len() > cluster.description().shards.into());
+    assert!(snapshots.iter().all(|it| it.format() == Format::V10));
+    assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
+
+    let trees = snapshots.each_ref().map(Snapshot::namespace);
+    assert!(trees.iter().any(|it| it.all_xattrs().any(|(_, xattrs)| Claim::of(xattrs).is_some())));
+    assert!(trees.iter().any(|it| it.stamp_pages().next().is_some()));
+    assert!(trees.iter().any(|it| it.expiries().next().is_some()));
+    assert!(trees.iter().filter(|it| it.charge_pages().next().is_some()).count() > 1);
+    assert!(trees.iter().any(|it| it.birth_pages().next().is_some()));
+    assert!(trees.iter().any(|it| it.forwards().any(|(_, home)| home == trees[2].shard())));
+    let root = &trees[0].get(Ino::ROOT).unwrap().dir().unwrap().entries;
+    assert_eq!(HALVES.map(|half| root.get(&Name::new(half.as_bytes()).unwrap()).is_some()), [true, false]);
+}
+
+#[test]
+fn a_crashed_cluster_of_todays_format_opens_whole_and_its_claims_quotas_and_revocations_still_bind() {
+    let cluster = crashed_in_todays_format();
+    assert_checkpoints_hold_what_is_new_in_format_10(&cluster);
+    start(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(0), &[]);
+    succeed(&mut cluster.command("fsck"));
+    assert_eq!(cluster.status()["shards"].as_array().unwrap().len(), 4);
+    for (half, spare_mount) in HALVES.into_iter().zip(2..) {
+        let run = |script: &str| bash(&cluster.mount(0).join(half), script);
+        assert!(run("! touch claimed/new 2>&1").contains("busy"), "{half}");
+        run(&format!("{DEPUTY} run --force claimed -- touch new; rm claimed/new"));
+
+        let used: u64 = run("find team -mindepth 1 | wc -l").trim().parse().unwrap();
+        assert_eq!(run("stat -f -c '%c %d' team"), format!("5000 {}\n", 5000 - used), "{half}");
+        assert!(run("touch team/job/c; ! touch team/job/d 2>&1").contains("quota exceeded"), "{half}");
+
+        assert_cannot_mount(&cluster, spare_mount, half);
+    }
+}
+
+#[test]
+fn a_blank_server_catches_up_with_two_disks_of_todays_format() {
+    brings_a_blank_server_up_to_date(crashed_in_todays_format());
 }

@@ -556,8 +556,9 @@ fn an_override_that_gives_up_half_of_two_moves_leaves_no_cycle_of_parents() {
     cluster.kill(&[Server(server), Mount(0), Mount(1)]);
     put_back(&cluster.layout.disk(server));
     fail(&mut cluster.up_command());
-    let said = succeed(&mut cluster.command("override --accept-data-loss"));
+    succeed(&mut cluster.command("override --accept-data-loss"));
     cluster.revive();
+    let said = succeed(&mut cluster.command("fsck --repair"));
 
     bash(&mount, "mkdir new; mv new inner; mv inner renamed; sync -f .");
     assert_eq!(list(&cluster.mount(0).join("renamed")), ["early", "new", "twice"]);
