@@ -119,7 +119,7 @@ fn a_bad_greeting_is_refused_with_the_reason() {
         verdict(&framed(b"deputy\x63\x00 and more")),
         Refusal::Version { theirs: 99, ours: Format::NEWEST.number() }
     );
-    assert!(cluster.status(FIRST).refused_node.unwrap().contains("version 99"));
+    assert!(cluster.status(FIRST).refused_node.unwrap().contains("format 99"));
     assert!(matches!(verdict(&framed(b"hello")), Refusal::Malformed(_)));
     assert!(matches!(verdict(&framed(&[0; 5000])), Refusal::Oversized { .. }));
 }
