@@ -47,7 +47,7 @@ pub struct Attr {
     pub ctime: Timestamp,
 }
 
-/// When an inode was made. Those of format 6 don't know.
+/// When an inode was made. Those from before format 10 don't know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Birth(Timestamp);
 

@@ -178,8 +178,8 @@ impl Shard {
     /// Call too for each note, which may take so many more `hops`. Its sender's link to this shard's leader may be dead.
     pub fn relay(&mut self, from: ShardId, note: Note, hops: u8) {
         let (None, Some(leader), 1..) = (&self.leader, self.hint, hops) else { return };
+        self.pacer.on_relay();
         if let (Some(to), 2..) = (self.detour, hops) {
-            self.pacer.on_relay();
             self.outputs.push_back(Output::Relay { to, from, note: note.clone(), hops: 1 });
         }
         self.outputs.push_back(Output::Relay { to: leader, from, note, hops: 0 });

@@ -224,6 +224,8 @@ impl Snapshot {
         #[cfg(feature = "next-format")]
         let format =
             format.into_iter().chain((self.0.format >= Format::Next).then_some(Item::Next(self.0.welcomes)));
+        // Until then they depend on which checkpoint a replica began from, and the upgrade forgets them.
+        let births = tree.birth_pages().filter(|_| self.0.format >= Format::V10);
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(format)
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
@@ -235,7 +237,7 @@ impl Snapshot {
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.stamp_pages().map(|(number, page)| Item::Stamps(number, Cow::Borrowed(page))))
             .chain(tree.charge_pages().map(|(number, page)| Item::Charges(number, Cow::Borrowed(page))))
-            .chain(tree.birth_pages().map(|(number, page)| Item::Births(number, Cow::Borrowed(page))))
+            .chain(births.map(|(number, page)| Item::Births(number, Cow::Borrowed(page))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
@@ -247,5 +249,26 @@ impl Snapshot {
             .chain(self.0.growth.clone().map(Item::Growth))
             .chain(self.0.revoked.iter().copied().map(Item::Revoked))
             .chain([Item::End { inodes: tree.usage().inodes }])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::Timestamp;
+
+    use super::*;
+
+    /// One has the root's new atime from its log, and the other from its checkpoint. The log may go on with a comparison.
+    #[test]
+    fn replicas_that_replay_an_old_format_from_different_checkpoints_do_not_differ() {
+        let [mut replayed, mut restored] = [(); 2].map(|()| Snapshot(State::new(ShardId(0), 1)));
+        let mut settings = replayed.0.tree.get(Ino::ROOT).unwrap().attr.settings();
+        settings.atime = Timestamp(7);
+        replayed.0.tree.update(Ino::ROOT, &settings, &[], PackId::shared(0, 0)).unwrap();
+        restored.0.tree.insert(Ino::ROOT, replayed.0.tree.get(Ino::ROOT).unwrap().clone());
+        for (format, is_same) in [(Format::V8, true), (Format::V10, false)] {
+            (replayed.0.format, restored.0.format) = (format, format);
+            assert_eq!(replayed.digest() == restored.digest(), is_same);
+        }
     }
 }
