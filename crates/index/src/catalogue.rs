@@ -132,9 +132,11 @@ impl Catalogue {
         if let Stage::Open(list) = &mut self.packs.get_mut(&pack)?.stage { Some(list) } else { None }
     }
 
-    /// The roll call with this `number` has found `pack`.
-    pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) {
-        self.open(pack).into_iter().for_each(|list| list.soundness.on_present(number, stamp));
+    /// The roll call with this `number` has found `pack`. Returns whether its questions should wait for a read of that.
+    pub(crate) fn on_present(&mut self, now: Instant, pack: PackId, number: u64, stamp: PackStamp) -> bool {
+        let Some(Entry { stage: Stage::Open(list), .. }) = self.packs.get_mut(&pack) else { return false };
+        list.soundness.on_present(number, stamp);
+        list.soundness.objection(now, number - 1, || self.rereads.queue(pack)) == Some(Whereabouts::Coming)
     }
 
     /// The store has just confirmed `pack`, whose copy `began` then. Roll calls from this `number` on will find it.

@@ -16,6 +16,7 @@
 
 mod catalogue;
 mod config;
+mod deferrals;
 mod messages;
 mod repairs;
 mod roll_calls;
@@ -23,7 +24,7 @@ mod sightings;
 mod soundness;
 mod uploaders;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
@@ -34,6 +35,7 @@ use deputy_proto::{
 
 use self::catalogue::Catalogue;
 pub use self::config::Config;
+use self::deferrals::Deferrals;
 pub use self::messages::{Event, IndexJob, Output};
 use self::repairs::Repairs;
 use self::roll_calls::{Question, RollCalls};
@@ -62,6 +64,7 @@ pub struct Index {
     uploaders: Uploaders,
     catalogue: Catalogue,
     roll_calls: RollCalls,
+    deferrals: Deferrals,
     repairs: Repairs,
     jobs: Vec<Job>,
     copied_at: Instant,
@@ -97,6 +100,7 @@ impl Index {
             uploaders: Uploaders::new(config.patience),
             catalogue: Catalogue::new(config),
             roll_calls: RollCalls::new(leader),
+            deferrals: Deferrals::default(),
             repairs: Repairs::default(),
             jobs: Vec::new(),
             copied_at: now,
@@ -120,7 +124,10 @@ impl Index {
             Event::Checked { pack, health } => self.on_checked(now, pack, health),
             Event::Called { number, stamps } => self.on_called(now, number, stamps),
             Event::Timed { number } => self.uploaders.on_tested(now, number),
-            Event::Tick => self.uploaders.forget_the_silent(now),
+            Event::Tick => {
+                self.uploaders.forget_the_silent(now);
+                self.answer_deferred(now, None);
+            }
             Event::Stock { stock, retired } => self.take_stock(now, stock, retired),
         }
         self.start_jobs(now);
@@ -208,9 +215,12 @@ impl Index {
     fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
         let Some((packs, questions)) = self.roll_calls.end(number) else { return };
         let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
+        let mut unread = BTreeSet::new();
         for (pack, stamp) in packs.into_iter().zip(stamps) {
             match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
-                Some(stamp) => self.catalogue.on_present(pack, number, stamp),
+                Some(stamp) => {
+                    unread.extend(self.catalogue.on_present(now, pack, number, stamp).then_some(pack))
+                }
                 None if self.catalogue.should_be_in(pack, number) => {
                     probe::reached("a roll call missed a shared pack");
                     self.repairs.suspect(pack);
@@ -219,7 +229,18 @@ impl Index {
                 None => {}
             }
         }
-        questions.into_iter().for_each(|question| self.answer(now, question));
+        for question in questions {
+            let hashes = if unread.is_empty() { &[] } else { &question.hashes[..] };
+            let packs = hashes.iter().filter_map(|hash| self.catalogue.pack_of(hash));
+            let awaited = packs.filter(|pack| unread.contains(pack)).collect();
+            if let Some(question) = self.deferrals.defer(now, question, awaited) {
+                self.answer(now, question);
+            }
+        }
+    }
+
+    fn answer_deferred(&mut self, now: Instant, read: Option<PackId>) {
+        self.deferrals.take_due(now, read).into_iter().for_each(|question| self.answer(now, question));
     }
 
     fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
@@ -332,6 +353,7 @@ impl Index {
         if let Health::Damaged(list) = health {
             self.on_damaged(now, pack, list);
         }
+        self.answer_deferred(now, Some(pack));
     }
 
     fn on_damaged(&mut self, now: Instant, pack: PackId, list: Vec<Chunk>) {

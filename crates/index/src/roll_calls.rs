@@ -44,6 +44,12 @@ pub(crate) struct Question {
     pub(crate) hashes: Vec<ChunkHash>,
 }
 
+impl Question {
+    pub(crate) fn weight(&self) -> usize {
+        QUESTION_WEIGHT + self.hashes.len()
+    }
+}
+
 impl RollCalls {
     pub(crate) fn new(leader: u64) -> RollCalls {
         let (questions, awaited, under_way, askers) = Default::default();
@@ -71,7 +77,7 @@ impl RollCalls {
         self.askers.truncate(LATEST_QUESTIONS - 1);
         self.askers.push_front(question.conn);
         self.awaited.extend(packs.into_iter().map(|pack| (pack, question.number)));
-        self.weight += QUESTION_WEIGHT + question.hashes.len();
+        self.weight += question.weight();
         self.questions.push_back(question);
     }
 
@@ -97,7 +103,7 @@ impl RollCalls {
         let packs = self.under_way.remove(&number)?;
         let before = self.questions.partition_point(|question| question.number < number);
         let questions = Vec::from_iter(self.questions.drain(..before));
-        self.weight -= questions.iter().map(|it| QUESTION_WEIGHT + it.hashes.len()).sum::<usize>();
+        self.weight -= questions.iter().map(Question::weight).sum::<usize>();
         self.awaited.retain(|_, last| *last > number);
         Some((packs, questions))
     }

@@ -11,8 +11,8 @@ use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
-    Checkup, Chunk, Extents, Health, PackId, PackStamp, RELAY_PART_BYTES, Record, RelayPart, Resident, Seq,
-    SessionId, ShardId, probe, stable_hash,
+    Checkup, Chunk, Extents, Health, PackId, PackStamp, RELAY_PART_BYTES, Record, RelayPart, Resident,
+    SHARING_WINDOW, Seq, SessionId, ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 
@@ -75,6 +75,8 @@ pub(crate) struct Store {
     eras: BTreeMap<(ShardId, SessionId), BTreeSet<u64>>,
     /// The packs whose sessions have been welcomed since their last upload began, and have known more than one era.
     doubted: BTreeSet<PackId>,
+    /// When a server has last copied each shared pack, or read it through and found it sound.
+    pub checked_at: BTreeMap<PackId, Time>,
     pub censuses: BTreeMap<ShardId, Option<Census>>,
     forgeries: Seq,
     /// The packs that some batch has pointed into as it was sent. Any other remainder is uploaded only for the index.
@@ -355,6 +357,16 @@ impl Store {
             Health::Sound
         } else {
             Health::Damaged(list)
+        }
+    }
+
+    /// The index is sending a writer there.
+    pub(crate) fn require_lately_checked(&self, now: Time, pack: PackId) {
+        if self.checked_at.get(&pack).is_none_or(|&at| now - at > SHARING_WINDOW) {
+            broken!(
+                Saved,
+                "the index has shared {pack}, which no server has read in the last {SHARING_WINDOW:?}"
+            );
         }
     }
 

@@ -63,11 +63,25 @@ fn end_checkups(rig: &mut Rig, health: fn() -> Health) -> usize {
     checkups.len()
 }
 
+/// Asks for chunk 0, gets no answer until one read has ended, and returns that.
+#[track_caller]
+fn find_after_a_read(rig: &mut Rig, health: fn() -> Health) -> Whereabouts {
+    assert_eq!(rig.send(0, Request::Find { pack: private(3), hashes: vec![chunk(0).hash] }), None);
+    assert_eq!(end_checkups(rig, health), 1);
+    last_answer(rig)
+}
+
+fn last_answer(rig: &Rig) -> Whereabouts {
+    let answer = |reply: &Reply| match reply {
+        Reply::Found { whereabouts, .. } => Some(whereabouts[0]),
+        _ => None,
+    };
+    rig.replies(0).iter().rev().find_map(answer).unwrap()
+}
+
 #[track_caller]
 fn assert_is_shared_after_a_read(rig: &mut Rig, pack: PackId) {
-    assert_eq!(find(rig, private(3), 0), Whereabouts::Coming);
-    assert_eq!(end_checkups(rig, || Health::Sound), 1);
-    assert_eq!(find(rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+    assert_eq!(find_after_a_read(rig, || Health::Sound), Whereabouts::Shared { pack, offset: 0 });
 }
 
 fn take_stock(rig: &mut Rig, pack: PackId, is_mostly_dead: bool) {
@@ -255,7 +269,7 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
             rig.shard.on_listed(pack, Some(list.clone()), None);
         }
         ask(&mut rig, 3);
-        assert_eq!(call_roll(&mut rig, 0, Some(Some(PackStamp(1)))), [(3, Whereabouts::Coming)]);
+        assert_eq!(call_roll(&mut rig, 0, Some(Some(PackStamp(1)))), []);
         assert_eq!(rig.checkups.pop().unwrap().pack, pack);
         rig.shard.on_checked(pack, if is_sound { Health::Sound } else { Health::Damaged(list.clone()) });
         rig.commit();
@@ -266,7 +280,7 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
                 [(3, Whereabouts::Shared { pack, offset: 0 })]
             );
         } else {
-            assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Wanted);
+            assert_eq!(last_answer(&rig), Whereabouts::Wanted);
         }
     }
 }
@@ -281,9 +295,10 @@ fn nobody_is_sent_to_a_pack_unless_a_read_that_began_within_the_window_has_found
     for (health, answer) in verdicts {
         let (mut rig, pack) = rig_with_shared_pack();
         rig.wait(SHARING_WINDOW, &[0]);
-        assert_eq!([3, 4].map(|asker| find(&mut rig, private(asker), 0)), [Whereabouts::Coming; 2]);
-        assert_eq!(end_checkups(&mut rig, health), 1);
-        assert_eq!(find(&mut rig, private(3), 0), answer.unwrap_or(Whereabouts::Shared { pack, offset: 0 }));
+        assert_eq!(
+            find_after_a_read(&mut rig, health),
+            answer.unwrap_or(Whereabouts::Shared { pack, offset: 0 })
+        );
     }
 }
 
@@ -294,8 +309,10 @@ fn the_window_runs_from_the_start_of_a_slow_copy_or_read_and_writers_upload_mean
     find(&mut rig, private(2), 0);
     rig.wait(SHARING_WINDOW, &[0]);
     let pack = copy(&mut rig, private(1), true);
-    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Coming);
-    rig.wait(5 * SECOND, &[0]);
+    assert_eq!(rig.send(0, Request::Find { pack: private(3), hashes: vec![chunk(0).hash] }), None);
+    rig.wait(SECOND, &[]);
+    assert_eq!(last_answer(&rig), Whereabouts::Coming);
+    rig.wait(4 * SECOND, &[0]);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
     rig.wait(SHARING_WINDOW, &[0]);
     assert_eq!(end_checkups(&mut rig, || Health::Sound), 1);
@@ -306,12 +323,11 @@ fn the_window_runs_from_the_start_of_a_slow_copy_or_read_and_writers_upload_mean
 fn a_read_that_has_failed_is_made_again_after_a_pause() {
     let (mut rig, pack) = rig_with_shared_pack();
     rig.wait(SHARING_WINDOW, &[0]);
-    let reads = [0, 0, 5].map(|pause| {
-        rig.wait(pause * SECOND, &[0]);
-        find(&mut rig, private(3), 0);
-        end_checkups(&mut rig, if pause == 0 { || Health::Unknown } else { || Health::Sound })
-    });
-    assert_eq!(reads, [1, 0, 1]);
+    assert_eq!(find_after_a_read(&mut rig, || Health::Unknown), Whereabouts::Unknown);
+    assert_eq!((find(&mut rig, private(3), 0), rig.checkups.len()), (Whereabouts::Unknown, 0));
+    rig.wait(5 * SECOND, &[0]);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
+    assert_eq!(end_checkups(&mut rig, || Health::Sound), 1);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
 }
 

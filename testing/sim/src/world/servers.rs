@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use deputy_packs::Tally;
 use deputy_proto::{
-    Handback, Instant, Note, Principal, Record, Refusal, Reply, Request, ServerId, ShardId, decode, encode,
-    probe,
+    Handback, Health, Instant, Note, Principal, Record, Refusal, Reply, Request, ServerId, ShardId,
+    Whereabouts, decode, encode, probe,
 };
 use deputy_replica::{
     Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
     ShardInput, initial_placement,
 };
-use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Policy, Shard};
+use deputy_shard::{ConnId, EvictionReason, Headroom, IndexJob, Output, Policy, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -454,7 +454,9 @@ impl World {
                 false
             }
             ReplicaEvent::Index(job) => {
+                let is_copy = matches!(job, IndexJob::Copy { .. });
                 let (pack, list) = self.do_index_job(job);
+                self.store.checked_at.extend((is_copy && list.is_some()).then_some((pack, time)));
                 let stamp = self.store.stamp(pack);
                 return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list, stamp));
             }
@@ -468,6 +470,7 @@ impl World {
             }
             ReplicaEvent::Check(checkup) => {
                 let (pack, health) = (checkup.pack, self.store.check(checkup));
+                self.store.checked_at.extend((health == Health::Sound).then_some((pack, time)));
                 return self.with_shard(id, shard, |shard, _| shard.on_checked(pack, health));
             }
             ReplicaEvent::RollCall(call) => {
@@ -617,6 +620,13 @@ impl World {
                 broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
             }
             Output::Reply { conn, reply } => {
+                if let Reply::Found { whereabouts, .. } = &reply {
+                    for &answer in whereabouts {
+                        if let Whereabouts::Shared { pack, .. } = answer {
+                            self.store.require_lately_checked(self.now(), pack);
+                        }
+                    }
+                }
                 if matches!(reply, Reply::Recall(_) | Reply::Inquiry(_)) {
                     self.watch_route(PipeId(conn.0 as usize));
                 }

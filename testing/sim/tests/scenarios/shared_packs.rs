@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 
+use deputy_proto::SHARING_WINDOW;
 use deputy_proto::probe::{self, Bug};
 use deputy_sim::millis;
 
@@ -342,7 +343,8 @@ fn no_file_rests_on_a_shared_pack_that_the_store_never_confirmed() {
 
 #[test]
 fn each_planted_bug_is_caught() {
-    let cases: [(Bug, fn(), &str); 5] = [
+    let cases: [(Bug, fn(), &str); 6] = [
+        (Bug::TrustOldRead, let_a_pack_rot_before_a_job, "Saved:"),
         (Bug::IgnoreRollCall, lose_or_replace_a_pack_before_a_job, "Saved:"),
         (Bug::ShareUnconfirmedPack, lose_the_receipt_of_a_copy, "Saved:"),
         (Bug::TrustOfferedHash, lie_before_every_question, "Fresh:"),
@@ -379,6 +381,44 @@ fn lose_or_replace_a_pack_before_a_job() {
 #[test]
 fn a_sync_does_not_rely_on_a_shared_pack_that_the_store_has_lost_or_replaced() {
     lose_or_replace_a_pack_before_a_job();
+}
+
+/// A file keeps it from retirement. Nobody has asked for it since it was last read, so no scrub is due, and listings show no change.
+fn let_a_pack_rot_before_a_job() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    must(&mut world, a, async |fs| unpack(&fs, "d").await.and(fs.syncfs().await));
+    world.run_for(secs(70));
+    let [pack] = world.shared_packs()[..] else { panic!("there should be one") };
+    world.damage(pack);
+    let (checkups, found_bytes) = (world.checkups(), world.counters(b).found_bytes);
+    world.run_for(SHARING_WINDOW);
+    assert_eq!(world.checkups(), checkups);
+    start_unpacking(&mut world, b, &dir);
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    assert_eq!(world.counters(b).found_bytes, found_bytes);
+    let path = dir.clone();
+    must(&mut world, a, async move |fs| read_back(&fs, &path).await);
+    finish(world, [b, a], dir);
+}
+
+#[test]
+fn a_sync_does_not_rely_on_a_shared_pack_that_has_been_damaged_for_the_whole_window() {
+    let_a_pack_rot_before_a_job();
+}
+
+#[test]
+fn jobs_upload_nothing_for_longer_than_the_window_and_their_pack_is_read_once_a_minute() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    start_unpacking(&mut world, b, &dir);
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    let (checkups, found_bytes) = (world.checkups(), world.counters(a).found_bytes);
+    for _ in 0..60 {
+        pass_through(&mut world, a);
+        world.run_for(SHARING_WINDOW / 50);
+    }
+    assert_eq!(world.counters(a).found_bytes - found_bytes, 60 * 3 * FILE_BYTES as u64);
+    assert!(world.checkups() - checkups <= 7);
+    finish(world, [b, a], dir);
 }
 
 #[test]
