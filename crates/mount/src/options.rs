@@ -68,8 +68,7 @@ fn parse_mib(text: &str) -> Result<u32, String> {
 
 impl Options {
     pub(crate) fn disk_cache(&self) -> Option<DiskCacheSettings> {
-        (self.cache_size > 0)
-            .then(|| DiskCacheSettings { dir: self.cache_dir.clone(), limit_bytes: self.cache_size })
+        (self.cache_size > 0).then(|| DiskCacheSettings::new(self.cache_dir.clone(), self.cache_size))
     }
 
     /// The same, for a process in any directory.

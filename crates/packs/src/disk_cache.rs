@@ -9,9 +9,9 @@ mod files;
 mod runs;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -29,17 +29,25 @@ use crate::fetch::{Segment, SegmentId};
 /// What comes while so much waits to be written is not kept.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 const MAX_LOADS: usize = 16;
-/// After this the store is asked instead.
-const LOAD_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct DiskCacheSettings {
     pub dir: PathBuf,
     pub limit_bytes: u64,
+    /// A disk that takes longer over one file counts as stalled until that is done. Meanwhile nobody waits for it.
+    pub patience: Duration,
+}
+
+impl DiskCacheSettings {
+    pub fn new(dir: PathBuf, limit_bytes: u64) -> DiskCacheSettings {
+        DiskCacheSettings { dir, limit_bytes, patience: PATIENCE }
+    }
 }
 
 pub(crate) struct DiskCache {
     files: Files,
+    patience: Duration,
     cluster: String,
     runtime: Handle,
     state: Mutex<State>,
@@ -55,6 +63,8 @@ struct State {
     queued: FxHashMap<(u64, SegmentId), Vec<Gain>>,
     queued_bytes: usize,
     is_writing: bool,
+    /// Each load that has run out of patience, for as long as its thread has the other reference.
+    late_loads: Vec<Weak<()>>,
 }
 
 /// Bytes for one file, in whatever form they came. It is the writer's thread that sorts them.
@@ -111,6 +121,7 @@ impl DiskCache {
     pub(crate) fn new(settings: DiskCacheSettings, cluster: String, runtime: Handle) -> Arc<DiskCache> {
         Arc::new(DiskCache {
             files: Files { dir: settings.dir, limit_bytes: settings.limit_bytes },
+            patience: settings.patience,
             cluster,
             runtime,
             state: Mutex::default(),
@@ -162,30 +173,52 @@ impl DiskCache {
             let later =
                 state.queued.remove(&(era, id)).expect("only this removes any").split_off(gains.len());
             state.queued.extend((!later.is_empty()).then_some(((era, id), later)));
+            self.is_written.notify_all();
         }
         state.is_writing = false;
         self.is_written.notify_all();
     }
 
-    pub(crate) fn await_writes(&self, patience: Duration) {
-        self.is_written.wait_while_for(&mut self.state.lock(), |state| state.is_writing, patience);
+    /// For at most `limit`, and only while they get on.
+    pub(crate) fn await_writes(&self, limit: Duration) {
+        let (began, mut state) = (Instant::now(), self.state.lock());
+        while state.is_writing {
+            let wait = self.patience.min(limit.saturating_sub(began.elapsed()));
+            if wait.is_zero() || self.is_written.wait_for(&mut state, wait).timed_out() {
+                return;
+            }
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        let late = &mut self.state.lock().late_loads;
+        late.retain(|load| load.strong_count() > 0);
+        !late.is_empty()
     }
 
     /// All that is known of a segment, unless the disk is too slow.
     pub(crate) async fn load(self: &Arc<DiskCache>, id: SegmentId) -> Option<Runs> {
         let (cache, era) = (self.clone(), self.state.lock().era.filter(|_| may_keep(id.pack))?);
+        if self.is_stalled() {
+            return None;
+        }
         let queued = self.state.lock().queued.get(&(era, id)).cloned().unwrap_or_default();
+        let under_way = Arc::new(());
+        let witness = Arc::downgrade(&under_way);
         let load = async {
             let turn = self.load_turns.clone().acquire_owned().await;
             let read = move || {
                 let mut runs = cache.excuse(cache.files.read(&cache.name(era, id))).unwrap_or_default();
                 runs.extend(&runs_of(id, &queued));
-                drop(turn);
+                drop((turn, under_way));
                 runs
             };
             self.runtime.spawn_blocking(read).await.ok()
         };
-        tokio::time::timeout(LOAD_PATIENCE, load).await.ok()?
+        tokio::time::timeout(self.patience, load)
+            .await
+            .inspect_err(|_| self.state.lock().late_loads.push(witness))
+            .ok()?
     }
 
     fn name(&self, era: u64, SegmentId { pack, index }: SegmentId) -> String {

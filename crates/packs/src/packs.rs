@@ -293,7 +293,7 @@ impl Packs {
         }
     }
 
-    /// Blocks until the disk cache has written what it was given.
+    /// Blocks until the disk cache has written what it was given, unless its disk stalls.
     pub fn flush_disk_cache(&self, patience: Duration) {
         self.inner.disk.iter().for_each(|disk| disk.await_writes(patience));
     }

@@ -3,14 +3,18 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
+use std::sync::mpsc::channel;
 use std::thread;
 use std::time::Duration;
 
 use deputy_packs::{DiskCacheSettings, Packs};
+use deputy_proto::PackId;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tempfile::TempDir;
 
 use crate::site::{MIB, Site, contents, pack, read, start_upload, wait};
+
+const AN_HOUR: Duration = Duration::from_secs(3600);
 
 struct Worker {
     site: Site,
@@ -31,6 +35,23 @@ impl Worker {
         self.disk.path().join("cache")
     }
 
+    /// No disk is too slow for them.
+    fn settings(&self) -> DiskCacheSettings {
+        DiskCacheSettings { dir: self.dir(), limit_bytes: Worker::LIMIT.into(), patience: AN_HOUR }
+    }
+
+    /// A mount's packs, whose first segment's file is a FIFO that stays silent while the file is open.
+    fn with_stuck_file(&self) -> (Packs, fs::File) {
+        self.fetches_to_read(1);
+        let file = self.files().remove(0);
+        fs::remove_file(&file).unwrap();
+        mknodat(CWD, &file, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let settings = DiskCacheSettings::new(self.dir(), Worker::LIMIT.into());
+        let packs = Packs::with_disk_cache(self.site.store(), 0, Some(settings));
+        packs.enter_era(Some(1));
+        (packs, fs::File::options().read(true).write(true).open(file).unwrap())
+    }
+
     fn files(&self) -> Vec<PathBuf> {
         let paths = fs::read_dir(self.dir()).unwrap().map(|entry| entry.unwrap().path());
         paths.filter(|path| path.extension().is_some()).collect()
@@ -38,8 +59,7 @@ impl Worker {
 
     /// Gives `work` a new mount's packs, with none in memory. Returns how often they fetched.
     fn fetches(&self, work: impl FnOnce(&Packs)) -> u64 {
-        let settings = DiskCacheSettings { dir: self.dir(), limit_bytes: Worker::LIMIT.into() };
-        let packs = Packs::with_disk_cache(self.site.store(), 0, Some(settings));
+        let packs = Packs::with_disk_cache(self.site.store(), 0, Some(self.settings()));
         packs.enter_era(Some(1));
         work(&packs);
         packs.flush_disk_cache(Duration::from_secs(60));
@@ -90,11 +110,50 @@ fn a_damaged_cut_or_missing_cache_costs_one_fetch() {
 #[test]
 fn a_disk_that_does_not_answer_costs_a_fetch() {
     let worker = Worker::beside(1);
+    let (packs, _fifo) = worker.with_stuck_file();
+    assert_eq!((read(&packs, pack(2), 0, MIB), packs.counters().fetches), (Ok(()), 1));
+}
+
+#[test]
+fn no_read_goes_to_a_disk_that_has_yet_to_answer_an_earlier_one() {
+    let worker = Worker::beside(2);
+    let (packs, _fifo) = worker.with_stuck_file();
+    assert_eq!([2, 2].map(|nth| worker.fetches_to_read(nth)), [1, 0]);
+    [2, 4].into_iter().for_each(|batch| read(&packs, pack(batch), 0, MIB).unwrap());
+    assert_eq!((packs.counters().fetches, packs.counters().loaded_bytes), (2, 0));
+}
+
+#[test]
+fn a_mount_does_not_wait_for_writes_that_stand_still() {
+    let worker = Worker::beside(1);
     worker.fetches_to_read(1);
-    let file = worker.files().remove(0);
-    fs::remove_file(&file).unwrap();
-    mknodat(CWD, &file, FileType::Fifo, Mode::RWXU, 0).unwrap();
-    assert_eq!(worker.fetches_to_read(1), 1);
+    let ledger = fs::File::open(worker.dir().join("ledger")).unwrap();
+    ledger.lock().unwrap();
+    let settings = DiskCacheSettings::new(worker.dir(), Worker::LIMIT.into());
+    let (packs, (done, flushed)) =
+        (Packs::with_disk_cache(worker.site.store(), 0, Some(settings)), channel());
+    packs.enter_era(Some(1));
+    wait(start_upload(&packs, pack(4), MIB));
+    thread::spawn(move || {
+        packs.flush_disk_cache(AN_HOUR);
+        done.send(())
+    });
+    wait(flushed);
+}
+
+/// A client could have changed it before the servers endorsed it.
+#[test]
+fn a_shared_pack_is_kept_only_if_it_is_signed() {
+    let worker = Worker::beside(0);
+    let packs = [PackId::shared(1, 1), PackId::shared(1, 1).signed()];
+    let files = packs.map(|pack| {
+        worker.fetches(|packs| {
+            packs.keep(self::pack(1), 0, vec!["private".into()]);
+            packs.keep(pack, 0, vec!["shared".into()]);
+        });
+        worker.files().len()
+    });
+    assert_eq!(files, [1, 2]);
 }
 
 #[test]
@@ -146,7 +205,7 @@ fn a_running_mount_forgets_the_packs_in_its_memory_when_an_era_begins() {
 #[test]
 fn the_disk_gives_a_pack_only_in_the_era_in_which_it_was_kept() {
     let worker = Worker::beside(1);
-    let settings = DiskCacheSettings { dir: worker.dir(), limit_bytes: Worker::LIMIT.into() };
+    let settings = worker.settings();
     // Names have no order.
     let counts = [Some(7), None, None, Some(3), Some(7)].map(|era| {
         let packs = Packs::with_disk_cache(worker.site.store(), 0, Some(settings.clone()));
@@ -161,7 +220,7 @@ fn the_disk_gives_a_pack_only_in_the_era_in_which_it_was_kept() {
 #[test]
 fn neither_memory_nor_disk_gives_an_earlier_pack_while_the_era_is_unknown() {
     let worker = Worker::beside(1);
-    let settings = DiskCacheSettings { dir: worker.dir(), limit_bytes: Worker::LIMIT.into() };
+    let settings = worker.settings();
     let packs = Packs::with_disk_cache(worker.site.store(), Worker::LIMIT as usize, Some(settings));
     let counts = [Some(1), None, None, Some(1)].map(|era| {
         packs.enter_era(era);

@@ -77,7 +77,7 @@ fn change(site: &Site, to: PackId, list: &[Chunk]) {
 /// Has a server with this `store` do all that it does for the packs of format 7.
 fn endorse(store: &Store) {
     let mut sweeper = Sweeper::new(store.clone(), ShardId(0));
-    sweeper.sweep(&mut Shard::new(1, &[])).unwrap();
+    sweeper.sweep(&mut Shard { shards: 1, ..Shard::new(1, &[]) }).unwrap();
     assert_eq!((sweeper.endorse(), store.endorsement_stage()), (Ok(false), Stage::Required));
 }
 
@@ -198,7 +198,7 @@ fn scrubbing_finds_that_an_endorsement_is_lost_and_an_accepted_copy_of_the_store
 #[test]
 fn an_endorsement_goes_with_its_pack() {
     let site = Site::directory();
-    let ((list, store), mut index) = (share_and_endorse(&site), Shard::new(1, &[]));
+    let ((list, store), mut index) = (share_and_endorse(&site), Shard { shards: 1, ..Shard::new(1, &[]) });
     index.retired = Retired::all_before(PackId::shared(2, 0), []);
     assert_eq!(site.tries(endorsement()).len(), 1);
     Sweeper::new(store, ShardId(0)).sweep(&mut index).unwrap();
@@ -243,7 +243,7 @@ fn a_census_that_no_server_has_signed_deletes_nothing() {
     site.write(pack(1), 100);
     let chunk = share(site.store(), shared(), 10)[0];
     let [mut first, mut second] = [0, 1].map(|id| Sweeper::new(site.store(), ShardId(id)));
-    let (mut index, mut user) = (Shard::new(1, &[]), Shard::new(1, &[]));
+    let (mut index, mut user) = (Shard { shards: 2, ..Shard::new(1, &[]) }, Shard::new(1, &[]));
     index.retired = Retired::all_before(PackId::shared(2, 0), []);
     user.extents = vec![Extent { offset: 0, len: 10, pack: shared(), pack_offset: chunk.offset }];
     first.sweep(&mut index).unwrap();

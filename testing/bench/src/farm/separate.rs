@@ -15,7 +15,7 @@ pub(super) struct Separate {
 impl Separate {
     pub(super) fn new(store: Store) -> anyhow::Result<Separate> {
         let disk = TempDir::with_prefix("deputy-cache.").context("cannot make a disk cache")?;
-        let settings = DiskCacheSettings { dir: disk.path().join("cache"), limit_bytes: DISK_BYTES };
+        let settings = DiskCacheSettings::new(disk.path().join("cache"), DISK_BYTES);
         Ok(Separate {
             packs: Packs::with_disk_cache(store, DEFAULT_CACHE_BYTES, Some(settings)),
             _disk: disk,
