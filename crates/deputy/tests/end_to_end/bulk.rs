@@ -66,6 +66,67 @@ fn unpack_makes_what_tar_does_of_each_format_and_compression() {
 }
 
 #[test]
+fn unpack_makes_what_tar_does_of_padded_unfinished_and_rarely_compressed_archives() {
+    let script = "
+        cd local; mkdir -p tree/dir; seq 100000 >tree/dir/file; ln -s dir tree/link; tar -b1 -cf t -C tree .
+        (gzip <t; head -c 10000 /dev/zero) >padded; (split -b 70001 --filter=gzip t; head -c 1 /dev/zero) >members
+        head -c -1024 t >endless; gzip -k endless; head -c -512 t >half-ended; bzip2 -k t; xz -kF lzma t
+        for archive in padded members endless endless.gz half-ended t.bz2 t.lzma; do alike $archive; done
+        head -c -3 t.bz2 >cut.bz2; (cat padded; echo more) >trailed; head -c -1025 t >cut
+        for archive in cut.bz2 trailed cut; do refused deputy unpack $archive ../mnt0/w/bad; done";
+    assert_says(&run(&cluster(), script), &["bzip2 has failed", "other than zeros", "cut short"]);
+}
+
+/// npm and Cargo leave the owner blank, and npm may leave the time so.
+#[test]
+fn unpack_reads_blank_and_odd_numbers_as_tar_does() {
+    let script = r#"
+        cd local; python3 - <<END
+import tarfile
+def member(name, format=tarfile.PAX_FORMAT, **attributes):
+    info = tarfile.TarInfo(name); info.mtime = 1000
+    for it in attributes.items(): setattr(info, *it)
+    return info.tobuf(format)
+def patched(name, at, text, value=lambda byte: byte):
+    header = bytearray(member(name, tarfile.USTAR_FORMAT))
+    header[at:at + len(text)], header[148:156] = text, b' ' * 8
+    header[148:156] = b'%06o\0 ' % sum(map(value, header))
+    return header
+open('odd', 'wb').write(b''.join([
+    member('.', type=b'5', mode=0o755), patched('no-owner', 108, bytes(16)), patched('no-time', 136, bytes(12)),
+    patched('no-size', 124, bytes(12)), patched('spaced', 100, b'   640 \0'),
+    patched('signed', 6, b'\xe9', lambda byte: byte - byte // 128 * 256), member('all-ones', uid=2**32 - 1, gid=2**32 - 1),
+    member('exponent', mtime=1e-05), member('early', tarfile.GNU_FORMAT, mtime=-5, uid=2**31), bytes(1024)]))
+END
+        alike odd; ls ../mnt1/w/odd | wc -l"#;
+    assert_eq!(run(&cluster(), script), "8\n");
+}
+
+#[test]
+fn unpack_goes_through_links_that_stay_in_its_directory_as_tar_does() {
+    let script = "
+        cd local; mkdir -p tree/usr/{lib,bin}; ln -s usr/lib tree/lib; ln -s ../../lib/ tree/usr/bin/up; ln -s usr/bin/up tree/chain
+        tar -cf base -C tree .; mkdir tree/lib/new; echo so >tree/lib/new/x; echo >tree/lib/y; ln tree/lib/y tree/hard
+        tar -cf layer -C tree chain/new lib/y hard usr/lib
+        mkdir out; for archive in base layer; do tar -xf $archive -C out; deputy unpack $archive ../mnt0/w/out; done
+        touch -r tree out ../mnt0/w/out; same out ../mnt1/w/out; cat ../mnt1/w/out/usr/lib/new/x";
+    assert_eq!(run(&cluster(), script), "so\n");
+}
+
+#[test]
+fn unpack_follows_no_link_that_leaves_its_directory_dangles_loops_or_is_a_strangers() {
+    let script = "
+        mkdir -p local/tree/{absolute,climbs,chain,dangles,loops,sticky/strange} mnt0/w/{outside,in/deep}
+        (cd local/tree; touch {absolute,climbs,chain,dangles,loops,sticky/strange}/file; find . -type f | tar -cf ../t.tar -T -)
+        ln -s $PWD/mnt0/w/outside mnt0/w/in/absolute; cd mnt0/w/in; mkdir -m 1777 sticky; as_user ln -s ../deep sticky/strange
+        ln -s .. deep/top; ln -s deep/top/../outside climbs; ln -s climbs chain; ln -s missing dangles; ln -s loops loops
+        refused deputy unpack ../../../local/t.tar .; find .. -name file -o -name missing | sed s/^/FOUND/";
+    let said = run(&cluster(), script);
+    let parts = ["symbolic link", "No such file", "Permission denied", "FOUND"];
+    assert_eq!(parts.map(|it| said.matches(it).count()), [4, 1, 1, 0], "{said}");
+}
+
+#[test]
 fn unpack_by_a_user_goes_by_the_umask_and_makes_no_device_and_nothing_of_anothers() {
     let script = "
         plant local/tree; tar -cSf local/t.tar -C local/tree .; umask 027
@@ -233,6 +294,15 @@ fn remove_spares_a_file_that_is_named_as_a_directory_and_a_mount_point_behind_a_
         touch mnt0/w/{,tree/point/}file
         refused deputy remove mnt0/w/file/; refused deputy remove local/view/tree; ls mnt0/w/{,tree/point/}file";
     assert_says(&run(&cluster(), script), &["Not a directory", "is mounted there"]);
+}
+
+/// `deputy who` and `deputy quota` name trees from the root of the file system.
+#[test]
+fn remove_fails_on_a_missing_path_that_is_on_no_mount() {
+    let script = "
+        top=missing-$RANDOM$RANDOM; mkdir -p mnt0/$top/42
+        refused deputy remove --force /$top/42; refused deputy remove $top/42; [[ -d mnt0/$top/42 ]]";
+    assert_eq!(run(&cluster(), script).matches("not on a running Deputy mount").count(), 2);
 }
 
 /// Root's, with something for each rule.

@@ -40,5 +40,8 @@ describe() (
 
 same() { diff -a <(describe "$1") <(describe "$2") && [[ $(describe "$1") ]]; }
 
+# Has tar and Deputy unpack an archive in the directory `local`, and compares.
+alike() { mkdir "$1.out"; tar -xf "$1" -C "$1.out" 2>/dev/null; deputy unpack "$1" "../mnt0/w/$1"; same "$1.out" "../mnt1/w/$1"; }
+
 export -f deputy refused plant describe same
 export LC_ALL=C

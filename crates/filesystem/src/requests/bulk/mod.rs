@@ -1,7 +1,7 @@
 //! Whole trees in one step: `deputy remove`, `unpack` and `clone`.
 //!
 //! Each is a loop over ordinary calls on the client core, which checks the caller's permissions and answers recalls between any
-//! two. All go by inode from a directory that the caller has opened, so no symbolic link is followed. The kernel sees none of it.
+//! two. All go by inode from a directory that the caller has opened, so no symbolic link leads out of it. The kernel sees none of it.
 
 mod clone;
 mod quotas;

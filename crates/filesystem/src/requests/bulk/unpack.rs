@@ -11,6 +11,9 @@ use super::{Bulk, OpenFile};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
 
+/// In one path, as in Linux.
+const MAX_LINKS_FOLLOWED: usize = 40;
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item<Data = Bytes> {
     Member(Member),
@@ -49,7 +52,7 @@ pub enum MemberKind {
 struct Unpacker<'a, H: Host> {
     bulk: &'a Bulk<'a, H>,
     top: Ino,
-    /// The directories on the way to the last member.
+    /// The directories that were last gone through. Each is in the one before, so none is outside `top`.
     trail: Vec<(Name, Ino)>,
     /// The file that is being written, and how far.
     file: Option<(Member, OpenFile<'a, H>, u64)>,
@@ -104,7 +107,7 @@ impl<H: Host> Unpacker<'_, H> {
                 Err(Errno::ISDIR)
             };
         };
-        let place = &Place { dir: self.make_way(names).await?, name };
+        let place = &Place { dir: self.go_to(names, true).await?, name };
         // Until it has its owners, the group and the others would be the wrong ones.
         let perm = member.perm & if bulk.can_give_away() { 0o700 } else { 0o777 };
         let (perm, inode) = match member.kind {
@@ -142,38 +145,72 @@ impl<H: Host> Unpacker<'_, H> {
         Ok(())
     }
 
-    /// Returns the directory that `names` lead to, and makes those that are missing.
-    async fn make_way(&mut self, names: Vec<Name>) -> Result<Ino> {
-        let known = self.trail.iter().zip(&names).take_while(|((known, _), name)| known == *name).count();
-        self.trail.truncate(known);
-        let mut dir = self.trail.last().map_or(self.top, |&(_, ino)| ino);
-        for name in names.into_iter().skip(known) {
-            let place = Place { dir, name };
-            dir = match self.find(&place, true).await {
-                Err(Errno::NOENT) => match self.bulk.make(&place, 0o777, NewInode::Dir).await {
-                    Err(Errno::EXIST) => self.find(&place, true).await?,
-                    made => made?.ino,
-                },
-                found => found?,
+    /// Returns the directory that `names` lead to. If it `makes_way`, it makes those of them that are missing.
+    ///
+    /// It follows a symbolic link only while that stays below the top, and gives `ELOOP` for any other.
+    async fn go_to(&mut self, names: Vec<Name>, makes_way: bool) -> Result<Ino> {
+        // The next is the last. `None` is a step up.
+        let mut steps = Vec::from_iter(names.into_iter().rev().map(|name| Some((name, makes_way))));
+        let (mut depth, mut links) = (0_usize, 0);
+        while let Some(step) = steps.pop() {
+            let Some((name, may_make)) = step else {
+                depth = depth.checked_sub(1).ok_or(Errno::LOOP)?;
+                continue;
             };
-            self.trail.push((place.name, dir));
+            if self.trail.get(depth).is_none_or(|(known, _)| *known != name) {
+                let place = Place { dir: self.end_trail(depth), name };
+                match self.find(&place, may_make).await? {
+                    Target { ino, kind: Kind::Dir } => self.trail.push((place.name, ino)),
+                    Target { ino, kind: Kind::Symlink } if links < MAX_LINKS_FOLLOWED => {
+                        let more = self.follow(place.dir, ino).await?;
+                        steps.extend(more.into_iter().rev().map(|step| step.map(|name| (name, false))));
+                        links += 1;
+                        continue;
+                    }
+                    Target { kind: Kind::Symlink, .. } => return Err(Errno::LOOP),
+                    _ => return Err(Errno::NOTDIR),
+                }
+            }
+            depth += 1;
         }
-        Ok(dir)
+        Ok(self.end_trail(depth))
     }
 
-    async fn find(&self, place: &Place, is_dir: bool) -> Result<Ino> {
-        match self.bulk.look_up(place).await?.ok_or(Errno::NOENT)? {
-            Target { kind: Kind::Symlink, .. } if is_dir => Err(Errno::LOOP),
-            Target { kind, .. } if is_dir && kind != Kind::Dir => Err(Errno::NOTDIR),
-            Target { ino, .. } => self.bulk.require_uncovered(ino).and(Ok(ino)),
-        }
+    /// Returns the directory at that `depth`.
+    fn end_trail(&mut self, depth: usize) -> Ino {
+        self.trail.truncate(depth);
+        self.trail.last().map_or(self.top, |&(_, ino)| ino)
     }
 
-    async fn link(&self, path: &[u8], place: &Place) -> Result<()> {
-        let (mut ino, mut names) = (self.top, names_of(path)?.into_iter());
-        while let Some(name) = names.next() {
-            ino = self.find(&Place { dir: ino, name }, names.len() > 0).await?;
+    /// The steps that the link `ino` in `dir` stands for. A stranger's in a sticky directory is refused, as by `protected_symlinks`.
+    async fn follow(&self, dir: Ino, ino: Ino) -> Result<Vec<Option<Name>>> {
+        let dir = self.bulk.call(op::GetAttr { ino: dir }).await?.attr;
+        let owner = self.bulk.call(op::GetAttr { ino }).await?.attr.uid;
+        if dir.perm & 0o1002 == 0o1002 && ![self.bulk.who.uid, dir.uid].contains(&owner) {
+            return Err(Errno::ACCESS);
         }
+        let path = self.bulk.call(op::ReadLink { ino }).await?;
+        if path.starts_with(b"/") { Err(Errno::LOOP) } else { steps_of(&path).collect() }
+    }
+
+    /// If it `may_make` a directory there, it does so unless something has that place.
+    async fn find(&self, place: &Place, may_make: bool) -> Result<Target> {
+        let target = match self.bulk.look_up(place).await? {
+            None if may_make => match self.bulk.make(place, 0o777, NewInode::Dir).await {
+                Err(Errno::EXIST) => self.bulk.look_up(place).await?,
+                made => Some(Target { ino: made?.ino, kind: Kind::Dir }),
+            },
+            found => found,
+        };
+        let target = target.ok_or(Errno::NOENT)?;
+        self.bulk.require_uncovered(target.ino).and(Ok(target))
+    }
+
+    async fn link(&mut self, path: &[u8], place: &Place) -> Result<()> {
+        let mut names = names_of(path)?;
+        let name = names.pop().ok_or(Errno::PERM)?;
+        let original = Place { dir: self.go_to(names, false).await?, name };
+        let ino = self.find(&original, false).await?.ino;
         match self.bulk.look_up(place).await? {
             Some(old) if old.ino == ino => Ok(()),
             _ => self.replacing(place, || self.bulk.link(ino, place)).await,
@@ -225,11 +262,16 @@ impl<H: Host> Unpacker<'_, H> {
 
 /// A leading slash is left out. `..` gives `EDOM`.
 pub(super) fn names_of(path: &[u8]) -> Result<Vec<Name>> {
-    let name = |name: &[u8]| match Name::new(name).filter(|_| path.len() < libc::PATH_MAX as usize) {
-        _ if name == b".." => Err(Errno::DOM),
-        Some(name) if name.is_entry() => Ok(name),
+    steps_of(path).map(|step| step?.ok_or(Errno::DOM)).collect()
+}
+
+/// `None` for each `..`.
+fn steps_of(path: &[u8]) -> impl Iterator<Item = Result<Option<Name>>> {
+    let step = |name: &[u8]| match Name::new(name).filter(|_| path.len() < libc::PATH_MAX as usize) {
+        _ if name == b".." => Ok(None),
+        Some(name) if name.is_entry() => Ok(Some(name)),
         Some(_) => Err(Errno::INVAL),
         None => Err(Errno::NAMETOOLONG),
     };
-    path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")).map(name).collect()
+    path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b".")).map(step)
 }

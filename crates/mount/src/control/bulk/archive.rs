@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use deputy_filesystem::{Item, Member, MemberKind};
 use deputy_proto::{Kind, Timestamp};
-use nix::unistd::{Group, User};
+use nix::unistd::{Group, User, getegid, geteuid};
 use tar::{EntryType, Header};
 
+use super::compression;
 use super::frames::Sender;
 use super::sparse::{BLOCK_BYTES, Layout};
 
@@ -34,21 +35,13 @@ struct Archive<R> {
 }
 
 /// Decompresses `input` if need be, and sends its members.
-pub(super) fn send(mut input: impl Read, to: &mut Sender<impl Write>) -> Result<()> {
+pub(super) fn send(mut input: impl Read + Send + 'static, to: &mut Sender<impl Write>) -> Result<()> {
     let mut head = Vec::new();
     input.by_ref().take(BLOCK_BYTES).read_to_end(&mut head)?;
-    let input = BufReader::with_capacity(BUFFER_BYTES, head.chain(input));
-    let decoder: Box<dyn Read> = match head[..] {
-        _ if head.len() as u64 == BLOCK_BYTES && is_sound(Header::from_byte_slice(&head)) => Box::new(input),
-        [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(input)),
-        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => {
-            Box::new(liblzma::bufread::XzDecoder::new_multi_decoder(input))
-        }
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::with_buffer(input)?)
-        }
-        _ => Box::new(input),
-    };
+    ensure!(!head.is_empty(), "it is empty");
+    let is_plain = head.len() as u64 == BLOCK_BYTES && is_sound(Header::from_byte_slice(&head));
+    let input = BufReader::with_capacity(BUFFER_BYTES, io::Cursor::new(head.clone()).chain(input));
+    let decoder = if is_plain { Box::new(input) } else { compression::decoder(&head, input)? };
     let mut archive =
         Archive { input: BufReader::with_capacity(BUFFER_BYTES, decoder), ids: Default::default() };
     archive.send(to).map_err(|error| match error.downcast_ref::<io::Error>().map(io::Error::kind) {
@@ -62,15 +55,16 @@ impl<R: BufRead> Archive<R> {
         let (mut header, mut global, mut records) =
             (Header::new_old(), Records::default(), Records::default());
         loop {
+            // Some writers leave out the blocks of zeros at the end.
+            if self.input.fill_buf()?.is_empty() && records.0.len() == global.0.len() {
+                return Ok(());
+            }
             self.input.read_exact(header.as_mut_bytes())?;
             if header.as_bytes() == &[0; BLOCK_BYTES as usize] {
                 // A compressed stream's checksum is at its end, and a pipe's writer must be let finish.
                 return Ok(io::copy(&mut self.input, &mut io::sink()).map(drop)?);
             }
-            ensure!(
-                is_sound(&header),
-                "this is damaged, or no tar archive that is plain or has gzip, xz or zstd"
-            );
+            ensure!(is_sound(&header), "this is damaged, or no tar archive");
             match header.entry_type() {
                 EntryType::GNULongName => records.add_name(b"path", self.extension(&header)?),
                 EntryType::GNULongLink => records.add_name(b"linkpath", self.extension(&header)?),
@@ -91,7 +85,7 @@ impl<R: BufRead> Archive<R> {
     }
 
     fn extension(&mut self, header: &Header) -> Result<Bytes> {
-        let len = header.entry_size()?;
+        let len: u64 = field(&header.as_old().size)?;
         ensure!(len <= MAX_EXTENSION_BYTES, "a member's description has over {MAX_EXTENSION_BYTES} bytes");
         let mut bytes = vec![0; len.next_multiple_of(BLOCK_BYTES) as usize];
         self.input.read_exact(&mut bytes)?;
@@ -105,11 +99,10 @@ impl<R: BufRead> Archive<R> {
         path: Bytes,
         to: &mut Sender<impl Write>,
     ) -> Result<()> {
-        // A volume's label has no numbers.
         let stored = match header.entry_type().as_byte() {
             b'V' => return Ok(()),
             b'1' | b'5' => 0,
-            _ => records.number("size")?.map_or_else(|| header.entry_size(), Ok)?,
+            _ => records.number("size")?.map_or_else(|| field(&header.as_old().size), Ok)?,
         };
         let link = records.get("linkpath").cloned();
         let link = link.unwrap_or_else(|| header.link_name_bytes().unwrap_or_default().into_owned().into());
@@ -129,9 +122,10 @@ impl<R: BufRead> Archive<R> {
         };
         let mtime = match records.get("mtime") {
             Some(text) => parse_time(text).context("its time is no number")?,
-            None => Timestamp(header.mtime()?.cast_signed().saturating_mul(1_000_000_000)),
+            None => Timestamp(field::<i64>(&header.as_old().mtime)?.saturating_mul(1_000_000_000)),
         };
-        let ([uid, gid], perm) = (self.owners(header, records)?, header.mode()? as u16 & 0o7777);
+        let ([uid, gid], perm) =
+            (self.owners(header, records)?, field::<i64>(&header.as_old().mode)? as u16 & 0o7777);
         to.send(&Item::Member(Member { path, kind, perm, uid, gid, mtime }))?;
         let mut skipped = stored.wrapping_neg() % BLOCK_BYTES;
         match layout {
@@ -141,8 +135,8 @@ impl<R: BufRead> Archive<R> {
             }
             None => skipped = skipped.saturating_add(stored),
         }
-        // If the archive ends here, there is no next header.
-        Ok(io::copy(&mut self.input.by_ref().take(skipped), &mut io::sink()).map(drop)?)
+        let is_whole = io::copy(&mut self.input.by_ref().take(skipped), &mut io::sink())? == skipped;
+        if is_whole { Ok(()) } else { Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()) }
     }
 
     fn layout(&mut self, header: &Header, records: &Records, stored: u64) -> Result<Layout> {
@@ -160,12 +154,12 @@ impl<R: BufRead> Archive<R> {
         Layout::new(size, &numbers.collect::<Result<Vec<_>>>()?, stored)
     }
 
-    /// A name that this machine knows counts, rather than the number.
+    /// A name that this machine knows counts, rather than the number. The highest number leaves a file to its maker, as in `chown`.
     fn owners(&mut self, header: &Header, records: &Records) -> Result<[u32; 2]> {
         let id = |known: &mut Ids,
                   [name_key, key]: [&str; 2],
                   name,
-                  number: io::Result<u64>,
+                  (number, own): (&[u8], u32),
                   find: fn(&str) -> _| {
             let name: &[u8] = records.get(name_key).map(|it| &it[..]).or(name).unwrap_or_default();
             if !known.contains_key(name) {
@@ -173,16 +167,30 @@ impl<R: BufRead> Archive<R> {
             }
             match known[name] {
                 Some(id) => Ok(id),
-                None => u32::try_from(records.number(key)?.map_or(number, Ok)?)
-                    .context("its owner's number is too large"),
+                None => match records.number(key)?.map_or_else(|| field(number), Ok)?.try_into() {
+                    Ok(u32::MAX) => Ok(own),
+                    id => id.context("its owner's number is too large"),
+                },
             }
         };
         let [users, groups] = &mut self.ids;
         let user = |name: &str| Some(User::from_name(name).ok()??.uid.as_raw());
         let group = |name: &str| Some(Group::from_name(name).ok()??.gid.as_raw());
         Ok([
-            id(users, ["uname", "uid"], header.username_bytes(), header.uid(), user)?,
-            id(groups, ["gname", "gid"], header.groupname_bytes(), header.gid(), group)?,
+            id(
+                users,
+                ["uname", "uid"],
+                header.username_bytes(),
+                (&header.as_old().uid, geteuid().as_raw()),
+                user,
+            )?,
+            id(
+                groups,
+                ["gname", "gid"],
+                header.groupname_bytes(),
+                (&header.as_old().gid, getegid().as_raw()),
+                group,
+            )?,
         ])
     }
 }
@@ -218,16 +226,40 @@ impl Records {
     }
 }
 
+/// Old programs have summed the bytes as signed ones.
 fn is_sound(header: &Header) -> bool {
-    let mut summed = header.clone();
-    summed.set_cksum();
-    header.cksum().is_ok_and(|sum| summed.cksum().is_ok_and(|it| it == sum))
+    let mut blanked = header.clone();
+    blanked.as_old_mut().cksum.fill(b' ');
+    let sum = |value: fn(&u8) -> i64| blanked.as_bytes().iter().map(value).sum::<i64>();
+    let sums = [sum(|&byte| byte.into()), sum(|&byte| byte.cast_signed().into())];
+    field(&header.as_old().cksum).is_ok_and(|sum| sums.contains(&sum))
+}
+
+/// A header's number: octal, or in base 256 if its first bit is set. One that is blank is 0, as npm and Cargo leave some.
+fn field<T: TryFrom<i128>>(bytes: &[u8]) -> Result<T> {
+    let number = match bytes {
+        [first @ 0x80..=0xff, rest @ ..] => Some(
+            rest.iter()
+                .fold(i128::from((first << 1).cast_signed() >> 1), |high, &low| high << 8 | i128::from(low)),
+        ),
+        _ => {
+            let text = bytes.strip_prefix(&[0]).unwrap_or(bytes).trim_ascii_start();
+            let mut digits = text.iter().take_while(|&&byte| byte != 0 && !byte.is_ascii_whitespace());
+            digits.try_fold(0, |high, &digit| Some(high << 3 | i128::from(char::from(digit).to_digit(8)?)))
+        }
+    };
+    number
+        .and_then(|it| it.try_into().ok())
+        .with_context(|| format!("`{}` is no fit number", bytes.escape_ascii()))
 }
 
 /// In the encoding that FUSE has.
 fn device(header: &Header) -> Result<u32> {
-    let (major, minor) = (header.device_major()?.unwrap_or(0), header.device_minor()?.unwrap_or(0));
-    u32::try_from(rustix::fs::makedev(major, minor)).context("its device number is too large")
+    let numbers = header.as_ustar().map(|it| (it.dev_major, it.dev_minor));
+    let (major, minor) =
+        numbers.or(header.as_gnu().map(|it| (it.dev_major, it.dev_minor))).unwrap_or_default();
+    u32::try_from(rustix::fs::makedev(field(&major)?, field(&minor)?))
+        .context("its device number is too large")
 }
 
 fn parse_number(text: &[u8]) -> Result<u64> {
@@ -235,10 +267,11 @@ fn parse_number(text: &[u8]) -> Result<u64> {
     number.with_context(|| format!("`{}` is no number", text.escape_ascii()))
 }
 
-/// Seconds, with a sign and a fraction if need be.
+/// Seconds, with a sign and a fraction if need be. Like tar, it stops at anything else, such as an exponent from Python.
 fn parse_time(text: &[u8]) -> Option<Timestamp> {
     let text = str::from_utf8(text).ok()?;
-    let (seconds, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let mut parts = text.split(|it: char| !it.is_ascii_digit() && !"-.".contains(it)).next()?.split('.');
+    let (seconds, fraction) = (parts.next().filter(|it| !it.is_empty())?, parts.next().unwrap_or(""));
     let nanos: i128 = format!("{seconds}{fraction:0<9.9}").parse().ok()?;
     Some(Timestamp(nanos.clamp(i64::MIN.into(), i64::MAX.into()) as i64))
 }

@@ -34,7 +34,7 @@ pub struct RemoveArgs {
 
 #[derive(clap::Args)]
 pub struct UnpackArgs {
-    /// The archive, plain or with gzip, xz or zstd; - is the standard input
+    /// The archive, plain or compressed; - is the standard input
     tar: PathBuf,
     /// A directory on a mount; it is made if it is missing
     dir: PathBuf,
@@ -55,7 +55,7 @@ pub fn remove(RemoveArgs { path, force }: RemoveArgs) -> Result<()> {
         bail!("{path:?}: {}", Errno::NOTDIR);
     }
     let dir = match open(parent, OFlags::DIRECTORY) {
-        Err(error) if error.downcast_ref() == Some(&Errno::NOENT) => return Ok(()),
+        Err(error) if error.downcast_ref() == Some(&Errno::NOENT) => return require_mount_above(parent),
         dir => dir?,
     };
     Conversation::begin(parent, Order::Remove { name, force }, &[dir])?.hear(&path, &counter())
@@ -78,12 +78,7 @@ pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
     };
     let input = input.with_context(|| tar.display().to_string())?;
     // Nothing is made on another file system.
-    let absolute = std::path::absolute(&dir)?;
-    control::connect(if dir.exists() {
-        &dir
-    } else {
-        absolute.ancestors().find(|it| it.exists()).unwrap_or(&dir)
-    })?;
+    require_mount_above(&dir)?;
     fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
     let order = Order::Unpack { umask: rustix::process::umask(Mode::empty()).bits() as u16 };
     let conversation = Conversation::begin(&dir, order, &[open(&dir, OFlags::DIRECTORY)?])?;
@@ -113,6 +108,13 @@ pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
         }
         _ => outcome,
     }
+}
+
+/// Fails unless as much of `dir` as exists is on a mount.
+fn require_mount_above(dir: &Path) -> Result<()> {
+    let absolute = std::path::absolute(dir)?;
+    let nearest = [dir].into_iter().chain(absolute.ancestors()).find(|it| it.exists());
+    control::connect(nearest.unwrap_or(dir)).map(drop).with_context(|| dir.display().to_string())
 }
 
 pub(super) struct Conversation(BufReader<UnixStream>);
@@ -172,7 +174,7 @@ fn join(top: &Path, path: &[u8]) -> PathBuf {
 fn explain(errno: Errno) -> String {
     match errno {
         Errno::DOM => "its path has `..` in it".into(),
-        Errno::LOOP => "its path leads through a symbolic link".into(),
+        Errno::LOOP => "its path leads through a symbolic link that loops or leaves the directory".into(),
         Errno::XDEV => "another file system is mounted there, or it would cross the edge of a quota".into(),
         Errno::BUSY => "a job has claimed it".into(),
         Errno::DEADLK => "it is the copy itself".into(),

@@ -5,6 +5,7 @@
 
 mod archive;
 pub mod command;
+mod compression;
 pub(crate) mod daemon;
 mod frames;
 pub mod quota;
