@@ -1,5 +1,6 @@
 //! The job with its contents in a real S3 service.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -12,33 +13,17 @@ use deputy_garage::{ACCESS_KEY_ID, BUCKET, Garage, REGION, SECRET_ACCESS_KEY};
 use deputy_local::Node;
 use deputy_net::{StoreNews, ToClient, ToServer};
 use deputy_packs::Store;
-use deputy_proto::{Request, ServerId, ShardId};
+use deputy_proto::{PackId, Request, ServerId, ShardId};
 
-use crate::harness::{DEPUTY, TestCluster, eventually, fail, succeed, syncfs};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, succeed, syncfs};
 use crate::jobs::{Job, job_arguments};
 use crate::syncfs::is_running;
 use crate::tree::Tree;
 
-<<<<<<< main
-fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
-||||||| base
-#[test]
-fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
-    let mut garage = Garage::of_nodes(3, 3);
-=======
-pub(crate) fn up_on(garage: &Garage, options: &str) -> TestCluster {
->>>>>>> shelf
+pub(crate) fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
-<<<<<<< main
     up.args(options.split(' ')).args(["--small-write-bytes", "0"]);
-||||||| base
-    up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);
-    up.args(["--small-write-bytes", "0"]);
-=======
-    up.args(options.split(' '));
-    up.args(["--small-write-bytes", "0"]);
->>>>>>> shelf
     up.args([
         "--store",
         &format!("s3://{BUCKET}"),
@@ -48,7 +33,6 @@ pub(crate) fn up_on(garage: &Garage, options: &str) -> TestCluster {
         &garage.endpoint(),
     ]);
     succeed(up.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]));
-<<<<<<< main
     cluster
 }
 
@@ -140,16 +124,6 @@ fn up_waits_for_a_service_that_takes_long_to_answer() {
 fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
     let mut garage = Garage::of_nodes(3, 3);
     let cluster = cluster_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
-||||||| base
-=======
-    cluster
-}
-
-#[test]
-fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
-    let mut garage = Garage::of_nodes(3, 3);
-    let cluster = up_on(&garage, "--mounts 2 --shards 2 --recall-timeout 3s --reconnect-window 3s");
->>>>>>> shelf
     let tree = Tree::new("tree", 2000);
     tree.unpack_in(&cluster.mount(0));
     syncfs(&cluster.mount(0)).unwrap();
@@ -173,11 +147,10 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     assert_eq!(fs::read_to_string(cluster.mount(1).join("late")).unwrap(), "late");
     assert!(!cluster.layout.root().join("store").exists());
     succeed(&mut cluster.command("fsck"));
-<<<<<<< main
 }
 
 #[test]
-#[should_panic(expected = "limit: Garage has lost a confirmed pack")]
+#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
 fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
     // The kernel may write any one round's commit back just before the cut.
     for _ in 0..5 {
@@ -197,7 +170,7 @@ fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
         garage.kill();
         disk.restore_power().unwrap();
         garage.restart();
-        assert!(has_packs(), "limit: Garage has lost a confirmed pack");
+        assert!(has_packs(), "known issue: Garage has lost a confirmed pack");
     }
 }
 
@@ -316,34 +289,94 @@ fn a_server_that_has_met_another_bucket_warns_a_client_ahead_of_its_first_reply(
     cluster.start(Node::Server(0), crate::backups::server(&cluster, 0, "gated.toml", "server-"));
     eventually("it serves", || cluster.status()["shards"][0]["leader"] == 0);
     assert!(is_warned());
-||||||| base
-=======
 }
 
 /// A later sync would confirm it, and it would be gone once the real bucket was back.
 #[test]
 fn a_write_that_no_sync_awaits_is_not_saved_in_a_bucket_that_has_just_lost_its_marker() {
     let garage = Garage::start();
-    let cluster = up_on(&garage, "--mounts 2");
+    let cluster = cluster_on(&garage, "--mounts 2");
     let marker = format!("{}/deputy-store", cluster.description().id);
     garage.excuse(&marker);
     let request = |method: &str| {
-        let mut curl = std::process::Command::new("curl");
+        let mut curl = Command::new("curl");
         curl.args(["-fsS", "--noproxy", "*", "-d", "", "-X", method]);
         curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "content-type: text/plain"]);
         curl.args(["--aws-sigv4", &format!("aws:amz:{REGION}:s3")]);
         curl.args(["--user", &format!("{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}")]);
         succeed(curl.arg(format!("{}/{BUCKET}/{marker}", garage.endpoint())));
     };
-    std::fs::write(cluster.mount(0).join("before"), "bytes").unwrap();
+    fs::write(cluster.mount(0).join("before"), "bytes").unwrap();
     syncfs(&cluster.mount(0)).unwrap();
     request("DELETE");
-    std::fs::write(cluster.mount(0).join("after"), "other bytes").unwrap();
+    fs::write(cluster.mount(0).join("after"), "other bytes").unwrap();
     let path = cluster.mount(1).join("after");
-    let reader = std::thread::spawn(|| std::fs::read_to_string(path).unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    let reader = thread::spawn(|| fs::read_to_string(path).unwrap());
+    thread::sleep(Duration::from_secs(2));
     let was_saved = reader.is_finished();
     request("PUT");
     assert_eq!((was_saved, reader.join().unwrap()), (false, "other bytes".into()));
->>>>>>> shelf
+}
+
+/// Each cold start gives the era a name by chance, and that goes into the names of packs.
+#[test]
+fn a_running_mount_shares_and_adds_contents_before_and_after_each_of_two_cold_starts() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, &format!("--mounts 2 --shards 3 {NO_TIMEOUTS}"));
+    let (scratch, mut copy) = (cluster.scratch(), 0);
+    let metric = |name| cluster.metric(Node::Mount(0), &format!("deputy_mount_{name}_bytes_total"));
+    for era in 0..3 {
+        if era > 0 {
+            cluster.kill(&cluster.servers());
+            cluster.revive();
+        }
+        bash(
+            &scratch,
+            &format!(
+                "mkdir -p tree/{era}; for n in {{1..30}}; do head -c ${{n}}7${{n}} /dev/urandom >tree/{era}/$n; done"
+            ),
+        );
+        eventually("a copy only points into shared packs", || {
+            let before = ["uploaded", "found"].map(metric);
+            copy += 1;
+            bash(&cluster.mount(0), &format!("cp -r {}/tree {copy}; sync -f .", scratch.display()));
+            metric("uploaded") == before[0] && metric("found") > before[1]
+        });
+        bash(&scratch, &format!("diff -r tree {}/{copy}", cluster.mount(1).display()));
+    }
+    assert_eq!(cluster.metric(Node::Mount(0), "deputy_mount_lost_records"), 0.0);
+    succeed(&mut cluster.command("fsck"));
+
+    let puts = garage.requests().into_iter().filter(|(method, _)| method == "PUT");
+    let names = Vec::from_iter(puts.filter_map(|(_, key)| Some(key.split_once("/shared/")?.1.to_owned())));
+    let packs = Vec::from_iter(names.iter().filter(|it| !it.starts_with("0-")));
+    let partition =
+        |name: &&String| PackId::shared(name.split('-').next().unwrap().parse().unwrap(), 0).partition();
+    assert_eq!(BTreeSet::from_iter(packs.iter().map(partition)).len(), 3, "{packs:?}");
+    assert!(packs.iter().all(|name| name.ends_with('s')), "not all are signed: {packs:?}");
+}
+
+#[test]
+fn status_no_longer_names_a_mount_that_the_store_refuses_once_it_is_revoked() {
+    let garage = Garage::start();
+    let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
+    let (file, keys) = (cluster.mount(0).join("file"), cluster.description().store_keys_file());
+    fs::write(&file, "").unwrap();
+    syncfs(&cluster.mount(0)).unwrap();
+    let who = succeed(&mut cluster.command("who /file"));
+    let after = who.split_once("certificate ").unwrap().1;
+    let certificate = after.split(|it: char| !it.is_alphanumeric() && it != '-').next().unwrap();
+    fs::write(&keys, fs::read_to_string(&keys).unwrap().replace(SECRET_ACCESS_KEY, "revoked")).unwrap();
+    // Keys are read again once they are a second old.
+    thread::sleep(Duration::from_secs(1));
+    fs::write(&file, "bytes").unwrap();
+    let status = || String::from_utf8(cluster.command("status --no-store").output().unwrap().stdout).unwrap();
+    eventually("status names it", || status().contains("is waiting for the object store"));
+
+    succeed(cluster.command("revoke --force").arg(certificate));
+    eventually("its report has lapsed", || !status().contains("is waiting for the object store"));
+    for _ in 0..30 {
+        thread::sleep(Duration::from_millis(200));
+        assert!(!status().contains("is waiting for the object store"));
+    }
 }

@@ -1,6 +1,7 @@
 //! Copying to shared packs, and collecting those.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc::channel;
 
 use deputy_packs::{
@@ -200,16 +201,21 @@ fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_out
     assert_eq!(call_roll(), None);
 }
 
-/// Those of format 6 are such.
+/// Those from before format 10 are such.
 fn a_pack_with_chunks_of_other_partitions_is_mended_from_theirs(site: Site) {
     site.write(pack(1), MIB);
     let list = share(&site, &[chunk(0, 9000)]).unwrap();
-    share_as(&site, PackId::shared_in(ShardId(2), 1, 0).signed(), &[chunk(0, 9000)]).unwrap();
     site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
-    let ((done, health), sharer) = (channel(), Sharer(site.store()));
-    let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: true };
-    sharer.check(checkup, move |health| done.send(health).unwrap());
-    assert_eq!((wait(health), check(&site, list[0])), (Health::Sound, Ok(())));
+    let checkup_beside = |other| {
+        share_as(&site, other, &[chunk(0, 9000)]).unwrap();
+        let ((done, health), sharer) = (channel(), Sharer(site.store()));
+        let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: true };
+        sharer.check(checkup, move |health| done.send(health).unwrap());
+        wait(health)
+    };
+    let unsigned = PackId::shared_in(ShardId(2), 1, 0);
+    assert_eq!(checkup_beside(unsigned), Health::Damaged(list.clone()));
+    assert_eq!((checkup_beside(unsigned.signed()), check(&site, list[0])), (Health::Sound, Ok(())));
 }
 
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
@@ -278,4 +284,17 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     site.drop_object(unconfirmed);
     assert_eq!((verdicts, check(&site, list[0])), ((Some(vec![None]), Health::Sound), Ok(())));
     assert_eq!(fault(&working), None);
+}
+
+#[test]
+fn a_copy_waits_until_a_listing_shows_its_pack() {
+    let (site, listings) = (Site::garage(), AtomicU32::new(0));
+    site.write(pack(1), 9000);
+    let lagging = behind(&site, move |request, service| {
+        let is_late = request.contains("list-type") && listings.fetch_add(1, SeqCst) < 2;
+        if is_late { reply("200 OK", "<ListBucketResult></ListBucketResult>") } else { service() }
+    });
+    let ((done, copied), sharer) = (channel(), Sharer(lagging));
+    sharer.copy(vec![(pack(1), vec![chunk(0, 9000)])], shared(), move |it| done.send(it).unwrap());
+    assert_eq!(check(&site, wait(copied).unwrap().0[0]), Ok(()));
 }
