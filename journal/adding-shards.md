@@ -17,7 +17,7 @@ Nothing needs rehashing: an inode's number names its shard, and a moved director
 | Notes of elections, pings, repeated decisions | New shards miss them | By the logged number |
 | `fsck` | A directory that moves during the check seems lost, and `--repair` puts a blank behind it | It starts again if shards appeared before its second mark |
 | `revoke`, `evict`, `override`, `status`, moves of replicas, expiry, the balancer | New shards are passed over | They ask the servers |
-| Marks, eras, the mandate, claims | Nothing: they are kept by shard, or by server | |
+| Marks, eras, the store lease, claims | Nothing: they are kept by shard, or by server | |
 
 ## Founding once
 

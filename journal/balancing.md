@@ -59,6 +59,8 @@ A placement without the dead server would drop it before its successor had joine
 **What that first missed,** when a second server died meanwhile. An override counted the newcomer, and asked for three running servers where two will do. It now goes by the placement as it was before.
 And the placement was cut back only when three of it were well, which could be never, so all replacing stopped. The server that is gone now leaves as soon as the newcomer votes.
 
+Both steps have since become [one](merging-the-servers.md#replacing-a-server), since the size came from `cluster.toml`.
+
 ## Not built
 
 `deputy add-shards`, a second move of a directory, and moves of directories with over 8,192 entries.

@@ -1,5 +1,7 @@
 # A leader needs a mandate
 
+The store lease has [taken its place](merging-the-servers.md#leaders-that-were-passed-over). The code is in 73338cdf.
+
 **The problem.** Servers that `override --stopped` named falsely stopped only when they read the store. Without it they went on, and both sides confirmed changes.
 
 **What can't be had.** Such servers see silent peers and no store, [just as if those were dead and the store away](bug-passed-over-majority-goes-on.md). So either they sometimes wait for the store, or some overrides are refused, or the bug stays.

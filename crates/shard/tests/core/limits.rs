@@ -94,6 +94,22 @@ fn transactions_that_outlive_their_sessions_are_bounded() {
     assert!((0..2000).map(abandon).any(is_over_a_limit));
 }
 
+/// A client has one limit for the queries of all its sessions.
+#[test]
+fn fewer_queries_wait_out_an_outage_once_shards_have_been_added() {
+    let [few_shards, many_shards] = [0, deputy_proto::MAX_SHARDS - 2].map(|added| {
+        let mut rig = Rig::new();
+        let (holder, reader) = (rig.join(), rig.join());
+        rig.shard.add_shards(ShardId(2), vec![vec![deputy_proto::ServerId(0)]; added.into()]);
+        rig.take_root(holder);
+        assert_eq!(rig.shard.shard_count().known, added + 2);
+        (0..8).for_each(|_| drop(rig.ask(reader, Ino::ROOT, Intent::Stat)));
+        (0..80).for_each(|_| rig.wait(SECOND / 4, &[holder, reader]));
+        rig.shard.status().waiting
+    });
+    assert_eq!((few_shards, many_shards), (8, 1));
+}
+
 #[test]
 fn flushes_do_not_pile_up_behind_a_holder_that_is_held_up() {
     let mut rig = Rig::new();
