@@ -121,6 +121,7 @@ fn a_log_that_ends_in_a_refused_batch_needs_no_operator_after_a_crash() {
         Request::Hello {
             sent: Instant::default(),
             resume: None,
+            opening: None,
             label: String::new(),
             seen: Default::default(),
             in_touch_for: Default::default(),
