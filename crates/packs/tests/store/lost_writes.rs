@@ -46,6 +46,15 @@ fn an_upload_that_has_lost_any_of_its_blocks_is_deleted_and_made_again() {
 }
 
 #[test]
+fn an_advance_is_read_back_like_any_other_upload() {
+    let (site, advance) = (Site::garage(), pack(1).advance(PackId::MAX_ADVANCES - 1));
+    let store = losing(&site, 0..MIB, 1);
+    wait(start_upload(&Packs::new(store.clone(), DEFAULT_CACHE_BYTES), advance, 9000));
+    assert!(matches!(&site.tries(advance)[..], [only] if *only != site.name(advance)));
+    assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), advance, 0, 9000), Ok(()));
+}
+
+#[test]
 fn uploads_to_a_store_that_fills_up_and_loses_what_it_confirms_wait_and_all_can_be_read_afterwards() {
     const LEN: u32 = 700_000;
     let (site, room, lost) = (Site::garage(), Arc::new(Mutex::new(0..21)), Mutex::new(Vec::new()));
