@@ -47,6 +47,7 @@ pub enum Job {
     Witness(NodeId, Arc<OnceLock<Tid>>),
     EndUnlink(Ino),
     EndAppend(Ino),
+    EndDrop(Ino, Range<u64>),
     WatchRecipients,
 }
 
@@ -268,9 +269,9 @@ pub trait Callers {
     /// Those of the write that it waits in, which begins at `offset`.
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
 
-    /// All the bytes of that write, if it is seen to append more than the `sent` ones, and is promised to be whole. `has_flag` says
-    /// that its descriptor has `O_APPEND`.
-    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Option<Bytes>;
+    /// The same for a write of which the page cache has `sent` a part or all, if it is known to append. `has_flag` says that its
+    /// descriptor has `O_APPEND`. A hidden append is unreadable here.
+    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Pieces;
 
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
     /// It waits until the thread is killed, and fails if the look does.

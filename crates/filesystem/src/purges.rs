@@ -39,6 +39,10 @@ impl Doubted {
         is_first
     }
 
+    pub(crate) fn has(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     /// After `None` the task must end.
     pub(crate) fn take(&mut self, node: NodeId) -> Option<RangeSet<u64>> {
         let pages = self.0.remove(&node).filter(|it| !it.is_empty())?;

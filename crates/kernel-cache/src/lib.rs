@@ -18,9 +18,11 @@
 //! The kernel also counts links by itself, and can count a removal twice (`links.rs`). And it decides some renames by itself (`pairs.rs`, `cycles.rs`).
 //! Old ones must not be told too soon that a directory has left its name (`departures.rs`).
 //! And a check of access joins an ACL with whatever owners the kernel has by then (`checks.rs`).
+//! The directories above a job's claim must keep their dentries (`claims.rs`).
 
 mod cache;
 mod checks;
+mod claims;
 mod cycles;
 mod departures;
 mod ends;

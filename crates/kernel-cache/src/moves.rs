@@ -87,6 +87,17 @@ impl Moves {
         Chosen { node: self.choose_real(nodes, request, ino, dentry, may_move), is_decoy: false }
     }
 
+    /// For a directory that must have no other node than `id`.
+    pub(crate) fn insist(&mut self, nodes: &mut Nodes, request: Request, id: NodeId, to: &Dentry) -> Chosen {
+        let from = nodes.location(id).and_then(|it| it.dentries().filter(|&at| at != to).last().cloned());
+        if from.is_some() {
+            nodes.place(id, from.clone(), Some(to.clone()));
+            let attempt = Attempt::Sent(Move { node: id, from, to: to.clone(), was_in_use: false });
+            self.attempts.insert(request.thread, (attempt, request.began));
+        }
+        Chosen { node: id, is_decoy: false }
+    }
+
     /// Whether the thread is given a decoy under this name, whichever of its paths leads there now.
     pub(crate) fn gets_decoy(&self, thread: Tid, dentry: &Dentry) -> bool {
         self.decoys.get(&thread).is_some_and(|(name, _)| *name == dentry.name)

@@ -10,7 +10,7 @@ use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
 
 pub(crate) use self::stage::{Announcement, Finishing, Stage, SyncPurpose, Syncing, Unasked};
 pub(crate) use self::state::{CallState, Shortage};
-use crate::api::{Call, CallId, Caller};
+use crate::api::{Call, CallId, Caller, Done};
 use crate::runtime::{Runtime, Ticket, Wait};
 
 #[derive(Default)]
@@ -110,6 +110,11 @@ impl Calls {
             call.is_interrupted = true;
             rt.waiters_mut().wake_call(call.state.ticket());
         }
+    }
+
+    /// If that call has made its change, and only waits to say so. The caller takes over any file that it has opened.
+    pub(crate) fn take_result(&mut self, id: CallId) -> Option<Done> {
+        self.find_mut(id)?.state.take_result()
     }
 
     /// Interrupts a call that has no caller any more. Returns whether there is such a call.

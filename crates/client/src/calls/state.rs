@@ -10,7 +10,7 @@ use deputy_proto::{
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
-use crate::api::{CallId, Caller, FsError};
+use crate::api::{CallId, Caller, Done, FsError};
 use crate::runtime::{Ticket, Wait};
 
 /// The bounds on how long a waiting call holds up a recall.
@@ -280,6 +280,12 @@ impl CallState {
 
     pub(super) fn abandon(&mut self) {
         self.is_abandoned = true;
+    }
+
+    pub(super) fn take_result(&mut self) -> Option<Done> {
+        let Stage::Syncing(sync) = &mut self.stage else { return None };
+        let SyncPurpose::Return(result) = &mut sync.purpose else { return None };
+        Some(std::mem::replace(result, Done::Unit))
     }
 
     /// Whether dropping it now would leave no trace, once its ask for a lock is dropped too.

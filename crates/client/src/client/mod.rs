@@ -113,12 +113,14 @@ impl Client {
     }
 
     /// Ends a waiting call with [`FsError::Interrupted`] in any case, for a caller that is being killed.
-    /// A change that has been recorded goes on unseen.
+    /// A change that has been recorded goes on unseen. With a claim it ends with its result instead, though it is not saved yet:
+    /// that kernel would never ask what has become of it.
     pub fn abandon(&mut self, now: Now, id: CallId) {
         self.base.rt.set_now(now);
+        let made = self.base.cache.claims().own.and_then(|_| self.calls.take_result(id));
         if self.calls.abandon(&mut self.base.rt, id) {
             self.abandoned_calls += 1;
-            self.base.rt.emit(Event::Done { id, result: Err(FsError::Interrupted) });
+            self.base.rt.emit(Event::Done { id, result: made.ok_or(FsError::Interrupted) });
             self.resume_waiters();
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deputy_client::{Handle, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::{Lock, LockFamily, LockOwner, Mode};
+use deputy_proto::{Ino, Lock, LockFamily, LockOwner, Mode};
 use parking_lot::Mutex;
 
 use super::{Filesystem, Origin};
@@ -118,7 +118,10 @@ impl<H: Host> Filesystem<H> {
 
     /// A process closes a descriptor, which ends all its locks on the file. Those that belong to the open file (`flock`,
     /// `F_OFD_SETLK`) end when the client core closes that. `ENOSYS` here would make the kernel stop asking for good.
-    pub async fn flush(&self, origin: Origin, handle: Handle, process: u64) -> Result<()> {
+    pub async fn flush(&self, origin: Origin, (ino, handle): (Ino, Handle), process: u64) -> Result<()> {
+        if self.is_claimed() {
+            self.doubt_if_killed(origin, ino, handle).await;
+        }
         let owner = LockOwner { family: LockFamily::Fcntl, token: process };
         self.unlock_all(origin, handle, owner).await;
         self.call(origin, op::Flush { handle }).await

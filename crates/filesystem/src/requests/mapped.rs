@@ -330,16 +330,16 @@ impl<H: Host> Filesystem<H> {
         while let Some(doubted) = next() {
             self.await_cutters(self.ino(node), Tid(0), u64::MAX).await;
             for pages in doubted {
-                self.host.drop_pages(node, pages).await;
+                self.drop_beside_writes(node, pages).await;
             }
         }
     }
 
     /// Before a change is answered. It holds no page's lock, so this can't wait for it.
     pub(super) async fn drop_bypassed(&self, ino: Ino, range: Range<u64>) {
-        let has_pages = self.inspect_cache(|cache| cache.may_have_pages(ino));
+        let has_pages = self.is_claimed() || self.inspect_cache(|cache| cache.may_have_pages(ino));
         if !range.is_empty() && has_pages && Defence::DropBypassedPages.is_on() {
-            self.host.drop_pages(NodeId::of(ino), range).await;
+            self.drop_beside_writes(NodeId::of(ino), range).await;
             Box::pin(self.let_readers_pass(ino)).await;
         }
     }

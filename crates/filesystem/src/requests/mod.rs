@@ -272,7 +272,7 @@ impl<H: Host> Filesystem<H> {
         let may_be_dying = !request.thread.is_visible()
             && !has_taken_effect
             && self.host.now().since(request.began) >= PATIENCE_OF_UNSEEN;
-        if is_dying && !self.is_claimed() && self.host.now().since(request.began) > PATIENCE_OF_DYING {
+        if is_dying && self.host.now().since(request.began) > PATIENCE_OF_DYING {
             // The change may yet be made without the kernel's knowing.
             self.host.abandon(id);
         } else if is_dying || may_be_dying || ends_at_any_signal {

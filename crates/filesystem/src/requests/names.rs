@@ -36,9 +36,14 @@ impl<H: Host> Filesystem<H> {
         loop {
             let result = self.look_up(origin, &dentry).await;
             let is_absent = matches!(result, Ok(LookupResult::Absent));
-            if self.host.drops_names_at_once()
-                && let Some((node, stat)) = Box::pin(self.departed(origin, &dentry, read, is_absent)).await?
-            {
+            let mut spared = None;
+            if self.host.drops_names_at_once() {
+                spared = Box::pin(self.departed(origin, &dentry, read, is_absent)).await?;
+            }
+            if spared.is_none() && self.is_around_claim() {
+                spared = Box::pin(self.missed_ancestor(origin, &dentry, &result)).await?;
+            }
+            if let Some((node, stat)) = spared {
                 let say = |cache: &mut Reply<'_>| {
                     let entry = EntryReply { node, attributes: attr_reply(&stat) };
                     cache.departed_entry(&dentry, node, &stat).then_some(LookupReply::Found(entry))
@@ -65,8 +70,6 @@ impl<H: Host> Filesystem<H> {
             let is_moved = |found: &Found| {
                 found.stat.attr.kind == Kind::Dir
                     && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
-                    // A second node would not have the claim below it.
-                    && !self.is_above_claim(found.stat.ino)
             };
             let must_not_move = matches!(&result, LookupResult::Found(found) if is_moved(found))
                 && !self.host.has_pass_to_spare(origin.request.thread).await;

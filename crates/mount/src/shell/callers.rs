@@ -185,21 +185,26 @@ impl Callers for Linux {
         self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
     }
 
-    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Option<Bytes> {
+    async fn longer_append(&self, thread: Tid, offset: u64, sent: Bytes, has_flag: bool) -> Pieces {
         let call = self.system_call(thread).await;
         let room = move |task: Task| Some(task.longest_file()?.saturating_sub(offset));
         if let Some(batch) = Batch::of(&call) {
-            let read = move |task: Task| {
-                (has_flag || batch.flag(&task.memory().ok()?).ok() != Some(AppendFlag::Absent))
-                    .then_some(())?;
-                batch.write_with(&sent, task, room(task)?)
+            let read = move |task: Task| match batch.flag(&task.memory().ok()?).ok()? {
+                AppendFlag::Waived => Some(Pieces::NotSought),
+                AppendFlag::Absent if !has_flag => Some(Pieces::NotSought),
+                _ => batch.write_with(&sent, task, room(task)?).map(Pieces::Joined),
             };
-            return self.read_memory(thread, PATIENCE_WITH_BATCH, read).await;
+            return self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable);
         }
-        let source = Source::of(&call, sent.len() as u64)
-            .filter(|_| has_flag || append_flag(&call) == AppendFlag::Set)?;
+        let source = match append_flag(&call) {
+            AppendFlag::Hidden if has_flag => return Pieces::Unreadable,
+            AppendFlag::Set => Source::of(&call, sent.len() as u64),
+            AppendFlag::Absent if has_flag => Source::of(&call, sent.len() as u64),
+            _ => None,
+        };
+        let Some(source) = source else { return Pieces::NotSought };
         let read = move |task: Task| source.read(task, room(task)?);
-        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await
+        self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
     }
 
     async fn is_writing(&self, thread: Tid) -> bool {

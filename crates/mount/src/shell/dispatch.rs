@@ -318,7 +318,9 @@ impl Filesystem for Adapter {
         let wanted = if host.is_claimed() { wanted - FOR_LOCKS } else { wanted };
         // One flag allows all shared mappings of descriptors that bypass the cache. Linux has it from 6.6.
         let maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
-        let caches_reads = !maps.is_empty() && !host.allows_stores() && !host.is_claimed();
+        // In a claim, a descriptor that may be mapped uses the cache.
+        let maps = if host.is_claimed() && !host.allows_stores() { InitFlags::empty() } else { maps };
+        let caches_reads = !maps.is_empty() && !host.allows_stores();
         host.caches_reads.store(caches_reads, Ordering::Relaxed);
         // The first has each cached read begin with a getattr. The second keeps a new size or time from dropping pages that have stores.
         let pages = if caches_reads {
@@ -797,7 +799,7 @@ impl Filesystem for Adapter {
             }
             let landed = fs.save_landed(origin, Ino(ino.0)).await;
             fs.host().page_holder.close(NodeId(ino.0)).await;
-            fs.flush(origin, handle(file), owner.0).await.and(landed)
+            fs.flush(origin, (Ino(ino.0), handle(file)), owner.0).await.and(landed)
         });
     }
 

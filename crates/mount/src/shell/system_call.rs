@@ -240,7 +240,7 @@ impl Batch {
                 [_, true] => Source::Vector(Vector::new(address, len, false)?),
                 _ => continue,
             };
-            let bytes = source.read(caller, room)?;
+            let Pieces::Joined(bytes) = source.read(caller, room)? else { return None };
             if bytes.starts_with(sent) && *found.get_or_insert_with(|| bytes.clone()) != bytes {
                 return None;
             }
@@ -327,16 +327,13 @@ impl Source {
         (sent < len && len <= Vector::MAX_BYTES).then_some(Source::Buffer { address, len })
     }
 
-    pub(super) fn read(&self, caller: Task, room: u64) -> Option<Bytes> {
+    pub(super) fn read(&self, caller: Task, room: u64) -> Option<Pieces> {
         match *self {
             Source::Buffer { address, len } => {
                 let mut whole = vec![0; len.min(room) as usize];
-                caller.read_as_itself(address, &mut whole).map(|_| whole.into())
+                caller.read_as_itself(address, &mut whole).map(|_| Pieces::Joined(whole.into()))
             }
-            Source::Vector(ref vector) => match vector.join(caller, room)? {
-                Pieces::Joined(whole) => Some(whole),
-                Pieces::NotSought | Pieces::Unreadable => None,
-            },
+            Source::Vector(ref vector) => vector.join(caller, room),
         }
     }
 }

@@ -112,7 +112,7 @@ impl Thread {
     /// `fuse_flush` passes through the inode's lock.
     pub(super) async fn close(&mut self, file: File) {
         self.lock(&file.inode().lock).await;
-        let _ = self.fuse_flush(file.handle()).await;
+        let _ = self.fuse_flush(file.inode().ino, file.handle()).await;
         self.fuse_release(file.inode().ino, file.handle(), file.flags).await;
     }
 

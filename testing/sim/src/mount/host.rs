@@ -338,8 +338,8 @@ impl Callers for Daemon {
         AppendFlag::Hidden
     }
 
-    async fn longer_append(&self, _: Tid, _: u64, _: bytes::Bytes, _: bool) -> Option<bytes::Bytes> {
-        None
+    async fn longer_append(&self, _: Tid, _: u64, _: bytes::Bytes, _: bool) -> Pieces {
+        Pieces::NotSought
     }
 
     async fn lock_from_end(&self, _: Tid) -> Result<Option<FromEnd>> {

@@ -116,9 +116,9 @@ impl Thread {
         self.request(async |fs, origin| cacheable(fs.write(origin, write).await)).await.map(drop)
     }
 
-    pub(super) async fn fuse_flush(&mut self, handle: Handle) -> Result<()> {
+    pub(super) async fn fuse_flush(&mut self, ino: Ino, handle: Handle) -> Result<()> {
         let process = self.id.0.into();
-        self.request(async move |fs, origin| plain(fs.flush(origin, handle, process).await)).await
+        self.request(async move |fs, origin| plain(fs.flush(origin, (ino, handle), process).await)).await
     }
 
     pub(super) async fn fuse_release(&mut self, ino: Ino, handle: Handle, flags: Opening) {

@@ -2,15 +2,19 @@
 //!
 //! If the kernel finds that one of them has lost its name, it detaches what is mounted below, and so the claim. But if it finds the
 //! new name first, it moves all that there. So it is led there during the getattr that comes before each lookup in the old parent.
+//!
+//! Any thread's lookup of the new name moves it too, since such a directory never gets a second node. So a revalidation of an old
+//! name may be on its way just then. That is given the node as it stands.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use deputy_client::{Found, LookupResult, op};
+use deputy_client::{Found, LookupResult, Stat, op};
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
-use deputy_proto::{Ino, Instant, Name};
+use deputy_proto::{Ino, Instant, Kind, Name};
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -22,6 +26,8 @@ use crate::requests::{Filesystem, Origin};
 
 /// Past this many, most of the threads have ended.
 const MAX_SEARCHERS: usize = 1 << 16;
+/// How many moves a revalidation can be overtaken by.
+const MAX_OLD_NAMES: usize = 256;
 /// A thread that has looked nothing up for so long is taken to have wanted only the attributes.
 const SEARCH_TIME: Duration = Duration::from_millis(500);
 const LOOK_INTERVAL: Duration = Duration::from_micros(500);
@@ -34,6 +40,8 @@ pub(super) struct Ancestors {
     searchers: Mutex<FxHashMap<Tid, (Dentry, Ino, Instant)>>,
     /// What the daemon's own lookup is to find, even if that has moved again.
     destination: Mutex<Option<(Dentry, Ino)>>,
+    /// The names under which the kernel has had one that has moved, the latest last.
+    old_names: Mutex<VecDeque<(Dentry, Ino)>>,
     /// Whether a request is leading the kernel. An asynchronous mutex would poll the next one under its own lock.
     is_leading: AtomicBool,
 }
@@ -47,13 +55,12 @@ impl<H: Host> Filesystem<H> {
         self.claimed.cover.dir.get().into_iter().flat_map(steps)
     }
 
-    pub(in crate::requests) fn is_above_claim(&self, dir: Ino) -> bool {
-        self.steps_to_claim().any(|(_, it)| it == dir)
-    }
-
     /// For each getattr of a directory. Returns whether it has looked anything up, which may have taken long.
+    /// Fails with `ESTALE` if the kernel can't be led, since its caller would go on to find an old name.
     pub(in crate::requests) async fn follow_claim(&self, origin: Origin, parent: NodeId) -> Result<bool> {
-        let Some((dentry, dir)) = self.step_from(parent) else { return Ok(false) };
+        let Some((_, dir)) = self.step_from(parent) else { return Ok(false) };
+        Box::pin(self.await_recipients(&self.inspect_cache(|cache| cache.moving(dir)))).await;
+        let Some((dentry, dir)) = self.step_from(parent) else { return Ok(true) };
         let (origin, thread) = (Origin { is_exempt: true, ..origin.about(parent) }, origin.request.thread);
         let stands = Box::pin(self.stands_at(origin, self.place(&dentry), dir)).await?;
         self.note_searcher(thread, dentry.clone(), dir);
@@ -68,7 +75,7 @@ impl<H: Host> Filesystem<H> {
         let deadline = self.host.now() + patience;
         while self.claimed.ancestors.is_leading.swap(true, SeqCst) {
             if self.host.now() > deadline {
-                return Ok(true);
+                return Err(Errno::STALE);
             }
             Box::pin(self.host.sleep(LOOK_INTERVAL)).await;
         }
@@ -76,7 +83,7 @@ impl<H: Host> Filesystem<H> {
         self.claimed.ancestors.is_leading.store(false, SeqCst);
         match outcome {
             Err(errno @ (Errno::INTR | Errno::NOTCONN)) => Err(errno),
-            _ => Ok(true),
+            outcome => outcome.and(Ok(true)).map_err(|_| Errno::STALE),
         }
     }
 
@@ -146,16 +153,59 @@ impl<H: Host> Filesystem<H> {
         dentry: &Dentry,
     ) -> Result<LookupResult> {
         let result = self.look_up_unless_covered(origin, self.place(dentry)).await?;
-        if self.claimed.cover.dir.get().is_none() {
+        if !self.is_around_claim() {
             return Ok(result);
         }
         let outcome = Box::pin(self.keep_claim_attached(origin, dentry, result)).await;
+        if let Ok(LookupResult::Found(found)) = outcome {
+            self.note_old_names(found.stat.ino, dentry);
+        }
         // The dentry must not move before a reply that names it has been made.
         let mut searchers = self.claimed.ancestors.searchers.lock();
         if searchers.get(&origin.request.thread).is_some_and(|(at, ..)| at != dentry) {
             searchers.remove(&origin.request.thread);
         }
         outcome
+    }
+
+    /// The kernel is about to be told that `dentry` has `ino`.
+    fn note_old_names(&self, ino: Ino, dentry: &Dentry) {
+        let left = Vec::from_iter(self.steps_to_claim().filter(|(at, dir)| *dir == ino && at != dentry));
+        let mut names = self.claimed.ancestors.old_names.lock();
+        names.retain(|it| !left.contains(it));
+        names.extend(left);
+        let surplus = names.len().saturating_sub(MAX_OLD_NAMES);
+        names.drain(..surplus);
+    }
+
+    /// What to give a lookup in place of its `result`, if that would have the kernel drop a dentry above the claim. Should it be
+    /// about another dentry, the kernel drops that one, as it would have, and asks again.
+    pub(in crate::requests) async fn missed_ancestor(
+        &self,
+        origin: Origin,
+        dentry: &Dentry,
+        result: &Result<LookupResult>,
+    ) -> Result<Option<(NodeId, Stat)>> {
+        let (thread, steps) = (origin.request.thread, Vec::from_iter(self.steps_to_claim()));
+        let was_here = |(at, _): &&(Dentry, Ino)| at == dentry;
+        let dir = self.claimed.ancestors.old_names.lock().iter().chain(&steps).rfind(was_here).map(|it| it.1);
+        let Some(dir) = dir else { return Ok(None) };
+        let is_harmless = match result {
+            // It has come back. A revalidation does not move its dentry back, and must not be taken to.
+            Ok(LookupResult::Found(found)) if found.stat.ino == dir => {
+                steps.iter().all(|(at, it)| *it != dir || at == dentry) || self.host.is_daemons(thread)
+            }
+            Ok(LookupResult::Found(Found { stat })) if stat.attr.kind == Kind::Dir => {
+                self.inspect_cache(|cache| cache.has_dir_at(stat.ino, dentry))
+            }
+            Ok(LookupResult::Found(_)) => !steps.iter().any(|it| was_here(&it)),
+            _ => false,
+        };
+        if is_harmless || !self.host.is_revalidating(thread).await {
+            return Ok(None);
+        }
+        let Some(node) = self.inspect_cache(|cache| cache.node_above_claim(dir)) else { return Ok(None) };
+        Ok(Some((node, self.call(origin, op::GetAttr { ino: dir }).await?)))
     }
 
     async fn keep_claim_attached(

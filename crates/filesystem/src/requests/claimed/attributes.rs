@@ -2,7 +2,7 @@
 
 use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::Ino;
+use deputy_proto::{Ino, Kind};
 
 use super::nodes::Timeout;
 use crate::errno::{Errno, Result};
@@ -37,7 +37,9 @@ impl<H: Host> Filesystem<H> {
         let (reply, must_discard, may_be_ahead) = {
             let (mut nodes, reply) = (self.claimed.nodes.lock(), attr_reply(stat));
             since
-                .filter(|_| !stat.may_be_changing())
+                .filter(|_| {
+                    !(stat.may_be_changing() || stat.attr.kind == Kind::File && self.must_see_reads())
+                })
                 .into_iter()
                 .for_each(|it| nodes.give_timeout(reply, it));
             let may_be_ahead = nodes.file(stat.ino).is_some_and(|file| !file.before_writes.is_empty());

@@ -22,6 +22,12 @@ impl<H: Host> Filesystem<H> {
     /// The job has claimed `dir`.
     pub fn cover(&self, dir: Ino) {
         self.claimed.cover.dir.get_or_init(|| dir);
+        self.cache.lock().mount_claim_on(dir);
+    }
+
+    /// Whether this is a job's other connection.
+    pub(in crate::requests) fn is_around_claim(&self) -> bool {
+        self.claimed.cover.dir.get().is_some()
     }
 
     /// Before `from` is renamed. A directory's renaming is never saved without the job's earlier changes below it, and those in its

@@ -2,6 +2,7 @@
 //!
 //! Withdrawing a timeout makes the dentry expire. If its revalidation then found the other inode, an old kernel would detach what is
 //! mounted below. So both dentries are renewed first, and a lookup that is read before the answer finds what the name had.
+//! A later one could still come for the old dentry, so the exchange is refused while anything is mounted there.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::leading::PATIENCE_WITH_LOCKS;
 use crate::errno::{Errno, Result};
-use crate::host::Host;
+use crate::host::{Host, Mounted};
 use crate::requests::{Filesystem, Origin};
 
 /// How many exchanged directories a lookup can be overtaken by.
@@ -51,6 +52,13 @@ impl<H: Host> Filesystem<H> {
         let (changed, changes_dots) = ([from.dir, to.dir, first.ino, second.ino], from.dir != to.dir);
         let dirs = [(one, first), (other, second)].into_iter().filter(|(_, it)| it.attr.kind == Kind::Dir);
         let dirs = Vec::from_iter(dirs.map(|(dentry, stat)| (dentry, stat.ino)));
+        if self.host.drops_names_at_once() {
+            for (dentry, _) in &dirs {
+                if self.host.mounted_at(dentry.name.clone()).await != Mounted::Nowhere {
+                    return Err(Errno::BUSY);
+                }
+            }
+        }
         let exchange = async {
             for (dentry, dir) in
                 dirs.iter().filter(|_| self.host.drops_names_at_once()).cloned().collect::<Vec<_>>()

@@ -2,29 +2,48 @@
 //!
 //! A descriptor is *direct*, and goes past the page cache, if it only writes and no cached one is open. Its writes then come whole, in
 //! fewer requests. An older reader might be holding the last page, and would copy its zeros once the file had grown.
+//!
+//! Any other can be mapped for stores. So where the mount allows none, one that reads and writes is direct too. And a mount that
+//! can't see calls could join no append, so there only programs use the cache.
 
 use deputy_client::{Created, Handle, Piece, op};
 use deputy_kernel_cache::Dentry;
 use deputy_proto::{Ino, OpenMode};
 
+use super::nodes::OpenFile;
 use crate::errno::Result;
 use crate::host::Host;
 use crate::reply::{EntryReply, OpenReply};
 use crate::requests::{Filesystem, Opening, Origin, Unsent};
 
-/// No other mount writes here, so nothing can be in a reader's way.
-fn mode_for(opening: Opening) -> OpenMode {
-    Some(opening.mode(true)).filter(|mode| mode.writes).unwrap_or(OpenMode::READ)
-}
-
 impl<H: Host> Filesystem<H> {
+    /// No other mount writes here, so nothing can be in a reader's way.
+    fn mode_for(&self, opening: Opening) -> OpenMode {
+        Some(opening.mode(self.host.allows_stores())).filter(|mode| mode.writes).unwrap_or(OpenMode::READ)
+    }
+
+    fn is_direct(&self, opening: Opening, file: &OpenFile) -> bool {
+        match opening.mode(true) {
+            OpenMode::EXECUTE => false,
+            _ if !self.host.sees_calls() => true,
+            OpenMode::WRITE => file.cached == 0,
+            mode => mode.writes && !self.host.allows_stores(),
+        }
+    }
+
+    /// Whether a direct descriptor may come after one that uses the cache. Then each `read` must begin with a getattr.
+    pub(super) fn must_see_reads(&self) -> bool {
+        self.host.sees_calls() && !self.host.allows_stores()
+    }
+
     pub(in crate::requests) async fn claimed_open(
         &self,
         origin: Origin,
         ino: Ino,
         opening: Opening,
     ) -> Result<OpenReply> {
-        let opened = self.call(origin, op::Open { ino, mode: mode_for(opening) }).await?;
+        self.await_doubted(ino, || self.host.is_dying(origin.request.thread)).await?;
+        let opened = self.call(origin, op::Open { ino, mode: self.mode_for(opening) }).await?;
         Ok(self.admit_claimed(origin, ino, opened.handle, opening).await)
     }
 
@@ -35,7 +54,7 @@ impl<H: Host> Filesystem<H> {
         perm: u16,
         opening: Opening,
     ) -> Result<(OpenReply, EntryReply)> {
-        let (place, mode) = (self.place(&dentry), mode_for(opening));
+        let (place, mode) = (self.place(&dentry), self.mode_for(opening));
         let exclusive = !place.is_nameless() || opening.has(libc::O_EXCL);
         let (dir, call) = (place.dir, op::Create { place, perm, exclusive, truncate: false, mode });
         let Created { found, handle, .. } = self.changing(&[dir], self.call(origin, call)).await?;
@@ -45,7 +64,7 @@ impl<H: Host> Filesystem<H> {
 
     /// The kernel files no reply during a write that extends the file, so then it would be too late to withdraw a timeout.
     async fn admit_claimed(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
-        let mode = mode_for(opening);
+        let mode = self.mode_for(opening);
         self.openers.opened(ino, handle, origin.request.thread);
         if mode.writes {
             self.begin_change(ino).await;
@@ -55,12 +74,12 @@ impl<H: Host> Filesystem<H> {
         }
         let mut nodes = self.claimed.nodes.lock();
         let file = nodes.open_file(ino);
-        let is_direct = mode == OpenMode::WRITE && file.cached == 0;
+        let is_direct = self.is_direct(opening, file);
         if is_direct {
             file.direct.push(handle);
         } else {
             file.cached += 1;
-            if !file.direct.is_empty() {
+            if !file.direct.is_empty() || self.must_see_reads() {
                 self.cached_reads.opened(ino, handle);
             }
             nodes.get(ino).into_iter().for_each(|node| node.may_have_pages = true);
@@ -69,7 +88,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     pub(in crate::requests) fn claimed_release(&self, ino: Ino, handle: Handle, opening: Opening) {
-        let (mode, mut nodes) = (mode_for(opening), self.claimed.nodes.lock());
+        let (mode, mut nodes) = (self.mode_for(opening), self.claimed.nodes.lock());
         nodes.close_file(ino, handle);
         if mode.writes {
             nodes.end_change(ino);
@@ -85,6 +104,7 @@ impl<H: Host> Filesystem<H> {
         ino: Ino,
         call: op::Read,
     ) -> Result<(Vec<Piece>, Unsent)> {
+        self.claimed.nodes.lock().get(ino).into_iter().for_each(|node| node.may_have_pages = true);
         self.save_landed_for_fill(origin, ino, self.pages(call.offset, call.len.into())).await?;
         let pieces = self.call(origin, op::Read { fills_pages: false, ..call }).await?;
         Ok((pieces, self.cached_reads.filled(ino)))

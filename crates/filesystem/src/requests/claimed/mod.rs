@@ -6,13 +6,13 @@
 mod ancestors;
 mod attributes;
 mod cover;
+mod doubts;
 mod exchanges;
 mod files;
 mod leading;
 mod listing;
 mod names;
 mod nodes;
-mod refused;
 mod unseen;
 mod writes;
 

@@ -4,7 +4,7 @@
 //! old ones, if either has a timeout. Hence one rule: **when a change returns, the kernel has no timeout for that inode.**
 //! A timeout is given only with values that the kernel has already, and is *withdrawn* before they change.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use deputy_client::{Handle, Stat};
@@ -43,8 +43,10 @@ pub(super) struct Node {
 
 #[derive(Default)]
 pub(super) struct OpenFile {
-    /// The last pages of refused writes. A later write may meet such a drop, and its page be filled again without its bytes.
-    pub(super) dropped_late: std::collections::BTreeSet<u64>,
+    /// The last pages of writes, whose drops may follow the answer, and so meet any later write.
+    pub(super) dropped_late: BTreeSet<u64>,
+    /// The pages of the other drops that a write may have met.
+    pub(super) dropping: Vec<Range<u64>>,
     /// The descriptors that go past the page cache.
     pub(super) direct: Vec<Handle>,
     /// How many use it.

@@ -14,7 +14,8 @@ use deputy_proto::{Attr, Ino};
 
 use super::nodes::{OpenFile, Rest};
 use crate::errno::{Errno, Result};
-use crate::host::{Host, Job};
+use crate::host::{Host, Job, Pieces};
+use crate::requests::vectors::MAX_WHOLE_APPEND;
 use crate::requests::{Filesystem, Origin, WriteRequest};
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(200);
@@ -26,12 +27,22 @@ impl<H: Host> Filesystem<H> {
     pub(in crate::requests) async fn claimed_write(
         &self,
         origin: Origin,
-        mut write: WriteRequest,
+        write: WriteRequest,
     ) -> Result<usize> {
+        let (ino, sent) = (write.ino, write.offset..write.offset + write.data.len() as u64);
+        let is_direct = self.with_file(ino, |file| file.direct.contains(&write.handle));
+        let outcome = self.write_part(origin, write, is_direct).await;
+        if !is_direct {
+            self.drop_after_write(ino, sent.clone(), sent.start + outcome.unwrap_or(0) as u64).await;
+        }
+        outcome
+    }
+
+    async fn write_part(&self, origin: Origin, mut write: WriteRequest, is_direct: bool) -> Result<usize> {
         let all = write.data.len();
         let (ino, thread) = (write.ino, origin.request.thread);
         let sent = write.offset..write.offset + write.data.len() as u64;
-        let (is_direct, write_backs) = {
+        let write_backs = {
             let mut nodes = self.claimed.nodes.lock();
             let file = nodes.open_file(ino);
             match &mut file.rest {
@@ -48,7 +59,7 @@ impl<H: Host> Filesystem<H> {
                 }
                 rest => _ = rest.take_if(|rest| !rest.is_uncounted),
             }
-            (file.direct.contains(&write.handle), file.write_backs - u64::from(file.whole_write_backs))
+            file.write_backs - u64::from(file.whole_write_backs)
         };
         let has_flag = write.flags.has(libc::O_APPEND);
         let may_be_part = !is_direct || has_flag && write.data.len() >= self.host.pages_of_a_request();
@@ -58,7 +69,7 @@ impl<H: Host> Filesystem<H> {
         let is_at_end = before.attr.size == sent.start;
         if is_at_end
             && may_be_part
-            && let Some(whole) = Box::pin(self.whole_append(thread, &write)).await
+            && let Some(whole) = Box::pin(self.whole_append(thread, &write, is_direct)).await?
         {
             (write.data, is_whole) = (whole, true);
         }
@@ -79,14 +90,10 @@ impl<H: Host> Filesystem<H> {
         if outcome.is_err() {
             self.with_file(ino, |file| file.before_writes.clear());
         }
-        if !is_direct {
-            // The pages have lost what was there, which may be stores through a mapping. So the part within the file stands.
-            if outcome == Err(Errno::DQUOT) && sent.start < before.attr.size {
-                write.data.truncate((before.attr.size - sent.start) as usize);
-                outcome = Box::pin(self.put(origin, &write, position)).await;
-            }
-            let written_to = sent.start + outcome.map_or(0, |()| write.data.len() as u64);
-            self.drop_refused(ino, sent.clone(), written_to).await;
+        // The pages have lost what was there, which may be stores through a mapping. So the part within the file stands.
+        if !is_direct && outcome == Err(Errno::DQUOT) && sent.start < before.attr.size {
+            write.data.truncate((before.attr.size - sent.start) as usize);
+            outcome = Box::pin(self.put(origin, &write, position)).await;
         }
         outcome?;
         let rest = sent.end..sent.start + write.data.len() as u64;
@@ -102,16 +109,28 @@ impl<H: Host> Filesystem<H> {
         self.call(origin.dropping_privileges(write.drops_privileges), call).await
     }
 
-    fn with_file<T>(&self, ino: Ino, act: impl FnOnce(&mut OpenFile) -> T) -> T {
+    pub(super) fn with_file<T>(&self, ino: Ino, act: impl FnOnce(&mut OpenFile) -> T) -> T {
         act(self.claimed.nodes.lock().open_file(ino))
     }
 
-    /// The kernel raises its size only after a call's last part.
-    async fn whole_append(&self, thread: Tid, write: &WriteRequest) -> Option<Bytes> {
+    /// The kernel raises its size only after a call's last part. The page cache may cut an append anywhere, so one whose length can't
+    /// be read is refused.
+    async fn whole_append(
+        &self,
+        thread: Tid,
+        write: &WriteRequest,
+        is_direct: bool,
+    ) -> Result<Option<Bytes>> {
         let WriteRequest { ino, offset, ref data, flags, .. } = *write;
-        let whole = self.host.longer_append(thread, offset, data.clone(), flags.has(libc::O_APPEND)).await?;
-        let is_first = self.host.cached_progress(NodeId::of(ino)).ok()?.size == offset;
-        (is_first && whole.starts_with(data)).then_some(whole)
+        let is_first = || self.host.cached_progress(NodeId::of(ino)).map(|it| it.size == offset);
+        match self.host.longer_append(thread, offset, data.clone(), flags.has(libc::O_APPEND)).await {
+            Pieces::Joined(whole) if whole.starts_with(data) && is_first()? => Ok(Some(whole)),
+            Pieces::Unreadable if !is_direct && data.len() < MAX_WHOLE_APPEND && is_first()? => {
+                tracing::warn!(%ino, "refusing an append through the page cache, since its length can't be read");
+                Err(Errno::BUSY)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The rest never comes if `thread` is killed, so the kernel is given its size now. Not so if the cut is within a page, which
@@ -172,7 +191,11 @@ impl<H: Host> Filesystem<H> {
         // The kernel sends no fsync after a direct write. O_SYNC includes this bit.
         if outcome.is_ok() && write.flags.has(libc::O_DSYNC) {
             let origin = Origin { has_taken_effect: true, ..origin };
-            return Box::pin(self.call(origin, op::Fsync { handle: write.handle })).await;
+            return match Box::pin(self.call(origin, op::Fsync { handle: write.handle })).await {
+                // Its caller is being killed, and only the kernel hears this.
+                Err(Errno::INTR) => Ok(()),
+                outcome => outcome,
+            };
         }
         outcome
     }
