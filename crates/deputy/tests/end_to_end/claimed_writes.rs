@@ -34,9 +34,22 @@ fn an_append_by_io_submit_through_the_page_cache_is_seen_whole_from_outside_a_cl
 
 /// Another write in its batch has the same bytes and one more. That hides its length as io_uring would, which a machine may lack.
 #[test]
+fn an_append_through_the_page_cache_whose_length_is_hidden_is_refused_in_a_claimed_tree() {
+    let program = format!(
+        "import sys; sys.argv = ['', '', '', *{:?}]{WRITERS}
+for flags, flag in (os.O_APPEND, 0), (0, os.RWF_APPEND):
+    log = os.open('log', os.O_RDWR | os.O_CREAT | flags); os.write(log, b'a' * 3000)
+    print(by_submit(log, b'b' * 3000, 0, flag, mixed=True, longer=1), set(open('log').read()))",
+        calls_of_writers()
+    );
+    assert_eq!(python_job("true", &program), "EBUSY {'a'}\n".repeat(2));
+}
+
+/// Nothing tells it from a plain write at the end. A batch of over 1,024 entries hides its call as io_uring would.
+#[test]
 #[should_panic(expected = "a part of an append")]
-fn a_hidden_append_through_the_page_cache_is_seen_whole_from_outside_a_claimed_tree() {
-    watch_appends("O_RDWR", "by_submit(log, line, 0, os.RWF_APPEND, mixed=True, longer=1)");
+fn a_hidden_append_by_its_flag_alone_through_the_page_cache_is_seen_whole_from_outside_a_claimed_tree() {
+    watch_appends("O_RDWR", "by_long_submit(log, line, os.RWF_APPEND)");
 }
 
 #[test]
@@ -62,6 +75,11 @@ fn watch_appends(flags: &str, calls: &str) {
         "{WRITERS}
 from os import O_APPEND, O_RDWR, O_WRONLY
 from select import select
+def by_long_submit(file, text, flags):
+    context, data = c.c_long(), c.create_string_buffer(text)
+    block = c.create_string_buffer(struct.pack('QIIHhIQQQ16x', 0, 0, flags, 1, 0, file, c.addressof(data), len(text), 0))
+    call(io_setup, 2, context)
+    assert call(io_submit, context.value, 1025, (c.c_void_p * 1025)(c.addressof(block))) == 1
 log, line = os.open('log', {flags} | os.O_CREAT), b'a' * 2999 + b'\\n'
 input('\\n')
 while not select([0], [], [], 0)[0]: {calls}

@@ -24,12 +24,12 @@ use crate::open_files::{Mapping, open_both_ways};
 use crate::read_buffers::has_thread_in;
 use crate::signals::await_waiting_calls;
 
-fn three_mounts() -> TestCluster {
+pub(crate) fn three_mounts() -> TestCluster {
     TestCluster::up_uploading_all(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
 }
 
 /// Runs `first` in `dir`, and becomes the program `then` once its input is closed.
-fn start(dir: &Path, first: &str, then: &str) -> Child {
+pub(crate) fn start(dir: &Path, first: &str, then: &str) -> Child {
     let mut bash = Command::new("bash");
     bash.args(["-ec", &format!("{first}; echo; cat >/dev/null; exec {then}")]).current_dir(dir);
     let mut child = bash.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -101,3 +101,22 @@ assert kinds() == [[False, 2], [True, 3]] and exchange(b'p/a', b'../outside') ==
     );
     assert_eq!(list(&cluster.mount(1).join("job/q/b")), ["inner"]);
 }
+
+/// Before 7.3 a late lookup of either name could detach the mount.
+#[test]
+fn an_exchange_in_a_claim_is_refused_where_it_could_unmount_and_unmounts_nothing() {
+    const PROGRAM: &str = "import ctypes, errno, os, threading
+libc = ctypes.CDLL(None, use_errno=True)
+def exchange(): return libc.renameat2(-100, b'a', -100, b'b', 2) and ctypes.get_errno()
+os.makedirs('a/out'); os.mkdir('b')
+assert libc.mount(b'none', b'a/out', b'tmpfs', 0, None) == 0; os.mknod('a/out/kept')
+def look():
+    while True: os.stat('a'); os.stat('b')
+for _ in range(2): threading.Thread(target=look, daemon=True).start()
+outcomes = {exchange() for _ in range(40)}
+is_old = tuple(map(int, os.uname().release.split('-')[0].split('.')[:2])) < (7, 3)
+assert outcomes == {errno.EBUSY if is_old else 0} and os.listdir('a/out') == ['kept'], outcomes
+assert libc.umount2(b'a/out', 2) == 0 and exchange() == 0
+print(os.listdir('b'))";
+    assert_eq!(crate::claims::python_job("true", PROGRAM), "['out']\n");
+}

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod append_flags;
+mod asynchronous_reads;
 mod availability;
 mod backups;
 mod bad_entry;
@@ -11,6 +12,7 @@ mod bench;
 mod births;
 mod bulk;
 mod churn;
+mod claimed_doubts;
 mod claimed_writes;
 mod claims;
 mod coherence;

@@ -18,7 +18,7 @@ use rustix::mm::ProtFlags;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 use crate::harness::{
-    Cover, DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, loss, slowdown, succeed, syncfs, under_load,
+    Cover, NO_TIMEOUTS, TestCluster, bash, eventually, loss, slowdown, succeed, syncfs, under_load,
 };
 use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
@@ -294,7 +294,7 @@ fn a_write_that_fails_on_pages_without_stores_leaves_nothing_in_them() {
 }
 
 /// Opens `path` as `file` and does `first`. It does `then` once its input is closed.
-fn start_python(path: &Path, first: &str, then: &str) -> Child {
+pub(crate) fn start_python(path: &Path, first: &str, then: &str) -> Child {
     let script = format!(
         "
 import mmap, os, sys
@@ -341,7 +341,7 @@ fn a_write_that_is_killed_on_a_page_with_stores_is_no_loss() {
     syncfs(&cluster.mount(0)).unwrap();
 }
 
-fn is_old_kernel() -> bool {
+pub(crate) fn is_old_kernel() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
 }
@@ -371,7 +371,7 @@ fn a_write_that_is_killed_before_the_mount_reads_it_leaves_nothing_in_its_page()
 
 /// Stops the first mount, and kills `writer` in its write.
 fn stop_and_kill(cluster: &TestCluster, writer: &mut Child) {
-    cluster.pause(&[Node::Mount(0)]);
+    cluster.pause_every_thread(Node::Mount(0));
     // No program can be started now, since it would close the file.
     drop(writer.stdin.take());
     eventually("it waits for the mount", || is_in(writer, "fuse"));
@@ -461,7 +461,7 @@ fn a_read_keeps_its_readers_own_lease_after_a_call_was_killed_unread() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let mut reader = start_leaseholder(&cluster, "");
     let mut victim = start_python(&cluster.mount(0).join("other"), "", "os.fstat(file)");
-    cluster.pause(&[Node::Mount(0)]);
+    cluster.pause_every_thread(Node::Mount(0));
     drop(victim.stdin.take());
     eventually("it waits for the mount", || is_in(&victim, "fuse"));
     victim.kill().unwrap();
@@ -733,19 +733,11 @@ fn is_read_after_munmap(then: fn(&TestCluster)) -> bool {
     byte == 1
 }
 
-<<<<<<< main
 /// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.
 pub(crate) fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
     let [saved, source] = after_a_read(mount, &format!("assert {read} == 2500000; pages.flush()"), meanwhile);
     saved[100..2_500_100] == source[..2_500_000]
 }
-||||||| base
-=======
-/// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.
-fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File) + Send) -> bool {
-    fate_of_a_read(TestCluster::up, mount, read, meanwhile) == Fate::Saved
-}
->>>>>>> shelf
 
 /// The same for a `script` that begins with the read. Returns what `f` and the source have after it and a sync.
 pub(crate) fn after_a_read(
@@ -753,20 +745,12 @@ pub(crate) fn after_a_read(
     script: &str,
     meanwhile: impl FnOnce(&TestCluster, &File),
 ) -> [Vec<u8>; 2] {
-    let cluster = up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let (synced, contents) = after_a_read_in(&cluster, mount, script, meanwhile);
     synced.unwrap();
     contents
 }
 
-#[derive(Debug, PartialEq)]
-enum Fate {
-    Saved,
-    LostLoudly,
-    LostSilently,
-}
-
-<<<<<<< main
 /// The same, with the outcome of that sync.
 pub(crate) fn after_a_read_in(
     cluster: &TestCluster,
@@ -774,22 +758,21 @@ pub(crate) fn after_a_read_in(
     script: &str,
     meanwhile: impl FnOnce(&TestCluster, &File),
 ) -> (std::io::Result<()>, [Vec<u8>; 2]) {
-||||||| base
-/// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.
-fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
-    let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
-=======
-fn fate_of_a_read(
-    up: fn(&str) -> TestCluster,
+    bash(&cluster.mount(0), "mkdir in out; sync -f .");
+    after_a_read_into(cluster, &cluster.mount(0).join("out"), mount, script, meanwhile)
+}
+
+/// The same, if the directories are there, and `out` leads to that one.
+pub(crate) fn after_a_read_into(
+    cluster: &TestCluster,
+    out: &Path,
     mount: u32,
-    read: &str,
-    meanwhile: impl FnOnce(&TestCluster, &File) + Send,
-) -> Fate {
-    let cluster = up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
->>>>>>> shelf
-    bash(&cluster.mount(0), "mkdir in out; truncate -s 3M out/f; sync -f .");
+    script: &str,
+    meanwhile: impl FnOnce(&TestCluster, &File),
+) -> (std::io::Result<()>, [Vec<u8>; 2]) {
+    bash(out, "truncate -s 3M f; sync -f .");
     bash(&cluster.mount(2), "seq 400000 >in/source; sync -f .");
-    let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(mount).join("in/source"));
+    let (path, source) = (out.join("f"), cluster.mount(mount).join("in/source"));
     let first = format!(
         "source = os.open({source:?}, os.O_RDONLY); raw = open(source, 'rb', 0); pages = mmap.mmap(file, 0); view = memoryview(pages); pages[0] = 0"
     );
@@ -798,41 +781,13 @@ fn fate_of_a_read(
         start_python(&path, &format!("{first}; there = {:?}", cluster.mount(1).join("out/f")), script);
     // Whoever reads the source must now wait for the third mount.
     bash(&cluster.mount(2), "touch in/source; sync -f .");
-    cluster.pause(&[Node::Mount(2)]);
+    cluster.pause_every_thread(Node::Mount(2));
     drop(reader.stdin.take());
     eventually("the read waits", || is_in(&reader, "fuse_direct_io") && is_in(&reader, "request_wait"));
-<<<<<<< main
     meanwhile(cluster, &file);
     cluster.resume(&[Node::Mount(2)]);
     assert!(reader.wait().unwrap().success());
     (file.sync_all(), ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap()))
-||||||| base
-    meanwhile(&cluster, &file);
-    cluster.resume(&[Node::Mount(2)]);
-    assert!(reader.wait().unwrap().success());
-    file.sync_all().unwrap();
-    let [saved, source] = ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap());
-    saved[100..2_500_100] == source[..2_500_000]
-=======
-    let (done, is_done) = mpsc::channel();
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            meanwhile(&cluster, &file);
-            done.send(())
-        });
-        // A drop may wait for the read.
-        let _ = is_done.recv_timeout(Duration::from_secs(3) * slowdown().unwrap_or(1));
-        cluster.resume(&[Node::Mount(2)]);
-    });
-    if !reader.wait().unwrap().success() {
-        drop(file);
-        assert_stores_are_lost(&cluster.mount(0), &path);
-        return Fate::LostLoudly;
-    }
-    file.sync_all().unwrap();
-    let [saved, source] = ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap());
-    if saved[100..2_500_100] == source[..2_500_000] { Fate::Saved } else { Fate::LostSilently }
->>>>>>> shelf
 }
 
 pub(crate) const READ: &str = "os.readv(source, [view[100:2500100]])";
@@ -853,27 +808,6 @@ fn a_read_into_a_mapping_outlasts_another_mmap_of_that_file() {
     assert_eq!([READ, READ_IN_PIECES, plain].map(|read| keeps_a_read(0, read, map_again)), [true; 3]);
 }
 
-/// Each read has its pages dropped, and they are filled again before its bytes reach the old ones.
-#[test]
-fn reads_into_a_mapping_that_another_process_loads_from_are_no_loss() {
-    const SCRIPT: &str = "
-import time
-pages, source = mmap.mmap(file, 0), os.open(sys.argv[1] + '.source', os.O_RDONLY)
-if (loader := os.fork()) == 0:
-    while True: pages[0]; time.sleep(0.0001)
-try:
-    for at in range(rounds):
-        assert os.preadv(source, [memoryview(pages)[9:]], at) == 65527 and pages[9:] == os.pread(source, 65527, at)
-    pages.flush()
-finally:
-    os.kill(loader, 9); os.wait()";
-    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(0), "truncate -s 64K f; head -c 100K /dev/urandom >f.source");
-    let mut reader = start_python(&cluster.mount(0).join("f"), &format!("rounds = {}", rounds(60)), SCRIPT);
-    assert!(reader.wait().unwrap().success());
-    syncfs(&cluster.mount(0)).unwrap();
-}
-
 #[test]
 fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_write_to_another_page() {
     assert!(keeps_a_read(1, READ, |cluster, file| {
@@ -890,181 +824,11 @@ fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mounts_chmod() {
     assert!(keeps_a_read(1, READ, |cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f"))));
 }
 
-<<<<<<< main
 /// The mapping's mount hears nothing of that read, and the kernel drops the pages unasked. `late_reads` has this for newer kernels.
 #[test]
 fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mmap_of_that_file() {
     const ISSUE: &str = "known issue: a direct read into a mapping is lost";
     fail_on_old_kernels(|| assert!(keeps_a_read(1, READ, map_again), "{ISSUE}"), ISSUE);
-}
-||||||| base
-=======
-/// The mapping's mount hears nothing of that read, and the kernel drops the pages unasked.
-#[test]
-fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mmap_of_that_file() {
-    assert_read_outlasts(|file| Ok(Mapping::new(file, ProtFlags::READ).map(drop)?));
-}
->>>>>>> shelf
-
-/// An old kernel may be writing a copy of a page back just then, and drop the page before the mount has heard of that.
-fn assert_read_outlasts(drop_pages: impl FnOnce(&File) -> std::io::Result<()> + Send) {
-    let meanwhile = |_: &TestCluster, file: &File| assert!(drop_pages(file).is_ok() || is_old_kernel());
-    let fate = fate_of_a_read(TestCluster::up, 1, READ, meanwhile);
-    assert!(fate == Fate::Saved || fate == Fate::LostLoudly && is_old_kernel(), "{fate:?}");
-}
-
-#[test]
-fn a_hidden_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mmap_of_that_file() {
-    let meanwhile = |cluster: &TestCluster, file: &File| {
-        file.sync_all().unwrap();
-        map_again(cluster, file);
-    };
-    assert_eq!(fate_of_a_read(TestCluster::up_with_hidden_calls, 1, READ, meanwhile), Fate::Saved);
-}
-
-#[test]
-fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_write_to_its_page_and_a_truncation() {
-    assert_read_outlasts(|file| file.write_all_at(b"progress", 0));
-    assert_read_outlasts(|file| file.set_len(2_600_000));
-}
-
-#[test]
-fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_sync_and_then_a_purge() {
-    assert!(keeps_a_read(1, READ, |cluster, file| {
-        let _reader = File::open(cluster.mount(0).join("out/f")).unwrap();
-        file.sync_all().unwrap();
-        bash(&cluster.mount(1), "chmod 600 out/f");
-    }));
-}
-
-/// Reads a loop device into a mapping of `f` with `io_submit`, after `first`. It runs `meanwhile` while that is under way, and `then` at its end.
-const ASYNCHRONOUS_READ: &str = "
-import ctypes, mmap, os, platform, struct, sys, time
-libc, context, size = ctypes.CDLL(None), ctypes.c_ulong(), 1 << 20
-setup, submit, collect = (206, 209, 208) if platform.machine() == 'x86_64' else (0, 2, 4)
-file, expected = os.open('f', os.O_RDWR), open(os.environ['SOURCE'], 'rb').read()
-pages, source = mmap.mmap(file, size), os.open(os.environ['DEVICE'], os.O_RDONLY | os.O_DIRECT)
-assert pages[:] == bytes(size)
-exec(os.environ['FIRST'])
-assert libc.syscall(setup, 1, ctypes.byref(context)) == 0
-at = ctypes.addressof(ctypes.c_char.from_buffer(pages))
-read = ctypes.create_string_buffer(struct.pack('QIIHhIQQqQII', 0, 0, 0, 0, 0, source, at, size, 0, 0, 0, 0))
-os.kill(int(os.environ['DAEMON']), 19)
-# Its other threads serve until the first has had a processor, and has taken the signal.
-while 'T (stopped)' not in open('/proc/' + os.environ['DAEMON'] + '/status').read(): time.sleep(0.001)
-assert libc.syscall(submit, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(read))) == 1
-exec(os.environ['MEANWHILE'])
-os.kill(int(os.environ['DAEMON']), 18)
-assert libc.syscall(collect, context, ctypes.c_long(1), ctypes.c_long(1), ctypes.create_string_buffer(32), None) == 1
-exec(os.environ['THEN'])";
-
-/// Returns whether another mount then finds the bytes that were read. `runner` comes before the program's command.
-fn keeps_an_asynchronous_read(cluster: &TestCluster, runner: &str, meanwhile: &str, then: &str) -> bool {
-    keeps_an_asynchronous_read_after("", cluster, runner, meanwhile, then)
-}
-
-fn keeps_an_asynchronous_read_after(
-    first: &str,
-    cluster: &TestCluster,
-    runner: &str,
-    meanwhile: &str,
-    then: &str,
-) -> bool {
-    let script = r#"
-        mkdir -p mnt0/job; head -c 1M /dev/urandom | tee mnt1/source >source; rm -f mnt0/job/f; truncate -s 1M mnt0/job/f
-        export SOURCE=$PWD/source DEVICE=$(losetup --find --show --read-only mnt1/source)
-        trap 'kill -CONT $DAEMON; losetup -d $DEVICE' EXIT
-        sync -f mnt0 mnt1; (cd mnt0/job; $RUNNER python3 -c "$0")
-        cmp source mnt1/job/f -n 1M || true"#;
-    let daemon = cluster.layout.process(Node::Mount(1)).pid().unwrap().unwrap().to_string();
-    // See `assert_read_outlasts`.
-    let meanwhile = format!("{}{meanwhile}", if is_old_kernel() { "os.fsync(file); " } else { "" });
-    let mut shell = Command::new("bash");
-    shell.args(["-ec", script, ASYNCHRONOUS_READ]).current_dir(cluster.layout.root());
-    shell.envs([("DAEMON", &*daemon), ("RUNNER", runner), ("MEANWHILE", &meanwhile), ("THEN", then)]);
-    succeed(shell.env("FIRST", first)).is_empty()
-}
-
-/// The child goes on. It has had no page filled, so the mount does not know of it.
-const FORK: &str = "if os.fork(): os.close(source); os._exit(os.wait()[1] != 0)
-while os.path.exists(f'/proc/{os.getppid()}/fd/{source}'): time.sleep(0.001)";
-
-#[test]
-fn an_asynchronous_direct_read_that_shows_no_sign_outlasts_another_mmap_of_its_file() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    for (first, meanwhile) in
-        [("", "os.close(source); mmap.mmap(file, size)"), (FORK, "mmap.mmap(file, size)")]
-    {
-        assert!(
-            keeps_an_asynchronous_read_after(first, &cluster, "", meanwhile, "pages.flush()"),
-            "{meanwhile}"
-        );
-    }
-}
-
-#[test]
-fn an_asynchronous_direct_read_that_shows_no_sign_is_a_loud_loss_if_its_dropped_page_is_used_again() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let (meanwhile, then) = ("mmap.mmap(file, size)[size - 1]", "assert libc.fsync(file) == -1");
-    assert!(!keeps_an_asynchronous_read_after(FORK, &cluster, "", meanwhile, then));
-    assert_stores_are_lost(&cluster.mount(0), &cluster.mount(0).join("job/f"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: its pages were let go")]
-fn an_asynchronous_direct_read_that_shows_no_sign_outlasts_a_drop_and_eight_syncs() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let meanwhile = "mmap.mmap(file, size); [os.fsync(file) for _ in range(8)]";
-    let is_saved = keeps_an_asynchronous_read_after(FORK, &cluster, "", meanwhile, "pages.flush()");
-    assert!(is_saved, "known issue: its pages were let go");
-}
-
-#[test]
-fn stores_to_more_pages_than_are_kept_are_saved() {
-    let (cluster, pages) = (TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}")), rounds(12_000));
-    bash(&cluster.mount(0), &format!("truncate -s {} f", pages * 4096));
-    let store = format!("pages = mmap.mmap(file, 0); pages[::4096] = b'S' * {pages}; pages.flush()");
-    assert!(start_python(&cluster.mount(0).join("f"), "", &store).wait().unwrap().success());
-    assert!(fs::read(cluster.mount(1).join("f")).unwrap().iter().step_by(4096).all(|&byte| byte == b'S'));
-}
-
-#[test]
-fn an_asynchronous_direct_read_into_a_mapping_outlasts_another_mmap_of_that_file() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let is_saved = "assert open('../../mnt1/job/f', 'rb').read() == expected";
-    for then in [
-        &format!("pages.flush(); {is_saved}"),
-        &format!("assert libc.syncfs(file) == 0; {is_saved}"),
-        "assert pages[:] == expected",
-        "assert os.pread(file, size, 0) == expected",
-        "",
-    ] {
-        assert!(keeps_an_asynchronous_read(&cluster, "", "mmap.mmap(file, size)", then), "{then}");
-    }
-}
-
-#[test]
-fn an_asynchronous_direct_read_into_a_mapping_outlasts_a_truncation_in_a_claimed_tree() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let (runner, meanwhile) = (format!("{DEPUTY} run . --"), "os.ftruncate(file, 2 * size)");
-    assert!(keeps_an_asynchronous_read(&cluster, &runner, meanwhile, "assert pages[:] == expected"));
-}
-
-#[test]
-fn an_asynchronous_direct_read_into_a_dropped_page_undoes_no_later_write_or_cut() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let then =
-        "os.pwrite(file, bytes(8), 0); os.ftruncate(file, 5000); os.ftruncate(file, size); os.fsync(file)
-assert pages[:] == bytes(8) + expected[8:5000] + bytes(size - 5000)";
-    assert!(!keeps_an_asynchronous_read(&cluster, "", "mmap.mmap(file, size)", then));
-}
-
-#[test]
-fn an_asynchronous_direct_read_into_a_page_that_is_dropped_and_used_again_is_a_loud_loss() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let meanwhile = "mmap.mmap(file, size)[size - 1]";
-    assert!(!keeps_an_asynchronous_read(&cluster, "", meanwhile, "assert libc.fsync(file) == -1"));
-    assert_stores_are_lost(&cluster.mount(0), &cluster.mount(0).join("job/f"));
 }
 
 /// As [`after_an_append`], but the first mount has also written through its descriptor.
@@ -1140,6 +904,54 @@ fn an_mtime_that_is_set_after_a_store_outlasts_munmap_but_not_a_later_store() {
     }
     assert_eq!(fs::read(&path).unwrap()[..2], [1, 2]);
 }
+
+/// Each read has its pages dropped, and they are filled again before its bytes reach the old ones.
+#[test]
+fn reads_into_a_mapping_that_another_process_loads_from_are_no_loss() {
+    const SCRIPT: &str = "
+import time
+pages, source = mmap.mmap(file, 0), os.open(sys.argv[1] + '.source', os.O_RDONLY)
+if (loader := os.fork()) == 0:
+    while True: pages[0]; time.sleep(0.0001)
+try:
+    for at in range(rounds):
+        assert os.preadv(source, [memoryview(pages)[9:]], at) == 65527 and pages[9:] == os.pread(source, 65527, at)
+    pages.flush()
+finally:
+    os.kill(loader, 9); os.wait()";
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "truncate -s 64K f; head -c 100K /dev/urandom >f.source");
+    let mut reader = start_python(&cluster.mount(0).join("f"), &format!("rounds = {}", rounds(60)), SCRIPT);
+    assert!(reader.wait().unwrap().success());
+    syncfs(&cluster.mount(0)).unwrap();
+}
+
+#[test]
+fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_write_to_its_page_and_a_truncation() {
+    assert!(keeps_a_read(1, READ, |_, file| file
+        .write_all_at(b"progress", 0)
+        .and(file.set_len(2_600_000))
+        .unwrap()));
+}
+
+#[test]
+fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_sync_and_then_a_purge() {
+    assert!(keeps_a_read(1, READ, |cluster, file| {
+        let _reader = File::open(cluster.mount(0).join("out/f")).unwrap();
+        file.sync_all().unwrap();
+        bash(&cluster.mount(1), "chmod 600 out/f");
+    }));
+}
+
+#[test]
+fn stores_to_more_pages_than_are_kept_are_saved() {
+    let (cluster, pages) = (TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}")), rounds(12_000));
+    bash(&cluster.mount(0), &format!("truncate -s {} f", pages * 4096));
+    let store = format!("pages = mmap.mmap(file, 0); pages[::4096] = b'S' * {pages}; pages.flush()");
+    assert!(start_python(&cluster.mount(0).join("f"), "", &store).wait().unwrap().success());
+    assert!(fs::read(cluster.mount(1).join("f")).unwrap().iter().step_by(4096).all(|&byte| byte == b'S'));
+}
+
 /// The kernel locks the pages of read-ahead before it waits for room in its queue.
 #[test]
 fn another_mounts_write_returns_though_read_ahead_fills_the_kernels_queue() {

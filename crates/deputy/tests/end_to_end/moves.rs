@@ -18,6 +18,7 @@ use rustix::mm::ProtFlags;
 
 use crate::coherence::assert_no_eviction;
 use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed, under_load};
+use crate::jobs::{Job, job};
 use crate::kernel::{errno, is_waiting};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -694,4 +695,24 @@ fn a_directory_that_another_mount_has_removed_is_freed_though_this_one_has_chang
     // An orphan is kept for this long.
     thread::sleep(Duration::from_secs(10));
     eventually("they are freed", || inodes() == before);
+}
+
+/// A path may be refused while the kernel can't follow. None leads past the claim, or finds a name that had gone before it began.
+#[test]
+fn a_job_keeps_its_claim_though_many_threads_race_moves_of_a_directory_above_it() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir p q; sync -f .");
+    let script = r#"top=${PWD%/p/a/job}
+        for n in 1 2 3; do while :; do for at in p/a p/x q/a; do [[ -e $top/$at/job ]] || :; done; done & done
+        echo; read; kill $(jobs -p); wait
+        [[ ! -e $top/p/x && ! -e $top/q/a ]]; touch $PWD/f; [[ $(env pwd -P) == $PWD ]]"#;
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("p/a/job"), script));
+    job.line();
+    for step in
+        ["p/a", "p/x", "p/a", "q/a"].repeat(40).into_iter().chain(["p/a"]).collect::<Vec<_>>().windows(2)
+    {
+        fs::rename(cluster.mount(1).join(step[0]), cluster.mount(1).join(step[1])).unwrap();
+    }
+    job.go_on();
+    assert_eq!(job.end(), (Some(0), String::new()));
 }

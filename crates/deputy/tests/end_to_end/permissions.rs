@@ -1,6 +1,7 @@
 //! Who may do what, when the kernel's word is not enough.
 
 use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 use std::process::Command;
@@ -12,6 +13,7 @@ use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fsetxattr};
 use rustix::io::Errno;
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
+use crate::claimed_doubts::Claim;
 use crate::harness::TestCluster;
 use crate::harness::{bash, succeed, under_load};
 use crate::posix::open_cluster;
@@ -76,6 +78,15 @@ fn a_new_owner_can_change_the_mode_through_an_old_descriptor() {
 
 #[test]
 fn groups_and_capabilities_count_as_on_a_local_disk() {
+    compare_callers(false);
+}
+
+#[test]
+fn groups_and_capabilities_count_in_a_claim_as_on_a_local_disk() {
+    compare_callers(true);
+}
+
+fn compare_callers(is_claimed: bool) {
     const SCRIPT: &str = r#"
         user="setpriv --reuid 5 --regid 5"
         with() { echo "$user --clear-groups --inh-caps +$1 --ambient-caps +$1"; }
@@ -105,7 +116,9 @@ fn groups_and_capabilities_count_as_on_a_local_disk() {
             cd ..
         done"#;
     let cluster = open_cluster("");
-    let [ours, local] = [cluster.mount(0), cluster.scratch()].map(|dir| bash(&dir, SCRIPT));
+    let claim = is_claimed.then(|| Claim::on(&cluster, "job"));
+    let top = claim.as_ref().map_or(cluster.mount(0), |it| it.dir.clone());
+    let [ours, local] = [top, cluster.scratch()].map(|dir| bash(&dir, SCRIPT));
     assert!(local.contains("done") && local.contains("refused"));
     assert_eq!(Vec::from_iter(ours.lines().zip(local.lines()).filter(|(ours, local)| ours != local)), []);
 }
@@ -171,18 +184,30 @@ for n, (opcode, *paths) in enumerate(changes):
 #[test]
 fn a_chown_that_changes_no_owner_takes_privileges_away_only_for_the_owner() {
     let cluster = open_cluster("");
-    let program = cluster.mount(0).join("program");
+    chown_to_nobody_else(&cluster.mount(0).join("program"));
+}
+
+#[test]
+fn a_chown_in_a_claim_that_changes_no_owner_takes_privileges_away_only_for_the_owner() {
+    let cluster = open_cluster("");
+    let claim = Claim::on(&cluster, "job");
+    let top = File::open(&claim.dir).unwrap();
+    // Another user may not follow the job's working directory.
+    chown_to_nobody_else(Path::new(&format!("/proc/self/fd/{}/program", top.as_raw_fd())));
+}
+
+fn chown_to_nobody_else(program: &Path) {
     for (owner, is_being_written, outcome, mode) in
         [(0, false, Err(Errno::PERM), 0o4711), (0, true, Ok(()), 0o4711), (USER, false, Ok(()), 0o711)]
     {
-        rustix::fs::mknodat(rustix::fs::CWD, &program, rustix::fs::FileType::RegularFile, Mode::RWXU, 0)
+        rustix::fs::mknodat(rustix::fs::CWD, program, rustix::fs::FileType::RegularFile, Mode::RWXU, 0)
             .unwrap();
-        let _writer = is_being_written.then(|| File::create(&program).unwrap());
-        chown(&program, Some(owner), None).unwrap();
-        fs::set_permissions(&program, Permissions::from_mode(0o4711)).unwrap();
-        let chowned = as_user(|| rustix::fs::chown(&program, None, None));
-        assert_eq!((chowned, fs::metadata(&program).unwrap().mode() & 0o7777), (outcome, mode));
-        fs::remove_file(&program).unwrap();
+        let _writer = is_being_written.then(|| File::create(program).unwrap());
+        chown(program, Some(owner), None).unwrap();
+        fs::set_permissions(program, Permissions::from_mode(0o4711)).unwrap();
+        let chowned = as_user(|| rustix::fs::chown(program, None, None));
+        assert_eq!((chowned, fs::metadata(program).unwrap().mode() & 0o7777), (outcome, mode));
+        fs::remove_file(program).unwrap();
     }
 }
 

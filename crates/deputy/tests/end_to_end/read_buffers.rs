@@ -3,15 +3,17 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use deputy_local::{Node, Signal};
 use rustix::mm::ProtFlags;
+use rustix::process::{Pid, kill_process};
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually};
+use crate::claimed_doubts::Claim;
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, stop};
 use crate::open_files::{Mapping, open_both_ways};
 
 /// As an ordinary user, it makes a `preadv` of `source` for each line of input. The list of buffers is a mapped file.
@@ -25,10 +27,10 @@ def mapped(path, writes=False, **where):
     assert address != -1
     os.close(file)
     return address
-buffers = mapped(sys.argv[1])
+buffers, direct = mapped(sys.argv[1]), 0
 exec(sys.argv[2])
 os.setuid(1234)
-source, own = os.open('source', os.O_RDONLY), mapped('own', True)
+source, own = os.open('source', os.O_RDONLY | direct), mapped('own', True)
 print(own, mapped('roots'), sep='\\n', flush=True)
 while True:
     c.memset(own + 4, ord('.'), 1), c.string_at(buffers, 16)
@@ -44,6 +46,10 @@ struct Scene {
     own: File,
     /// Where the reader has mapped root's file, to read it.
     roots: u64,
+    /// The reader's directory, and the process that serves that.
+    dir: PathBuf,
+    daemon: Pid,
+    _claim: Option<Claim>,
     cluster: TestCluster,
 }
 
@@ -63,6 +69,7 @@ impl Drop for Scene {
     /// After a failure, closing a file would wait for a paused mount.
     fn drop(&mut self) {
         let _ = self.reader.0.kill();
+        let _ = kill_process(self.daemon, Signal::CONT);
         (0..2).for_each(|k| _ = self.cluster.layout.process(Node::Mount(k)).signal(Signal::CONT));
     }
 }
@@ -70,20 +77,33 @@ impl Drop for Scene {
 impl Scene {
     /// The reader does `first` as root. Its list is in the directory `lists`, and names its own file's mapping.
     fn new(lists: &str, first: &str) -> Scene {
+        Scene::start(lists, first, false)
+    }
+
+    /// Only a read with `O_DIRECT` goes past a claim's page cache.
+    fn in_a_claim(lists: &str) -> Scene {
+        Scene::start(lists, "direct = os.O_DIRECT", true)
+    }
+
+    fn start(lists: &str, first: &str, is_claimed: bool) -> Scene {
         let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
         let set_up =
             "printf read >source; printf ..... >own; printf root >roots; chmod 644 *; chown 1234 own";
         bash(&cluster.mount(0), &format!("mkdir -m 755 d lists; cd d; {set_up}; sync -f ."));
+        let claim = is_claimed.then(|| Claim::on(&cluster, "d"));
+        let mount = cluster.layout.process(Node::Mount(0)).pid().unwrap().and_then(Pid::from_raw).unwrap();
+        let (dir, daemon) =
+            claim.as_ref().map_or((cluster.mount(0).join("d"), mount), |it| (it.dir.clone(), it.daemon));
         let path = cluster.layout.root().join(lists).join("list");
         fs::write(&path, [0; 16]).unwrap();
         let mut python = Command::new("python3");
-        python.args(["-I", "-c", READER]).arg(&path).arg(first).current_dir(cluster.mount(0).join("d"));
+        python.args(["-I", "-c", READER]).arg(&path).arg(first).current_dir(&dir);
         let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let mut reader = Reader(child, lines);
         let [buffer, roots] = [(); 2].map(|()| reader.says().parse().unwrap());
-        let (list, own) = (open_both_ways(&path), open_both_ways(&cluster.mount(0).join("d/own")));
-        let mut scene = Scene { reader, list, own, roots, cluster };
+        let (list, own) = (open_both_ways(&path), open_both_ways(&dir.join("own")));
+        let mut scene = Scene { reader, list, own, roots, dir, daemon, _claim: claim, cluster };
         // A first read fetches all that the next one needs.
         scene.aim_at(buffer);
         assert_eq!(scene.reader.says(), "ready");
@@ -101,7 +121,7 @@ impl Scene {
     fn begin_read(&mut self) {
         self.reader.go_on();
         assert_eq!(self.reader.says(), "ready");
-        self.cluster.pause_every_thread(Node::Mount(0));
+        stop(&[self.daemon]);
         self.reader.go_on();
         eventually("the read waits", || {
             has_thread_in(self.reader.0.id(), &["fuse_direct_io", "request_wait"])
@@ -114,9 +134,12 @@ impl Scene {
         // This drops the list's page.
         self.list.write_all_at(&4u64.to_ne_bytes(), 8).unwrap();
         self.cluster.pause_every_thread(Node::Mount(1));
-        self.cluster.resume(&[Node::Mount(0)]);
-        let daemon = self.cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
-        eventually("the look waits", || has_thread_in(daemon, &["mem_rw", "filemap_fault"]));
+        self.resume();
+        eventually("the look waits", || has_thread_in(self.daemon, &["mem_rw", "filemap_fault"]));
+    }
+
+    fn resume(&self) {
+        kill_process(self.daemon, Signal::CONT).unwrap();
     }
 
     fn saved(&self, name: &str) -> String {
@@ -133,11 +156,19 @@ pub(crate) fn has_thread_in(process: impl ToString, functions: &[&str]) -> bool 
 
 #[test]
 fn a_reader_that_changes_its_list_of_buffers_cannot_write_a_file_that_it_may_only_read() {
-    let mut scene = Scene::new("", "");
-    let _roots = open_both_ways(&scene.cluster.mount(0).join("d/roots"));
+    assert_changed_list_writes_nothing(Scene::new("", ""));
+}
+
+#[test]
+fn a_reader_in_a_claim_that_changes_its_list_of_buffers_cannot_write_a_file_that_it_may_only_read() {
+    assert_changed_list_writes_nothing(Scene::in_a_claim(""));
+}
+
+fn assert_changed_list_writes_nothing(mut scene: Scene) {
+    let _roots = open_both_ways(&scene.dir.join("roots"));
     scene.begin_read();
     scene.aim_at(scene.roots);
-    scene.cluster.resume(&[Node::Mount(0)]);
+    scene.resume();
     assert_eq!([scene.reader.says(), scene.saved("roots")], ["4", "root"]);
 }
 
@@ -179,6 +210,15 @@ fn a_read_into_a_mapping_waits_for_a_late_look_at_its_caller_and_is_saved() {
     thread::sleep(Duration::from_secs(3));
     assert!(has_thread_in(scene.reader.0.id(), &["fuse_direct_io"]), "the read has not waited");
     assert_read_outlasts_a_drop(scene);
+}
+
+#[test]
+fn a_read_into_a_mapping_in_a_claim_is_saved_though_a_truncation_drops_its_page() {
+    let mut scene = Scene::in_a_claim("mnt1/lists");
+    scene.begin_read_with_a_late_look();
+    scene.own.set_len(6).unwrap();
+    scene.cluster.resume(&[Node::Mount(1)]);
+    assert_eq!([scene.reader.says(), scene.saved("own")], ["4", "read.\0"]);
 }
 
 #[test]

@@ -303,7 +303,9 @@ impl<H: Host> Filesystem<H> {
         let _ = self.follow_write_backs(origin).await;
         self.outdate_reads(origin, ino, zeroed.clone()).await;
         if self.is_claimed() {
-            return Cacheable::untracked(Box::pin(self.call(self.as_unflagged_write(origin), call)).await);
+            return Cacheable::untracked(
+                Box::pin(self.claimed_change(self.as_unflagged_write(origin), ino, call)).await,
+            );
         }
         let bypassed = hull(zeroed, self.await_cuts(origin, ino, offset.saturating_add(len)).await);
         let outcome = self.call(self.as_unflagged_write(origin), call).await;

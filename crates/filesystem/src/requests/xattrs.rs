@@ -124,7 +124,10 @@ impl<H: Host> Filesystem<H> {
             Box::pin(self.follow_stores(origin, ino)).await?;
         }
         if self.is_claimed() {
-            return Box::pin(self.changing(&[ino], self.call(origin, op::ChangeXattr { ino, change }))).await;
+            return Box::pin(
+                self.changing(&[ino], self.claimed_change(origin, ino, op::ChangeXattr { ino, change })),
+            )
+            .await;
         }
         let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
         self.changed(origin, ino);

@@ -1,6 +1,6 @@
 //! Giving the kernel timeouts for attributes, and withdrawing them.
 
-use deputy_client::{Handle, SetAttr, Stat, op};
+use deputy_client::{Handle, Operation, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind};
 
@@ -52,6 +52,22 @@ impl<H: Host> Filesystem<H> {
         earlier.as_ref().map_or(reply, attr_reply)
     }
 
+    /// The kernel leaves a file's privileges to the daemon, and with them the question of who may take them away.
+    pub(super) fn for_change_of(&self, origin: Origin, stat: &Stat) -> Origin {
+        Origin { is_exempt: u32::from(stat.attr.perm) & (libc::S_ISUID | libc::S_ISGID) == 0, ..origin }
+    }
+
+    /// For a `change` of the attributes or the contents of `ino`.
+    pub(in crate::requests) async fn claimed_change<O: Operation>(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        change: O,
+    ) -> Result<O::Output> {
+        let stat = self.call(origin, op::GetAttr { ino }).await?;
+        self.call(self.for_change_of(origin, &stat), change).await
+    }
+
     /// The kernel always files this reply, and before the call returns. So that is the withdrawal.
     pub(in crate::requests) async fn claimed_setattr(
         &self,
@@ -64,7 +80,7 @@ impl<H: Host> Filesystem<H> {
             self.outdate_reads(origin, ino, size..u64::MAX).await;
         }
         self.claimed.nodes.lock().begin_change(ino);
-        let outcome = self.call(origin, op::SetAttr { ino, handle, set }).await;
+        let outcome = self.claimed_change(origin, ino, op::SetAttr { ino, handle, set }).await;
         let mut nodes = self.claimed.nodes.lock();
         if outcome.is_ok() {
             *nodes.timeout(ino) = Timeout::None;

@@ -65,6 +65,7 @@ impl<H: Host> Filesystem<H> {
         let may_be_part = !is_direct || has_flag && write.data.len() >= self.host.pages_of_a_request();
         let mut is_whole = has_flag || self.may_append_across_chunks(thread, &write).await;
         let before = self.call(origin, op::GetAttr { ino }).await?;
+        let origin = self.for_change_of(origin, &before);
         // `RWF_NOAPPEND` may have put it elsewhere.
         let is_at_end = before.attr.size == sent.start;
         if is_at_end
