@@ -4,7 +4,7 @@ use std::env;
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -148,7 +148,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     cluster.validate()?;
     let usual = cluster.credentials_dir();
-    if holds_keys(&usual).with_context(|| format!("cannot read {}", usual.display()))? {
+    if holds_keys(cluster).with_context(|| format!("cannot read {}", usual.display()))? {
         cluster.credentials.as_mut_os_string().push(format!("-{}", cluster.id));
         eprintln!(
             "deputy: {} has another cluster's keys, so this one's go in {}",
@@ -185,10 +185,13 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
-fn holds_keys(dir: &Path) -> io::Result<bool> {
-    let entries = match fs::read_dir(dir) {
+fn holds_keys(cluster: &Cluster) -> io::Result<bool> {
+    let entries = match fs::read_dir(cluster.credentials_dir()) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         entries => entries?.collect::<io::Result<Vec<_>>>()?,
     };
-    Ok(entries.iter().any(|entry| entry.path().extension().is_some_and(|it| it == "pem")))
+    let is_key = |path: PathBuf| {
+        path.extension().is_some_and(|it| it == "pem") && path != cluster.store_authority_file()
+    };
+    Ok(entries.iter().map(fs::DirEntry::path).any(is_key))
 }
