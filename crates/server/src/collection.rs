@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Twin;
 use deputy_packs::{Collector, ShardSnapshot, Source, Sweeper};
-use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
@@ -18,14 +18,14 @@ use crate::shared::Shared;
 /// How often to ask for a survey that waits for a commit, or for a reading of the marks.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// One for each shard that this server has led.
+/// One for each shard that this server has led. That of the census runs on every server, where it also looks for the roll of endorsements.
 #[derive(Default)]
 pub(crate) struct Collectors(BTreeMap<ShardId, Collector>);
 
 impl Collectors {
-    pub(crate) fn start_for_leaders(&mut self, shared: &Arc<Shared>) {
+    pub(crate) fn start_as_needed(&mut self, shared: &Arc<Shared>) {
         let shards = (0..).map(ShardId).zip(shared.shards.iter());
-        for (shard, own) in shards.filter(|(_, it)| it.role() == Role::Leader) {
+        for (shard, own) in shards.filter(|&(shard, it)| shard == CENSUS_SHARD || it.role() == Role::Leader) {
             self.0.entry(shard).or_insert_with(|| {
                 let sweeper = Sweeper::new(shared.store.clone(), shard)
                     .with_board(shared.noticeboard.clone())

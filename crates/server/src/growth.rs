@@ -23,7 +23,7 @@ pub(crate) fn run(shared: &Arc<Shared>, founding_shards: u16, mut start: impl Fn
     let mut collectors = Collectors::default();
     while !shared.is_stopping() {
         thread::sleep(INTERVAL);
-        collectors.start_for_leaders(shared);
+        collectors.start_as_needed(shared);
         if shared.shards[0].role() == Role::Leader {
             call_founders(shared);
         }
