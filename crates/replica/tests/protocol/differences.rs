@@ -93,3 +93,26 @@ fn a_replica_that_has_differed_passes_on_the_entries_that_the_next_leader_needs(
     assert_eq!(cluster.leader(), Some(2));
     cluster.save(10);
 }
+
+/// The balancer goes by this.
+#[test]
+fn a_follower_is_not_fit_to_lead_while_it_has_differed_is_short_of_disk_or_lacks_its_store_lease() {
+    let unfit = |cluster: &mut Cluster, millis| {
+        cluster.run_ms(millis);
+        let followers = cluster.status(0).followers.into_iter();
+        Vec::from_iter(followers.filter(|it| !it.is_fit_to_lead).map(|it| it.server.0))
+    };
+    let mut cluster = Cluster::giving_notice(3);
+    assert_eq!(unfit(&mut cluster, 1000), []);
+    cluster.replica(1).set_disk_short(true);
+    assert_eq!(unfit(&mut cluster, 1000), [1]);
+    cluster.replica(1).set_disk_short(false);
+    cluster.servers[2].reaches_store = false;
+    assert_eq!(unfit(&mut cluster, 19_000), [2]);
+    cluster.servers[2].reaches_store = true;
+    compare(&mut cluster, 1, &[8, 7, 8]);
+    cluster.start(1);
+    assert_eq!(unfit(&mut cluster, 5000), [1]);
+    compare(&mut cluster, 2, &[9, 9, 9]);
+    assert_eq!(unfit(&mut cluster, 1000), []);
+}
