@@ -388,15 +388,18 @@ fn no_pack_gets_a_name_again_after_servers_and_store_are_restored_together() {
 }
 
 #[test]
-fn a_mount_whose_session_id_another_has_got_after_a_restore_goes_on() {
+fn a_mount_whose_session_id_another_has_got_after_a_restore_fails_and_leaves_that_one_alone() {
     let cluster = cluster_with_a_whole_backup();
     bash(&cluster.mount(0), "mkdir lost; sync -f .");
     cluster.pause(&[Mount(0)]);
     restore_servers_and_store(&cluster);
     bash(&cluster.mount(1), "mkdir new; sync -f .");
     cluster.resume(&[Mount(0)]);
-    eventually("it shows the new history", || cluster.mount(0).join("new").exists());
-    assert_eq!(list(&cluster.mount(0)), ["new"]);
+    let said = || String::from_utf8(loss(&cluster.mount(0)).output().unwrap().stdout).unwrap();
+    eventually("it knows", || said().contains("restored from a backup"));
+    assert!(fs::read_dir(cluster.mount(0)).and_then(|it| it.collect::<Result<Vec<_>, _>>()).is_err());
+    bash(&cluster.mount(1), "mkdir newer; sync -f .");
+    assert_eq!(list(&cluster.mount(1)), ["new", "newer"]);
 }
 
 #[test]
@@ -558,9 +561,11 @@ fn an_override_that_gives_up_half_of_two_moves_leaves_no_cycle_of_parents() {
     fail(&mut cluster.up_command());
     succeed(&mut cluster.command("override --accept-data-loss"));
     cluster.revive();
+    // A shard that hears no client at all keeps the rights of the dead ones for long.
+    bash(&mount, "mkdir new; sync -f .");
     let said = succeed(&mut cluster.command("fsck --repair"));
 
-    bash(&mount, "mkdir new; mv new inner; mv inner renamed; sync -f .");
+    bash(&mount, "mv new inner; mv inner renamed; sync -f .");
     assert_eq!(list(&cluster.mount(0).join("renamed")), ["early", "new", "twice"]);
     assert!(!list(&cluster.mount(0)).contains(&"twice".into()));
     assert!(said.contains("Repaired: /inner") && said.contains(": /twice"), "{said}");
