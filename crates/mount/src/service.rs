@@ -91,7 +91,7 @@ impl Service {
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
         let store = Store::open_as(cluster, &credentials)?;
-        store.check_rights(!setting.restrictions.read_only)?;
+        store.check_rights()?;
         let packs = Packs::new(store, (options.cache_mib as usize) << 20);
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));

@@ -82,7 +82,7 @@ impl MaybeDamage {
 
 /// A working service has turned a write down, for want of room or of the right.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
+#[error("it is full, or this node's keys may not write objects (s3:PutObject): {0}")]
 pub(crate) struct Declined(pub(crate) io::Error);
 
 /// Where a write went: what a directory's path led to. A bucket's address is taken to have only one.

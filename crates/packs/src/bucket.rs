@@ -19,7 +19,7 @@ use crate::backend::{
     SCRATCH, Slice, dir_name, missing_marker,
 };
 use crate::http::BrokenOff;
-use crate::key::{Key, NewKey, tries_dir};
+use crate::key::{Key, tries_dir};
 use crate::listing::{Listing, TempFile};
 use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
 
@@ -78,27 +78,17 @@ impl Bucket {
         self.doubted_at.lock().is_some_and(|at| at.elapsed() < DOUBTED_FOR)
     }
 
-    /// Fails only if one is refused.
-    pub(crate) async fn check_rights(&self, will_write: bool) -> Result<()> {
+    /// Fails only if one is refused. The right to write can't be tested, since a full bucket may refuse with the same answer.
+    pub(crate) async fn check_rights(&self) -> Result<()> {
         let needs = |right: &str, error: Option<Error>| match error.filter(is_refusal) {
             Some(error) => Err(std::io::Error::other(format!("this node's keys may not {right}: {error}"))),
             None => Ok(()),
         };
-        // Without the marker it is not our store, and nothing is written there.
         if let Err(error) = self.service.head(&self.marker()).await {
             return needs("read objects (s3:GetObject)", Some(error));
         }
-        let list = async {
-            let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
-            needs("list the bucket (s3:ListBucket)", listed.err())
-        };
-        let write = async {
-            let (service, path) = (self.service.clone(), self.path(NewKey::later(SCRATCH, &[]).key()));
-            let written = self.writer.put(&path, Bytes::new().into()).await;
-            tokio::spawn(async move { service.delete(&path).await });
-            needs("write objects (s3:PutObject)", written.err())
-        };
-        if will_write { future::try_join(list, write).await.map(drop) } else { list.await }
+        let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
+        needs("list the bucket (s3:ListBucket)", listed.err())
     }
 
     pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
@@ -265,11 +255,8 @@ fn failed_write(error: Error) -> std::io::Error {
     if is_declined { std::io::Error::other(Declined(error.into())) } else { error.into() }
 }
 
-/// Garage and Ceph give the same status when a bucket has reached its quota.
 fn is_refusal(error: &Error) -> bool {
-    let is_full =
-        cause(error).and_then(RetryError::body).is_some_and(|it| it.to_lowercase().contains("quota"));
-    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) && !is_full
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
 }
 
 fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {

@@ -129,10 +129,10 @@ impl Store {
         self.runtime().block_on(self.objects.in_time(self.objects.probe()))?
     }
 
-    /// Fails only if an S3 service says that this node may not do what a mount must, and not if it is away or full. Blocks briefly.
-    pub fn check_rights(&self, will_write: bool) -> Result<(), StoreError> {
+    /// Fails only if an S3 service says that this node may not read or list, and not if it is away or full. Blocks briefly.
+    pub fn check_rights(&self) -> Result<(), StoreError> {
         let Backend::Bucket(bucket) = &self.objects.backend else { return Ok(()) };
-        let check = async { tokio::time::timeout(RIGHTS_PATIENCE, bucket.check_rights(will_write)).await };
+        let check = async { tokio::time::timeout(RIGHTS_PATIENCE, bucket.check_rights()).await };
         self.objects.name_in_error(self.runtime().block_on(check).unwrap_or(Ok(())))
     }
 

@@ -3,11 +3,11 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use deputy_packs::MarksWriter;
+use deputy_packs::{MarksWriter, Packs};
 use deputy_proto::ServerId;
 
 use crate::gateway::{behind, behind_one_that_reads_headers, reply};
-use crate::site::{Site, eventually};
+use crate::site::{Site, eventually, pack, start_upload};
 
 #[test]
 fn new_keys_are_used_without_a_restart() {
@@ -51,14 +51,19 @@ fn a_missing_right_is_named_but_a_store_that_is_full_or_away_is_no_reason_to_sto
             move |request, service| if request.contains(what) { reply(status, body) } else { service() },
         )
     };
-    for (what, right) in [("HEAD", "s3:GetObject"), ("list-type", "s3:ListBucket"), ("PUT", "s3:PutObject")] {
+    for (what, right) in [("HEAD", "s3:GetObject"), ("list-type", "s3:ListBucket")] {
         let store = refusing(what, "403 Forbidden", "");
         // A starved store counts as away.
-        eventually(|| store.check_rights(true).is_err_and(|error| error.to_string().contains(right)));
+        eventually(|| store.check_rights().is_err_and(|error| error.to_string().contains(right)));
     }
-    assert_eq!(refusing("PUT", "403 Forbidden", "").check_rights(false), Ok(()));
-    assert_eq!(refusing("PUT", "403 Forbidden", "<Code>QuotaExceeded</Code>").check_rights(true), Ok(()));
-    assert_eq!(refusing("", "503 Unavailable", "").check_rights(true), Ok(()));
-    assert_eq!(refusing("POST", "403 Forbidden", "").check_rights(true), Ok(()));
+    // SeaweedFS says no more than this of a full bucket.
+    let full = refusing("PUT", "403 Forbidden", "<Code>AccessDenied</Code>");
+    assert_eq!(full.check_rights(), Ok(()));
+    let writer = Packs::new(full, 0);
+    let _waiting = start_upload(&writer, pack(1), 10);
+    eventually(|| writer.trouble().is_some_and(|why| why.contains("s3:PutObject")));
+    assert_eq!(refusing("PUT", "403 Forbidden", "<Code>QuotaExceeded</Code>").check_rights(), Ok(()));
+    assert_eq!(refusing("", "503 Unavailable", "").check_rights(), Ok(()));
+    assert_eq!(refusing("POST", "403 Forbidden", "").check_rights(), Ok(()));
     assert_eq!(site.store().has_packs(), Ok(false));
 }
