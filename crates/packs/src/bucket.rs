@@ -29,6 +29,9 @@ type Result<T> = std::io::Result<T>;
 const DOUBTED_FOR: Duration = Duration::from_secs(600);
 /// What follows a key in the name of a copy of the marker.
 const PROOF: &str = ".proof";
+/// How often a throttled read is repeated before the write that it checks is given up. That takes about ten seconds.
+const THROTTLED_REPEATS: usize = 16;
+const THROTTLED_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Bucket {
     service: AmazonS3,
@@ -97,7 +100,14 @@ impl Bucket {
         }
         self.writer.put(&self.path(key), parts.iter().cloned().collect()).await.map_err(failed_write)?;
         // The service may have started again without its disk, and made the bucket anew.
-        let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
+        let (mut probed, mut checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
+        if checked.is_ok() && probed.as_ref().is_err_and(is_throttled) {
+            probed = despite_throttling(|| self.probe()).await;
+            // The bucket that answers now may not be the one that took the bytes.
+            if probed.is_ok() {
+                checked = self.check(key, &parts, read_back).await;
+            }
+        }
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
         probed?;
         let error = match checked {
@@ -108,6 +118,9 @@ impl Bucket {
         };
         // Readers and collectors would take it for a try that the store can't serve just now.
         let _ = tokio::time::timeout(DISCARD_PATIENCE, self.delete(key.pack.shard, vec![key.name()])).await;
+        if is_throttled(&error) {
+            return Err(error);
+        }
         Err(std::io::Error::new(
             error.kind(),
             format!("it confirms writes that can't be read back; is it full? {error}"),
@@ -137,8 +150,9 @@ impl Bucket {
 
     async fn check(&self, key: Key, parts: &[Bytes], read_back: ReadBack) -> Result<()> {
         let ranges = read_back.ranges(parts.iter().map(|part| part.len() as u64).sum());
-        let check =
-            |range: Range<u64>| async move { compare(parts, range.clone(), self.get(key, range).await?) };
+        let check = |range: Range<u64>| async move {
+            compare(parts, range.clone(), despite_throttling(|| self.get(key, range.clone())).await?)
+        };
         future::try_join_all(ranges.map(check)).await.map(drop)
     }
 
@@ -240,6 +254,22 @@ impl Bucket {
     fn marker(&self) -> Path {
         self.root.clone().join(MARKER)
     }
+}
+
+/// For the checks of a write. To give that up would send all its bytes again, to a service that has asked for less.
+async fn despite_throttling<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    for _ in 0..THROTTLED_REPEATS {
+        match read().await {
+            Err(error) if is_throttled(&error) => tokio::time::sleep(THROTTLED_PAUSE).await,
+            result => return result,
+        }
+    }
+    read().await
+}
+
+fn is_throttled(error: &std::io::Error) -> bool {
+    let status = error.get_ref().and_then(|it| cause(it.downcast_ref()?)).and_then(RetryError::status);
+    matches!(status, Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS))
 }
 
 /// MinIO, Garage and SeaweedFS all begin an answer, and break it off at a bad checksum. Throttling and outages have other statuses.

@@ -69,6 +69,40 @@ fn uploads_to_a_store_that_fills_up_and_loses_what_it_confirms_wait_and_all_can_
     (0..30).for_each(|batch| assert_eq!(read(&reader, pack(batch), 0, LEN), Ok(()), "{batch}"));
 }
 
+/// The first `count` of the reads after the first write get `status`, if they begin with `method`.
+fn throttling(site: &Site, method: &'static str, status: &'static str, count: u32) -> Store {
+    let left = Mutex::new(None);
+    behind(site, move |request, service| {
+        if request.starts_with("PUT") {
+            left.lock().get_or_insert(0..count);
+        }
+        let is_refused = request.starts_with(method) && left.lock().as_mut().and_then(Range::next).is_some();
+        if is_refused { reply(status, "") } else { service() }
+    })
+}
+
+#[test]
+fn an_upload_whose_checks_are_throttled_is_neither_deleted_nor_sent_again() {
+    let site = Site::garage();
+    let cases = [("GET", "503 Slow Down"), ("HEAD", "503 Slow Down"), ("GET", "429 Too Many")];
+    for (pack, (method, status)) in (1..).map(pack).zip(cases) {
+        let writer = Packs::new(throttling(&site, method, status, 12), DEFAULT_CACHE_BYTES);
+        wait(start_upload(&writer, pack, 10_000));
+        assert_eq!(site.tries(pack), [site.name(pack)], "{method} {status}");
+    }
+}
+
+#[test]
+fn an_upload_that_stays_throttled_does_not_count_and_is_made_again() {
+    let site = Site::garage();
+    let name = site.name(pack(1)) + " ";
+    let store = behind(&site, move |request, service| {
+        if request.starts_with("GET") && request.contains(&name) { reply("503 Busy", "") } else { service() }
+    });
+    wait(start_upload(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 10_000));
+    assert!(matches!(&site.tries(pack(1))[..], [only] if *only != site.name(pack(1))));
+}
+
 #[test]
 fn compaction_keeps_the_old_copy_if_the_new_one_cannot_be_read_whole() {
     let (site, shard) = (Site::garage(), Shard::new(1, &[(1, 0, 20_000)]));
