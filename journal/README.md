@@ -203,6 +203,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`fsync` of a lost directory succeeded once the loss was accepted](bug-fsync-of-a-lost-directory.md)
 - [`fsync` passed over another mount's changes](bug-fsync-passes-over-another-mount.md)
 - [An `fsync` waits for unrelated work on a shard that is away (open)](bug-fsync-waits-for-every-shard.md)
+- [A full bucket stopped every new mount and job](bug-full-bucket-stops-new-mounts.md)
 - [Entries that a full disk never wrote kept the others from electing](bug-full-disk-raises-the-floor.md)
 - [A server with a full disk won an election, and the shard stood still (H4)](bug-full-disk-wins-election.md)
 - [A full Garage 2.2 confirmed what it lost](bug-full-garage-confirms-what-it-loses.md)
@@ -438,6 +439,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A thawed server voted without what its stand-in had saved (L12)](bug-thawed-server-votes.md)
 - [The test of sudden distance fails now and then on a starved machine](bug-the-check-fails-on-a-starved-machine.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)
+- [Throttled reads made writers delete confirmed packs, and send them again](bug-throttled-checks-resend-packs.md)
 - [A store that throttled kept rebooted servers down](bug-throttling-keeps-rebooted-servers-down.md)
 - [A crash at a new log file made a later start discard the whole log](bug-torn-header-spoils-a-log.md)
 - [An override on a trial of a backup stopped a live shard](bug-trial-reaches-a-live-server.md)

@@ -15,6 +15,10 @@ A node with fewer objects can't be told from damage by any request. Only time wo
 **A node that went again within half an hour got no wait,** since only time ended an absence. A reader of that fix found it. A mount now reads one of the failed objects every 2 s, and the first success ends the absence:
 `a_node_that_has_returned_gets_a_whole_wait…`. Readers of four damaged packs still wait five minutes. To shorten that gives `EIO` for healthy files during a reboot, which is the worse.
 
+**A range of keys that failed gave `EIO` once its shard had over 4,000 objects,** since the sample came from the first 4,000. That was seen with 20 packs that gave 500 for 20 s, after 4,100 others. AWS partitions by ranges of keys, and SeaweedFS fills volumes in order of time.
+The sample now begins with 16 objects for each beginning of the pack's name, the longest first, and ends at the third failure. One that shows no absence counts only for its own pack: `a_reader_waits_for_a_range_of_keys…`.
+To list the whole shard would be exact. But each waiting mount would do that every 5 s, at fifty requests for a farm's shard. S3 can't list backwards from a key. So up to three packs that a round number parts from the rest of their range, as `7-5000` from `7-4999`, can still pass for damaged.
+
 **A late listing** hid an upload that was sent again. That now counts only once it is listed, as a server's write does.
 
 **The tests.** `a_read_that_takes_seconds_to_fail_is_no_damage`, `a_reader_waits_for_a_node_whose_absence…` and `an_upload_that_was_sent_again…`. `a_reader_waits_for_an_absent_node_that_has_only…` is expected to fail.

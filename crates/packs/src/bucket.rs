@@ -198,6 +198,15 @@ impl Bucket {
         self.objects_in(shard, self.shard_path(shard), count).await
     }
 
+    /// The first `count` of a shard's objects whose names begin with `start`, or as many as one answer has.
+    pub(crate) async fn keys_beginning(&self, shard: ShardId, start: &str, count: usize) -> Result<Vec<Key>> {
+        let dir = format!("{}/", self.shard_path(shard));
+        let options = PaginatedListOptions { max_keys: Some(count), ..Default::default() };
+        let page = self.service.list_paginated(Some(&format!("{dir}{start}")), options).await?.result.objects;
+        let keys = page.iter().filter_map(|it| Key::named(shard, it.location.as_ref().strip_prefix(&dir)?));
+        Ok(keys.take(count).collect())
+    }
+
     pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
         let objects = self.objects_in(pack.shard, self.tries_path(pack), usize::MAX).await?.objects;
         Ok(objects.into_iter().map(|(key, _)| key).filter(|key| key.pack == pack).collect())

@@ -389,6 +389,19 @@ impl Objects {
         }
     }
 
+    /// Likewise, among those whose names begin with `start`.
+    pub(crate) async fn objects_beginning(
+        &self,
+        shard: ShardId,
+        start: &str,
+        count: usize,
+    ) -> Result<Vec<Key>, StoreError> {
+        match &self.backend {
+            Backend::Directory(_) => Ok(Vec::new()),
+            Backend::Bucket(bucket) => self.name_in_error(bucket.keys_beginning(shard, start, count).await),
+        }
+    }
+
     /// Deletes the objects and temporary files with these `names`.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
         self.name_in_error(match &self.backend {

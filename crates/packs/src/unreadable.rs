@@ -6,8 +6,10 @@
 //! hold packs. If a service declines writes, an old object will do.
 //!
 //! A service that lacks one of its nodes puts witnesses on the others. But that node has had more than one object. So before a program
-//! gets an error, a *sample* of the old objects is read too.
+//! gets an error, a *sample* of the old objects is read too: first those with the nearest names, since services place objects by name or
+//! by age, and then others.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +18,7 @@ use deputy_proto::PackId;
 use futures_util::{StreamExt, future, stream};
 
 use crate::StoreError;
-use crate::backend::{Declined, MARKS, MaybeDamage, SCRATCH, Slice};
+use crate::backend::{Declined, MARKS, MaybeDamage, SCRATCH, Slice, pack_name};
 use crate::format::Damage;
 use crate::key::Key;
 use crate::read_back::ReadBack;
@@ -37,6 +39,8 @@ const BELIEVED_FOR: Duration = Duration::from_secs(60);
 /// A sample is drawn evenly from so many objects. One node among forty is likely to show in it.
 const LISTED: usize = 4000;
 const SAMPLED: usize = 256;
+/// Before those, so many for each beginning of the failing pack's name.
+const NEIGHBOURS: usize = 16;
 const CONCURRENT_SAMPLES: usize = 32;
 /// Fewer may well be damaged too.
 const FAILURES_OF_A_NODE: usize = 3;
@@ -80,17 +84,21 @@ impl Objects {
         let mut latest = self.verdicts.sample.lock().await;
         let judged_at =
             self.verdicts.reached.lock().iter().filter(|it| it.0.pack == pack).map(|it| *it.1).max();
-        let is_current = |sample: &Sample| match sample.failures.len() {
-            FAILURES_OF_A_NODE.. => sample.during.end.elapsed() < SLOW_FAILURE,
-            _ => Some(sample.during.start) >= judged_at,
+        let sample = match latest.take().filter(|it| it.ended.elapsed() < SLOW_FAILURE) {
+            Some(sample) => sample,
+            None if self.verdicts.alone.lock().get(&pack).is_some_and(|&at| Some(at) >= judged_at) => {
+                return Ok(());
+            }
+            None => {
+                let (began, failures) = (Instant::now(), self.failures_beside(pack).await?);
+                if failures.len() < FAILURES_OF_A_NODE {
+                    self.verdicts.alone.lock().put(pack, began);
+                    return Ok(());
+                }
+                Sample { ended: Instant::now(), failures }
+            }
         };
-        if !latest.as_ref().is_some_and(is_current) {
-            let (began, failures) = (Instant::now(), self.failures_beside(pack).await?);
-            *latest = Some(Sample { during: began..Instant::now(), failures });
-        }
-        let Some(sample) = latest.as_ref().filter(|it| it.failures.len() >= FAILURES_OF_A_NODE) else {
-            return Ok(());
-        };
+        let sample = latest.insert(sample);
         let is_worth_waiting = self.verdicts.absence.lock().extend(Instant::now());
         tokio::spawn(self.clone().await_return(sample.failures.clone()));
         if !is_worth_waiting {
@@ -116,13 +124,24 @@ impl Objects {
     }
 
     async fn failures_beside(&self, pack: PackId) -> Result<Vec<Key>, StoreError> {
-        let listed = self.scattered_objects(pack.shard, LISTED).await?.objects;
-        let stride = listed.len().div_ceil(SAMPLED).max(1);
-        let others =
-            Vec::from_iter(listed.into_iter().map(|it| it.0).filter(|key| key.pack != pack).step_by(stride));
-        let fails = |key| async move { self.fails(key).await.then_some(key) };
-        let failures = stream::iter(others).map(fails).buffer_unordered(CONCURRENT_SAMPLES).boxed();
-        Ok(failures.filter_map(future::ready).take(FAILURES_OF_A_NODE).collect().await)
+        let (name, mut seen, mut failures) = (pack_name(pack), BTreeSet::new(), Vec::new());
+        for len in (0..=name.len()).rev() {
+            let mut keys = if len > 0 {
+                self.objects_beginning(pack.shard, &name[..len], NEIGHBOURS).await?
+            } else {
+                let listed = self.scattered_objects(pack.shard, LISTED).await?.objects;
+                Vec::from_iter(listed.iter().map(|it| it.0).step_by(listed.len().div_ceil(SAMPLED).max(1)))
+            };
+            keys.retain(|&key| key.pack != pack && seen.insert(key));
+            let fails = |key| async move { self.fails(key).await.then_some(key) };
+            let failing = stream::iter(keys).map(fails).buffer_unordered(CONCURRENT_SAMPLES).boxed();
+            let wanted = FAILURES_OF_A_NODE - failures.len();
+            failures.extend(failing.filter_map(future::ready).take(wanted).collect::<Vec<_>>().await);
+            if failures.len() == FAILURES_OF_A_NODE {
+                break;
+            }
+        }
+        Ok(failures)
     }
 
     async fn witness(&self, failing: Key, after: Instant, bytes: u64) -> Result<(), String> {
@@ -179,7 +198,7 @@ mod tests {
         store.runtime().block_on(async {
             assert!(objects.fails(key).await);
             let later = Instant::now() + Duration::from_secs(1200);
-            let sample = Sample { during: later..later, failures: vec![key; FAILURES_OF_A_NODE] };
+            let sample = Sample { ended: later, failures: vec![key; FAILURES_OF_A_NODE] };
             *objects.verdicts.sample.lock().await = Some(sample);
             assert!(objects.check_nodes(key.pack).await.is_err());
             fs::remove_dir_all(&path).and_then(|()| fs::write(&path, "back")).unwrap();

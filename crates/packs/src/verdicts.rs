@@ -25,8 +25,10 @@ pub(crate) struct Verdicts {
     pub(crate) reached: Mutex<LruCache<Key, Instant>>,
     /// There is one at a time, and all who wait share it.
     pub(crate) witness: tokio::sync::Mutex<Option<Witness>>,
-    /// Likewise.
+    /// Likewise. It is kept only if it shows an absent node.
     pub(crate) sample: tokio::sync::Mutex<Option<Sample>>,
+    /// When each pack's latest sample began that showed none.
+    pub(crate) alone: Mutex<LruCache<PackId, Instant>>,
     pub(crate) absence: Mutex<Absence>,
     /// Held by whoever waits for the end of that.
     pub(crate) watch: tokio::sync::Mutex<()>,
@@ -67,7 +69,7 @@ impl Absence {
 }
 
 pub(crate) struct Sample {
-    pub(crate) during: Range<Instant>,
+    pub(crate) ended: Instant,
     pub(crate) failures: Vec<Key>,
 }
 
@@ -83,6 +85,7 @@ impl Default for Verdicts {
             reached: Mutex::new(LruCache::new(MAX_VERDICTS)),
             witness: None.into(),
             sample: None.into(),
+            alone: Mutex::new(LruCache::new(MAX_VERDICTS)),
             absence: Mutex::default(),
             watch: ().into(),
             stage: Stage::Open.into(),

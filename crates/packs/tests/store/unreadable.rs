@@ -109,6 +109,34 @@ fn a_reader_waits_for_a_node_whose_absence_is_reported_at_once_but_not_for_a_few
     assert_eq!([lost, returning].map(wait), [Err(ReadError::Damaged), Ok(())]);
 }
 
+/// A listing of the whole shard begins with 4,000 others.
+#[test]
+fn a_reader_waits_for_a_range_of_keys_that_fails_far_into_a_large_shard() {
+    let (site, is_absent) = (Site::garage(), Arc::new(AtomicBool::new(true)));
+    (900..905).for_each(|batch| site.write(pack(batch), 1000));
+    let entry = |batch| {
+        let (key, time) = (site.name(pack(batch)), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
+        format!("<Contents><Key>{key}</Key><Size>1000</Size>{time}</Contents>")
+    };
+    let many =
+        format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter((10_000..14_000).map(entry)));
+    let (range, is_still_absent) = (site.name(pack(90)), is_absent.clone());
+    let store = behind(&site, move |request, service| match request {
+        _ if request.contains(&format!("%2F{SHARD}%2F ")) => reply("200 OK", &many),
+        _ if request.contains(&range) && is_still_absent.load(SeqCst) => reply("500 Internal Error", ""),
+        _ => service(),
+    });
+    assert!(store.size(SHARDS).unwrap().objects >= 4000);
+    let reader = Packs::new(store, 0);
+    let waiting = start_read(&reader, pack(904), 0, 1000);
+    eventually(|| {
+        assert_eq!(reader.counters().damaged_reads, 0);
+        reader.trouble().is_some_and(|why| why.contains("is one of its nodes down?"))
+    });
+    is_absent.store(false, SeqCst);
+    assert_eq!(wait(waiting), Ok(()));
+}
+
 #[test]
 #[should_panic(expected = "known issue: an absent node passes for damage")]
 fn a_reader_waits_for_an_absent_node_that_has_only_its_pack() {
