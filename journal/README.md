@@ -319,6 +319,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
 - [One user can exhaust a mount that others share](bug-one-user-exhausts-a-mount.md)
+- [What is lost from a mapping stops only its file's users](losses-of-some-users.md)
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bug-open-files-are-regained-slowly.md)

@@ -19,3 +19,5 @@ Each write-back looks at the older pages of its offsets. So a look now copies on
 **A job still succeeded.** A tester of this fix showed a job that stored a header beside such a read, and ended with 0 though the read's bytes in that page were zeros. A mount that has given up a read now never says at its end that all is saved, and on a job's mount each `syncfs` fails. That costs no other user anything. The test is `late_reads::a_job_fails_if_its_mount_has_given_up_a_read`.
 
 **What is left.** By reading, a store can still lose to a read that another thread's sync is saving at that moment.
+
+**Later.** Both are now [a loss for the users of that file](losses-of-some-users.md), and the store is not saved either.

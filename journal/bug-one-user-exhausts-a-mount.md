@@ -37,3 +37,4 @@ The kernel lets each thread overshoot a little, so the bound is not exact. The t
 | Each call that waits can take one of the daemon's threads | It may block in the kernel until another has run |
 
 `deputy run` gives each job a mount of its own, which confines both.
+The first has since been [confined to the users of that file](losses-of-some-users.md).

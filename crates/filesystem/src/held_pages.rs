@@ -3,7 +3,7 @@
 //! A file has one page at an offset at a time, and a new one comes only by a fill. So a write-back is of the very page that
 //! is held here, unless a fill has given that a *successor*.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -30,8 +30,6 @@ pub(crate) struct HeldPages {
     queue: BTreeMap<u64, Key>,
     bytes: usize,
     clock: u64,
-    /// The files in which a read has been given up, until an `fsync` has said so.
-    pub(crate) unreported: BTreeSet<Ino>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +59,8 @@ struct Page {
     /// Its latest successor has not been written back.
     has_new_successor: bool,
     written_successors: u64,
+    /// A read has been saved from it, which its latest successor lacks. That is about to be dropped.
+    is_ahead: bool,
 }
 
 /// A page that was seen to differ from what has been saved of it.
@@ -100,6 +100,7 @@ impl HeldPages {
             if !self.batches[&key].pages.range(range.clone()).any(|(_, it)| it.has_successor) {
                 continue;
             }
+            has_given_up |= self.batches[&key].pages.range(range.clone()).any(|(_, it)| it.is_ahead);
             for change in self.look(key, &range).unwrap_or_default() {
                 let newer = data.get(change.offset.wrapping_sub(offset) as usize..).unwrap_or_default();
                 let pages = &mut self.batches.get_mut(&key).expect("it was just found").pages;
@@ -109,7 +110,6 @@ impl HeldPages {
                 }
             }
         }
-        self.unreported.extend(has_given_up.then_some(ino));
         has_given_up
     }
 
@@ -146,9 +146,12 @@ impl HeldPages {
         });
     }
 
-    /// Call it when the changes in `range` have just been saved.
+    /// Call it when the changes in `range` have just been saved, and a fill is about to read them.
     pub(crate) fn retire(&mut self, ino: Ino, range: Range<u64>) {
-        self.retain(ino, range, |_, page| page.written_successors < MAX_SUCCESSORS);
+        self.retain(ino, range, |_, page| {
+            page.is_ahead = false;
+            page.written_successors < MAX_SUCCESSORS
+        });
     }
 
     /// A call changes these bytes, and so comes after any read into them that has begun.
@@ -197,7 +200,9 @@ impl HeldPages {
     }
 
     pub(crate) fn saved(&mut self, change: &Change) {
+        let is_written = !self.unsaved(change).is_empty();
         if let Some(page) = self.page_before(change) {
+            page.is_ahead |= is_written && page.has_successor;
             (page.saved, page.saved_at) = (change.bytes.clone(), change.seen_at);
         }
     }
@@ -280,4 +285,40 @@ impl HeldPages {
 
 fn overlaps(start: u64, len: usize, range: &Range<u64>) -> bool {
     start.max(range.start) < (start + len as u64).min(range.end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: Ino = Ino(7);
+
+    /// A page in which a read has landed.
+    struct Landed;
+
+    impl PageHold for Landed {
+        fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()> {
+            look(&b"read"[part]);
+            Ok(())
+        }
+    }
+
+    /// The write-back would leave out the bytes that the sync has written.
+    #[test]
+    fn a_store_that_comes_while_a_sync_saves_a_read_is_not_dropped_in_silence() {
+        for is_filled_again in [false, true] {
+            let mut held = HeldPages::default();
+            held.written_back((FILE, 0), &"....".into(), 4, (Some(Box::new(Landed)), 8));
+            held.filled(FILE, 0..4);
+            held.retire(FILE, 0..4);
+            let changes = held.changes(FILE, &(0..4)).unwrap();
+            assert_eq!(held.unsaved(&changes[0]), [(0, "read".into())]);
+            held.saved(&changes[0]);
+            if is_filled_again {
+                held.filled(FILE, 0..4);
+                held.retire(FILE, 0..4);
+            }
+            assert_eq!(held.give_up_overtaken((FILE, 0), &"mine".into()), !is_filled_again);
+        }
+    }
 }

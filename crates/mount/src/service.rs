@@ -110,14 +110,7 @@ impl Service {
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
-        let adapter = Adapter {
-            fs: mount,
-            departure,
-            ledger,
-            visits,
-            has_xattrs: options.xattrs,
-            is_for_job: setting.is_for_job,
-        };
+        let adapter = Adapter { fs: mount, departure, ledger, visits, has_xattrs: options.xattrs };
         let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
         visits.notes.sign_as(connection.tag());
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);

@@ -1,5 +1,7 @@
 //! How a client describes the work that it has lost.
 
+use std::collections::BTreeSet;
+
 use deputy_proto::{ShardId, Timestamp};
 
 use super::error::FsError;
@@ -31,6 +33,8 @@ pub enum LossCause {
     },
     /// Stores through a mapping could not be written back, for this reason.
     WriteBack(FsError),
+    /// A direct read has landed in a page that a mapping no longer had, and stores have overtaken it.
+    LateRead,
     /// The shard has gone back in time, to before changes that it had confirmed. Nobody knows how many.
     GivenUp { shard: ShardId },
     /// The servers and the store have been restored together. Every call fails from then on, so this can't be accepted.
@@ -48,15 +52,21 @@ pub struct Losses {
     pub described: Vec<Loss>,
     /// Whether an earlier client's loss is open too. The other fields leave it out.
     pub is_inherited: bool,
+    /// Whose work they may have been, unless it may have been anybody's.
+    pub users: Option<BTreeSet<u32>>,
 }
 
 impl Losses {
     /// Further losses are only counted.
     pub const MAX_DESCRIBED: usize = 64;
 
-    /// Whether every change and every sync fails.
     pub fn is_open(&self) -> bool {
         self.count > 0 || self.is_inherited
+    }
+
+    /// Whether every change and every sync by that user fails.
+    pub fn stop(&self, uid: u32) -> bool {
+        self.is_open() && self.users.as_ref().is_none_or(|users| users.contains(&uid))
     }
 }
 

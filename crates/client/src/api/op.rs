@@ -114,6 +114,8 @@ operations! {
     Fsync { handle: Handle } -> ();
     /// `syncfs`.
     SyncAll -> ();
+    /// Some bytes that were read into a mapping of this file can't be saved. That is a loss. Never waits.
+    LoseRead { handle: Handle } -> ();
     /// Never waits.
     ShowLoss -> Losses;
     /// Lets changes and syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.

@@ -48,6 +48,7 @@ pub(crate) struct Handles {
 pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
+    pub(crate) opener: u32,
     /// Whether it allows stores through a mapping.
     pub(crate) may_store: bool,
     /// Whether it allows mappings that only read.
@@ -68,6 +69,8 @@ struct OpenFile {
     pin: Option<OpenMode>,
     /// Present once a descriptor has allowed stores through a mapping.
     mapped: Option<Box<MappedFile>>,
+    /// The users other than root who have had a page filled through a descriptor that allows stores, whoever has opened that.
+    mappers: BTreeSet<u32>,
     /// A write-back waits, as for the right to write. Another client's write would make its page stale.
     stores_wait: bool,
     /// If it is being run, its extents and size when this client last held it.
@@ -93,8 +96,8 @@ pub(crate) enum Closed {
 
 impl Descriptor {
     fn new(ino: Ino) -> Descriptor {
-        let (is_dir, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
-        Descriptor { ino, is_dir, may_store, only_loads, is_barred, runs, has_lost }
+        let (is_dir, opener, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
+        Descriptor { ino, is_dir, opener, may_store, only_loads, is_barred, runs, has_lost }
     }
 }
 
@@ -158,6 +161,31 @@ impl Handles {
 
     pub(crate) fn set_barred(&mut self, handle: Handle, is_barred: bool) {
         self.descriptors.entry(handle).and_modify(|it| it.is_barred = is_barred);
+    }
+
+    pub(crate) fn set_opener(&mut self, handle: Handle, uid: u32) {
+        self.descriptors.entry(handle).and_modify(|it| it.opener = uid);
+    }
+
+    /// Root is left out, since a mount makes faults of its own when it reads a caller's memory.
+    pub(crate) fn note_mapper(&mut self, ino: Ino, uid: u32) {
+        self.files.entry(ino).and_modify(|file| file.mappers.extend((uid != 0).then_some(uid)));
+    }
+
+    fn descriptors_of(&self, ino: Ino) -> impl Iterator<Item = &Descriptor> {
+        self.files.get(&ino).into_iter().flat_map(|file| &file.modes).map(|(it, _)| &self.descriptors[it])
+    }
+
+    /// The users whose stores a page of `ino` may have.
+    pub(crate) fn storers(&self, ino: Ino) -> impl Iterator<Item = u32> {
+        let mappers = self.files.get(&ino).into_iter().flat_map(|file| &file.mappers).copied();
+        self.descriptors_of(ino).filter(|it| it.may_store).map(|it| it.opener).chain(mappers)
+    }
+
+    /// Those, and all who may have seen such stores. `None` if root may have stored, whose programs can go on as any user.
+    pub(crate) fn users(&self, ino: Ino) -> Option<BTreeSet<u32>> {
+        let openers = self.descriptors_of(ino).map(|it| it.opener);
+        self.storers(ino).all(|uid| uid != 0).then(|| self.storers(ino).chain(openers).collect())
     }
 
     fn add(&mut self, descriptor: Descriptor) -> Handle {

@@ -1,9 +1,11 @@
 //! The losses that nobody has accepted. While there is one, every change and every sync fails.
 //!
 //! A client can tell neither its jobs apart, nor which change means "done". So it lets no change through, and no
-//! error is ever used up.
+//! error is ever used up. Only what is lost from a mapping has known owners, and stops nobody else.
 
 mod lost_work;
+
+use std::collections::BTreeSet;
 
 use deputy_proto::probe::{self, Bug};
 
@@ -18,7 +20,7 @@ pub(crate) struct OpenLosses {
 
 impl OpenLosses {
     pub(crate) fn inherit(&mut self, rt: &mut Runtime) {
-        self.losses.is_inherited = true;
+        (self.losses.is_inherited, self.losses.users) = (true, None);
         self.announce(rt);
     }
 
@@ -30,9 +32,15 @@ impl OpenLosses {
         self.losses.is_open()
     }
 
-    /// Wakes every call, so that none that is waiting now outlasts the loss without having met it.
     pub(crate) fn add(&mut self, rt: &mut Runtime, loss: Loss) {
+        self.add_for(rt, loss, None);
+    }
+
+    /// It stops only `users`, if those are known. Wakes every call, so that none that is waiting now outlasts the loss without having met it.
+    pub(crate) fn add_for(&mut self, rt: &mut Runtime, loss: Loss, users: Option<BTreeSet<u32>>) {
         let losses = &mut self.losses;
+        let earlier = if losses.is_open() { losses.users.take() } else { Some(BTreeSet::new()) };
+        losses.users = earlier.zip(users).map(|(earlier, users)| &earlier | &users);
         losses.latest.0 += 1;
         losses.count += 1;
         losses.changes += loss.changes;

@@ -6,10 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use deputy_local::Node;
+use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, accept_loss, bash, fsync, syncfs};
 use crate::jobs::{Job, job_arguments};
+use crate::kernel::errno;
 use crate::mapped_pages::{READ, after_a_read, after_a_read_in, keeps_a_read, map_again};
 use crate::open_files::Mapping;
 
@@ -70,27 +72,20 @@ fn three_mounts() -> TestCluster {
     TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"))
 }
 
-/// Its zeros are what the page had before, so nothing shows that they were stored.
+/// The store's zeros are what the page had before, so nothing shows which bytes are the later ones.
 #[test]
-fn a_store_to_a_page_that_was_filled_during_a_read_is_kept_and_the_sync_says_that_the_read_is_not() {
+fn a_store_to_a_page_that_was_filled_during_a_read_is_a_loss_that_every_sync_reports() {
+    let cluster = three_mounts();
     let script = format!("{READ}; pages[200:208] = (1).to_bytes(8, 'little')");
-    let (synced, [saved, source]) = after_a_read_in(&three_mounts(), 1, &script, fill_again);
-    assert_eq!(saved[200..208], 1u64.to_le_bytes());
-    assert_eq!(synced.unwrap_err().raw_os_error(), Some(nix::libc::EIO));
-    // The kernel may write back many pages for one store.
-    assert!(saved[2 << 20..2_500_100] == source[(2 << 20) - 100..2_500_000]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a store gives up a read")]
-fn a_store_to_a_page_that_was_filled_during_a_read_is_saved_with_that_read() {
-    let script = format!("{READ}; pages[200:205] = b'store'");
-    let (synced, [saved, mut source]) = after_a_read_in(&three_mounts(), 1, &script, fill_again);
-    source[100..105].copy_from_slice(b"store");
-    assert_eq!(&saved[200..205], b"store");
-    let is_whole = saved[100..2_500_100] == source[..2_500_000];
-    assert_eq!(synced.is_ok(), is_whole);
-    assert!(is_whole, "known issue: a store gives up a read");
+    let (synced, [saved, _]) = after_a_read_in(&cluster, 1, &script, fill_again);
+    assert_eq!(saved[200..208], [0; 8]);
+    let mount = cluster.mount(0);
+    let sync = |name| fsync(&mount.join(name));
+    let later = [sync("out/f"), sync("out/f"), sync("out"), syncfs(&mount), syncfs(&mount)];
+    assert_eq!((errno(synced), later.map(errno)), (Some(Errno::IO), [Some(Errno::IO); 5]));
+    assert_eq!(errno(std::fs::write(mount.join("out/done"), "")), Some(Errno::IO));
+    assert!(accept_loss(&mount).contains("stores overtook a direct read into a mapping"));
+    bash(&mount, "touch out/done; sync out/f out");
 }
 
 #[test]
@@ -120,7 +115,7 @@ print(flush=True); reader.join(); pages[:6] = b'header'";
     cluster.resume(&[Node::Mount(2)]);
     let (status, said) = job.end();
     let saved = std::fs::read(cluster.mount(1).join("out/f")).unwrap();
-    assert_eq!((&saved[..6], saved[600]), (&b"header"[..], 0));
+    assert_eq!((&saved[..6], saved[600]), (&[0; 6][..], 0));
     assert!(status == Some(125) && said.contains("a direct read into a mapping"), "{status:?} {said}");
 }
 
@@ -129,17 +124,6 @@ fn copy_file_range_copies_a_read_into_dropped_pages() {
     let copy = "copy = os.open(os.readlink(f'/dev/fd/{file}') + '2', os.O_RDWR | os.O_CREAT)
 assert os.copy_file_range(file, copy, 4, 100, 0) == 4 and os.pread(copy, 4, 0) == b'1\\n2\\n'";
     after_a_read(1, &format!("{READ}; {copy}"), map_again);
-}
-
-#[test]
-fn a_read_that_was_given_up_fails_an_fsync_of_a_new_descriptor_or_of_its_own_directory() {
-    let script = format!("{READ}; pages[0] = 1");
-    for name in ["out", "out/f"] {
-        let cluster = three_mounts();
-        assert!(after_a_read_in(&cluster, 1, &script, fill_again).0.is_err());
-        let sync = |name| File::open(cluster.mount(0).join(name)).unwrap().sync_all().is_ok();
-        assert_eq!(["in", name, name].map(sync), [true, false, true], "{name}");
-    }
 }
 
 /// The mount may hold 1,024 write-backs, and the drop makes about 610.

@@ -15,7 +15,9 @@ use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
+use crate::harness::{
+    NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,
+};
 use crate::kernel::errno;
 use crate::page_cache::has_shared_mappings;
 use crate::permissions::as_user;
@@ -723,18 +725,21 @@ fn two_mounts_that_store_to_pages_which_readers_have_filled_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one user makes a mount read-only")]
 fn a_users_lost_store_keeps_no_other_user_from_writing() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let paths = shared_file(&cluster);
-    bash(cluster.layout.root(), "chmod 755 . mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
+    bash(cluster.layout.root(), "chmod 755 .; chmod 777 mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
     let outcomes = as_user(|| store_to_pages_of_readers(&paths));
-    for (mount, outcome) in (0..).zip(outcomes) {
-        let refusal = errno(fs::write(cluster.mount(mount).join("roots"), "x"));
-        let is_for_loss = outcome == Err(Errno::IO) && refusal == Some(Errno::IO);
-        assert!(!is_for_loss, "known issue: one user makes a mount read-only");
-        assert_eq!(refusal, None);
-    }
+    let loser = (0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0;
+    let mount = cluster.mount(loser);
+    let publish = || errno(fs::write(mount.join("done"), "x"));
+    assert_eq!(as_user(publish), Some(Errno::IO));
+    bash(&mount, "echo x >roots; sync roots .");
+    bash(&mount, "setpriv --reuid 4321 sh -c 'echo x >others && sync others .'");
+    let report = fail(&mut loss(&mount));
+    assert!(report.contains("only the users who had those files open: 1234."), "{report}");
+    accept_loss(&mount);
+    assert_eq!(as_user(publish), None);
 }
 
 /// Returns what `msync` gives on each mount.

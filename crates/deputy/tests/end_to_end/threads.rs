@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deputy_local::Node;
 
-use crate::harness::{TestCluster, bash, eventually};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
 use crate::jobs::Job;
 
 #[test]
@@ -41,4 +41,31 @@ while not select.select([0], [], [], 0.05)[0]: os.stat('0')";
     assert_eq!(bash(&cluster.mount(0), "sync -f .; cat *"), "x".repeat(1500));
     assert!(most < 1000, "{most} threads");
     eventually("the limit on dirty pages is what it was", || dirty_limit() == usual_limit);
+}
+
+#[test]
+fn a_mount_whose_sys_is_read_only_limits_its_dirty_pages_all_the_same() {
+    const STORE: &str = "
+import mmap, os
+def mapped(name):
+    with open(name, 'w+b') as file: return mmap.mmap(file.fileno(), file.truncate(1))
+def limit():
+    device = os.stat('.').st_dev
+    return int(open(f'/sys/class/bdi/{os.major(device)}:{os.minor(device)}-fuseblk/max_ratio_fine').read())
+usual, pages = limit(), [mapped(str(number)) for number in range(300)]
+for page in pages: page[0] = 1
+assert limit() < usual";
+    const CONTAINER: &str = r#"
+mount -o remount,bind,ro /sys
+mkdir mounted
+"$0" mount --cluster "$1" mounted & daemon=$!
+trap 'cd /; kill $daemon; wait' EXIT
+until mountpoint -q mounted; do kill -0 $daemon; sleep 0.05; done
+cd mounted
+python3 -c "$2"
+"#;
+    let cluster = TestCluster::up("--servers 1 --shards 1");
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--mount", "bash", "-euc", CONTAINER, DEPUTY]).arg(cluster.layout.cluster_file());
+    succeed(unshare.arg(STORE).current_dir(cluster.scratch()));
 }

@@ -297,7 +297,6 @@ impl<H: Host> Filesystem<H> {
     pub async fn fsync(&self, origin: Origin, node: NodeId, handle: Handle) -> Result<()> {
         self.save_landed(origin, self.ino(node)).await?;
         self.call(origin, op::Fsync { handle }).await?;
-        self.report_lost_read(self.ino(node))?;
         // Another mount may have changed it since this one last looked. Whatever has been seen is saved.
         match self.call(origin, op::GetAttr { ino: self.ino(node) }).await {
             Ok(_) | Err(Errno::STALE) => Ok(()),

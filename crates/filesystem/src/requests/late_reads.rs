@@ -5,7 +5,6 @@
 //! bytes change and no write-back follows, a read has *landed* there. Those bytes are written to the file before anything can miss them.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,31 +22,29 @@ use crate::host::Host;
 const WAIT_INTERVAL: Duration = Duration::from_millis(1);
 
 impl<H: Host> Filesystem<H> {
-    /// Before a write-back is answered, which keeps its pages in their file. Fails if that gives up a read. Its stores must still be written.
+    /// Before a write-back is answered, which keeps its pages in their file. Fails if its stores have overtaken a read. They may say
+    /// that the read is there, so both are lost.
     pub(super) async fn hold_written_pages(
         &self,
         origin: Origin,
-        ino: Ino,
+        (ino, handle): (Ino, Handle),
         offset: u64,
         data: &Bytes,
     ) -> Result<()> {
         let hold = (self.host.hold_pages(NodeId::of(ino), offset, data.len()).await, self.host.most_holds());
         let _ = self.await_saving(origin, ino).await;
-        let mut held = self.held_pages.lock();
-        let has_given_up = held.give_up_overtaken((ino, offset), data);
-        held.written_back((ino, offset), data, self.host.page_bytes() as usize, hold);
-        drop(held);
+        let has_given_up = {
+            let mut held = self.held_pages.lock();
+            let has_given_up = held.give_up_overtaken((ino, offset), data);
+            held.written_back((ino, offset), data, self.host.page_bytes() as usize, hold);
+            has_given_up
+        };
         if has_given_up {
-            self.has_given_up_a_read.store(true, Ordering::SeqCst);
             tracing::error!(%ino, offset, len = data.len(), "a direct read into a mapping is lost, since stores have overtaken it");
+            let _ = self.call_core(origin, op::LoseRead { handle }.into()).await;
             return Err(Errno::IO);
         }
         Ok(())
-    }
-
-    /// That is no loss for other users to share, but this mount must never say that it has saved everything.
-    pub fn has_given_up_a_read(&self) -> bool {
-        self.has_given_up_a_read.load(Ordering::SeqCst)
     }
 
     /// Before a call changes `range`. No read that has landed there may undo that.
@@ -56,21 +53,6 @@ impl<H: Host> Filesystem<H> {
         if self.saving_reads.lock().contains(&ino) {
             let _ = Box::pin(self.await_saving(origin, ino)).await;
         }
-    }
-
-    /// After an `fsync` of `ino`. The kernel tells only the descriptors that were open at the time.
-    pub(super) fn report_lost_read(&self, ino: Ino) -> Result<()> {
-        if self.held_pages.lock().unreported.remove(&ino) { Err(Errno::IO) } else { Ok(()) }
-    }
-
-    /// The same for the files in `dir`.
-    pub(super) async fn report_lost_reads_in(&self, origin: Origin, dir: Ino) -> Result<()> {
-        if self.held_pages.lock().unreported.is_empty() {
-            return Ok(());
-        }
-        let listing = self.call(Origin { is_exempt: true, ..origin }, op::List { dir }).await?;
-        let lost = listing.entries.iter().filter(|(_, it)| self.report_lost_read(it.ino).is_err()).count();
-        if lost > 0 { Err(Errno::IO) } else { Ok(()) }
     }
 
     /// Before a sync or a `close`.

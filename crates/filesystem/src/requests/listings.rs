@@ -147,8 +147,7 @@ impl<H: Host> Filesystem<H> {
 
     pub async fn fsyncdir(&self, origin: Origin, dir: NodeId, handle: Handle) -> Result<()> {
         Box::pin(self.follow_stores_in(origin, self.ino(dir))).await?;
-        self.call(origin, op::Fsync { handle }).await?;
-        Box::pin(self.report_lost_reads_in(origin, self.ino(dir))).await
+        self.call(origin, op::Fsync { handle }).await
     }
 
     /// For a getattr of `node` that has found `stat`. One that follows an `opendir` is nearly always an `fstat`, which `tar` and

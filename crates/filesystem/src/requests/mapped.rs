@@ -288,23 +288,23 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
-        let reads = self.hold_written_pages(origin, ino, offset, &data).await;
-        let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
-        let outcome = self.hurrying_for_the_dying(origin, ino, write).await;
+        let mut outcome = self.hold_written_pages(origin, (ino, handle), offset, &data).await;
+        if outcome.is_ok() {
+            let write = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
+            outcome = self.hurrying_for_the_dying(origin, ino, write).await;
+        }
         self.purges.lock().leave(ino, origin.id);
         if let Err(errno) = outcome {
             // The program may never call msync.
             tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
             self.held_pages.lock().overwritten(ino, offset..offset + len);
-        }
-        if outcome.and(reads).is_err() {
             // The kernel takes these pages for clean from now on, and a drop has left them.
             self.doubt_pages(NodeId::of(ino), self.pages(offset, len));
         }
         self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
         self.write_backs.end(origin.id);
         // `msync` passes this on, and it is a loss.
-        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno }).and(reads)
+        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
     }
 
     /// Starts to drop `pages`, which the caller's request may have locked. No `stat` or `open` gets by until they have gone.

@@ -47,8 +47,9 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     if !args.accept {
+        let (whose, its) = if report.users.is_some() { ("those users' ", "their") } else { ("", "its") };
         bail!(
-            "changes and syncs on this mount fail until you stop its jobs, and run `deputy loss {} --accept`",
+            "{whose}changes and syncs on this mount fail until you stop {its} jobs, and run `deputy loss {} --accept`",
             args.mountpoint.display()
         );
     }
@@ -90,6 +91,10 @@ fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
     }
     let (times, changes) = (counted(report.count, "time"), counted(report.changes, "unsaved change"));
     writeln!(out, "This mount has lost work {times}, with {changes} in all.")?;
+    if let Some(users) = &report.users {
+        let ids = Vec::from_iter(users.iter().map(u32::to_string)).join(", ");
+        writeln!(out, "That stops only the users who had those files open: {ids}.")?;
+    }
     for loss in &report.losses {
         let locks = format!("the locks on {}", counted(loss.locks, "file"));
         let what = match (loss.changes, loss.locks) {

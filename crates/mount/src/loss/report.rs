@@ -1,5 +1,6 @@
 //! A mount's open losses, as `deputy loss` shows them and the next mount inherits them.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use deputy_client::{FsError, LossCause, Losses};
@@ -20,6 +21,8 @@ pub(crate) struct LossReport {
     pub(crate) losses: Vec<Loss>,
     /// Whether an earlier mount in this place has ended with something at stake.
     pub(crate) follows_crash: bool,
+    /// Whose changes and syncs fail, unless everybody's do.
+    pub(crate) users: Option<BTreeSet<u32>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +53,7 @@ impl LossReport {
 
     pub(super) fn followed_by(mut self, later: &Losses, view: &View) -> LossReport {
         self.latest = later.latest.0;
+        self.users.clone_from(&later.users);
         self.count += later.count;
         self.changes += later.changes;
         self.losses.extend(later.described.iter().map(|loss| Loss {
@@ -68,6 +72,7 @@ fn why(cause: LossCause) -> String {
     match cause {
         LossCause::WriteBack(FsError::Lost) => "stores through a mapping came after a loss".into(),
         LossCause::WriteBack(error) => format!("stores through a mapping were refused ({error})"),
+        LossCause::LateRead => "stores overtook a direct read into a mapping".into(),
         LossCause::GivenUp { shard } => {
             format!("shard {shard} has gone back in time, and lacks changes that it had confirmed")
         }

@@ -74,7 +74,6 @@ pub(crate) struct Adapter {
     pub(crate) ledger: &'static Ledger,
     pub(crate) visits: &'static Visits,
     pub(crate) has_xattrs: bool,
-    pub(crate) is_for_job: bool,
 }
 
 /// At `EINTR` from a `rename` or an `rmdir`, the kernel drops the dentry and detaches what is mounted below. It need not, since it
@@ -216,14 +215,12 @@ impl Adapter {
     }
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
-        let is_for_job = self.is_for_job;
         let ((fs, origin), thread) = (self.begin(request), Tid(request.pid()));
         async move {
             fs.host().write_stores_back(thread).await?;
             // A drop does not wait for the write-backs that had begun.
             fs.follow_write_backs(origin).await?;
-            fs.syncfs(origin).await?;
-            if is_for_job && fs.has_given_up_a_read() { Err(deputy_filesystem::Errno::IO) } else { Ok(()) }
+            fs.syncfs(origin).await
         }
     }
 

@@ -73,7 +73,6 @@ impl Departure {
             .driver
             .call(OWN_CALL, Caller::default(), op::SyncAll {}, move |outcome| _ = sender.send(outcome));
         match receiver.recv_timeout(timeout.saturating_sub(began.elapsed())) {
-            Ok(Ok(_)) if self.fs.has_given_up_a_read() => Err("a direct read into a mapping was lost".into()),
             Ok(Ok(_)) => Ok(()),
             Ok(Err(error)) => Err(error.to_string()),
             Err(_) => Err(unsaved()),

@@ -117,6 +117,8 @@ impl Oracle {
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
+            opener: pending.op.caller.uid,
+            may_store: matches!(pending.op.call, Call::Open { mode, .. } | Call::Create { mode, .. } if mode.reserves()),
             opened: stamp,
             unpinned,
             doomed: None,
@@ -339,7 +341,8 @@ impl Oracle {
         };
         let fits = match (error, &op.call) {
             (FsError::Lost, call) => {
-                is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
+                is_refused_after_loss(call)
+                    && account.losses.may_refuse(op, &account.authors(op), pending.stamp)
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
                             account.losses.has_hit(open.ino, open.asked)
@@ -388,7 +391,9 @@ impl Oracle {
         }
         if is_write_back(&op.call) && error != FsError::Interrupted {
             let (stamp, account) = (self.next_stamp(), self.account(*client));
-            account.losses.refuse_write_back(stamp, op);
+            let open = account.descriptors.values().filter(|open| Some(open.ino) == op.open);
+            let users = (!account.authors(op).contains(&0)).then(|| open.map(|it| it.opener).collect());
+            account.losses.refuse_write_back(stamp, op, users);
             for open in account.descriptors.values_mut().filter(|open| Some(open.ino) == op.open) {
                 open.doomed.get_or_insert(stamp);
             }

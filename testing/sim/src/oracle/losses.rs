@@ -16,6 +16,8 @@ use crate::time::{Time, secs};
 /// Something that is surely lost, and has not been accepted.
 struct Owed {
     what: String,
+    /// Whom it must stop, unless everybody.
+    users: Option<BTreeSet<u32>>,
     /// From when no sync may succeed.
     since: Stamp,
     /// The shard whose word the client has yet to hear. Until then it can't be expected to refuse changes.
@@ -60,6 +62,20 @@ pub(crate) struct Losses {
     declared: deputy_client::Losses,
     added: Stamp,
     cleared: Stamp,
+    /// When it last went back from a loss for everybody, and from one for each of these users.
+    cleared_for_all: Stamp,
+    cleared_for: BTreeMap<u32, Stamp>,
+}
+
+impl Owed {
+    fn stops(&self, uid: u32) -> bool {
+        self.users.as_ref().is_none_or(|users| users.contains(&uid))
+    }
+}
+
+/// Whether any user's loss fails it.
+fn speaks_for_all_users(op: &Op) -> bool {
+    matches!(op.call, Call::AcceptLoss { .. }) || matches!(op.call, Call::SyncAll) && op.caller.uid == 0
 }
 
 pub(super) fn is_write_back(call: &Call) -> bool {
@@ -78,10 +94,10 @@ impl Losses {
         // A call that has not returned is told by its own result, or starts over.
         let answered = changes.iter().find(|change| change.returned.is_some());
         if let Some(change) = answered {
-            self.owe(format!("{change:?}"), change.returned.unwrap_or(now), Some(shard));
+            self.owe(format!("{change:?}"), change.returned.unwrap_or(now), shard);
         }
         if let Some(ino) = unlocked.first() {
-            self.owe(format!("a lock on {ino}"), now, Some(shard));
+            self.owe(format!("a lock on {ino}"), now, shard);
             self.unlocked.insert(shard);
         }
     }
@@ -102,12 +118,13 @@ impl Losses {
         self.stakes.iter_mut().for_each(|stake| stake.is_saved &= stake.batch.shard != shard);
     }
 
-    pub(crate) fn refuse_write_back(&mut self, now: Stamp, op: &Op) {
-        self.owe(format!("the stores of {op:?}"), now, None);
+    pub(crate) fn refuse_write_back(&mut self, since: Stamp, op: &Op, users: Option<BTreeSet<u32>>) {
+        let what = format!("the stores of {op:?}");
+        self.owed.push(Owed { what, users, since, unheard: None, shown_as: None });
     }
 
-    fn owe(&mut self, what: String, since: Stamp, unheard: Option<ShardId>) {
-        self.owed.push(Owed { what, since, unheard, shown_as: None });
+    fn owe(&mut self, what: String, since: Stamp, unheard: ShardId) {
+        self.owed.push(Owed { what, users: None, since, unheard: Some(unheard), shown_as: None });
     }
 
     pub(crate) fn join(&mut self, shard: ShardId) {
@@ -191,6 +208,10 @@ impl Losses {
                 broken!(Loud, "a loss has ended that nobody accepted: {:?}", self.declared);
             }
             self.cleared = stamp;
+            match &self.declared.users {
+                Some(users) => self.cleared_for.extend(users.iter().map(|&uid| (uid, stamp))),
+                None => self.cleared_for_all = stamp,
+            }
         } else if !is_repeated && self.cause != Some(now) && written_back.is_empty() {
             broken!(Fair, "nothing was lost, and the client declares {losses:?}");
         }
@@ -210,9 +231,13 @@ impl Losses {
         self.added > then
     }
 
-    /// Whether a call that `began` then has met a loss.
-    pub(crate) fn was_open_since(&self, began: Stamp) -> bool {
-        self.declared.is_open() || self.cleared > began
+    /// Whether `op`, which `began` then, has met a loss that stops one of its `authors`.
+    pub(crate) fn may_refuse(&self, op: &Op, authors: &BTreeSet<u32>, began: Stamp) -> bool {
+        let has_met = |uid: &u32| self.declared.stop(*uid) || self.cleared_for.get(uid) > Some(&began);
+        match speaks_for_all_users(op) || self.declared.users.is_none() && self.declared.is_open() {
+            true => self.declared.is_open() || self.cleared > began,
+            false => self.cleared_for_all > began || authors.iter().any(has_met),
+        }
     }
 
     fn known(&mut self) -> impl Iterator<Item = &mut Owed> {
@@ -237,20 +262,22 @@ impl Losses {
 
     /// `sync`, which `began` then, has succeeded.
     pub(crate) fn check_sync(&self, sync: &Op, began: Stamp) {
-        if let Some(owed) = self.owed.iter().find(|owed| owed.since < began) {
+        let stops = |owed: &Owed| speaks_for_all_users(sync) || owed.stops(sync.caller.uid);
+        if let Some(owed) = self.owed.iter().find(|owed| owed.since < began && stops(owed)) {
             broken!(Loud, "{sync:?} succeeded, and nobody has accepted the loss of {}", owed.what);
         }
-        if self.was_open_since(began) {
+        if self.may_refuse(sync, &BTreeSet::from([sync.caller.uid]), began) {
             broken!(Loud, "{sync:?} succeeded, though it had met a loss");
         }
     }
 
-    /// The client has made `change`.
-    pub(crate) fn check_change(&mut self, change: &Change) {
-        if let Some(owed) = self.known().next() {
+    /// The client has made `change`, which is the work of `authors`.
+    pub(crate) fn check_change(&mut self, change: &Change, authors: &BTreeSet<u32>) {
+        let stops = |users: &Option<BTreeSet<u32>>| users.as_ref().is_none_or(|it| !it.is_disjoint(authors));
+        if let Some(owed) = self.known().find(|owed| stops(&owed.users)) {
             broken!(Loud, "{change:?} was made, and nobody has accepted the loss of {}", owed.what);
         }
-        if self.declared.is_open() {
+        if self.declared.is_open() && stops(&self.declared.users) {
             broken!(Loud, "{change:?} was made, and nobody has accepted {:?}", self.declared);
         }
     }

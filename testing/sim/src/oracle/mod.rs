@@ -25,7 +25,7 @@ mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_client::{Call, CallId, Caller, Handle, Position};
+use deputy_client::{Call, CallId, Caller, Handle, Position, Standing};
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Ino, PackId, SessionId, ShardId, Timestamp};
 use deputy_shard::Shard;
@@ -99,6 +99,8 @@ struct Pending {
 struct Descriptor {
     ino: Ino,
     is_dir: bool,
+    opener: u32,
+    may_store: bool,
     opened: Stamp,
     /// Whether a session has ended since, and may have taken a removed file with it.
     unpinned: bool,
@@ -106,6 +108,18 @@ struct Descriptor {
     doomed: Option<Stamp>,
     /// When the call that opened it began. A loss of the file's from then on may fail it.
     asked: Stamp,
+}
+
+impl Account {
+    /// The users whose work a change is. One that stands for stores is that of all who could have made them.
+    fn authors(&self, op: &Op) -> BTreeSet<u32> {
+        let is_write = matches!(op.call, Call::Write { .. });
+        if !(losses::is_write_back(&op.call) || is_write && op.caller.standing == Standing::Exempt) {
+            return BTreeSet::from([op.caller.uid]);
+        }
+        let storers = self.descriptors.values().filter(|it| it.may_store && Some(it.ino) == op.open);
+        storers.map(|it| it.opener).collect()
+    }
 }
 
 /// What the oracle knows of one client.
@@ -487,7 +501,8 @@ impl Oracle {
         {
             account.write_ends.insert(ino, change.print.offset + data.len() as u64);
         }
-        account.losses.check_change(&change);
+        let authors = account.authors(&change.op);
+        account.losses.check_change(&change, &authors);
         account.losses.stake(&change, unnamed.map(|old| old.ino));
         account.versions.follow(&before, self.history.current(), &change);
     }

@@ -1,6 +1,6 @@
 //! What is a loss, what it refuses, and what ends it.
 
-use deputy_client::{Call, LossCause, Position};
+use deputy_client::{Call, Caller, LossCause, Position};
 use deputy_proto::OpenMode;
 
 use super::*;
@@ -154,6 +154,80 @@ fn a_refused_write_back_is_a_loss() {
         assert_eq!(fs.close(handle).await, LOST);
         Ok(())
     });
+    world.audit();
+}
+
+fn run_as<T: 'static>(
+    world: &mut World,
+    (client, uid): (ClientId, u32),
+    program: impl AsyncFnOnce(Fs) -> T + 'static,
+) -> T {
+    let task = world.spawn_for(client, Caller { uid, ..Caller::default() }, program);
+    world.join(task)
+}
+
+async fn open_old_in(fs: &Fs, mode: OpenMode) -> FsResult<Handle> {
+    Ok(fs.open_in(mode, fs.stat("d/old").await?.ino).await?.0)
+}
+
+async fn store(fs: &Fs, handle: Handle) -> FsResult<()> {
+    fs.call(Call::Write { handle, position: Position::Mapped(0), data: "olD".into() }).await.map(drop)
+}
+
+/// What each of the users 1000 to 1002 and root gets for a change, an `fsync` of a directory that was open, and a `syncfs`.
+fn after_a_refused_store(meanwhile: impl FnOnce(&mut World, ClientId)) -> [[bool; 3]; 4] {
+    let (mut world, a, b) = cluster();
+    let users = [1000, 1001, 1002, 0];
+    let dirs =
+        users.map(|uid| (uid, run_as(&mut world, (a, uid), async |fs| open_dir(&fs, "d").await.unwrap())));
+    let handle = map_stale_page(&mut world, (a, b));
+    meanwhile(&mut world, a);
+    assert_eq!(run_as(&mut world, (a, 0), async move |fs| store(&fs, handle).await), Err(FsError::StalePage));
+    let outcomes = dirs.map(|(uid, dir)| {
+        run_as(&mut world, (a, uid), async move |fs| {
+            let made = fs.touch(&format!("d/{uid}")).await.is_ok();
+            [made, fs.fsync(dir).await.is_ok(), fs.syncfs().await.is_ok()]
+        })
+    });
+    must(&mut world, a, async |fs| fs.accept_loss().await);
+    world.audit();
+    outcomes
+}
+
+#[test]
+fn a_refused_write_back_stops_only_the_users_who_have_its_file_open() {
+    let outcomes = after_a_refused_store(|world, a| {
+        run_as(world, (a, 1001), async |fs| open_old_in(&fs, OpenMode::MAP_READ).await).unwrap();
+    });
+    assert_eq!(outcomes, [[false; 3], [false; 3], [true; 3], [true, true, false]]);
+}
+
+#[test]
+fn a_refused_write_back_stops_everybody_if_root_could_have_stored() {
+    let outcomes = after_a_refused_store(|world, a| {
+        run_as(world, (a, 0), async |fs| open_old_in(&fs, OpenMode::MAP_WRITE).await).unwrap();
+    });
+    assert_eq!(outcomes, [[false; 3]; 4]);
+}
+
+/// A write-back comes in root's name.
+#[test]
+fn a_users_loss_refuses_its_own_stores_to_other_files_and_nobody_elses() {
+    let (mut world, a, b) = cluster();
+    let stale = map_stale_page(&mut world, (a, b));
+    let others = [1000, 1001, 0].map(|uid| {
+        run_as(&mut world, (a, uid), async move |fs| {
+            let path = format!("d/{uid}");
+            fs.put(&path, "old").await?;
+            fs.open_in(OpenMode::MAP_WRITE, fs.stat(&path).await?.ino).await.map(|it| it.0)
+        })
+    });
+    let outcomes = [Ok(stale)]
+        .into_iter()
+        .chain(others)
+        .map(|handle| run_as(&mut world, (a, 0), async move |fs| store(&fs, handle.unwrap()).await));
+    assert_eq!(Vec::from_iter(outcomes), [Err(FsError::StalePage), LOST, Ok(()), Ok(())]);
+    must(&mut world, a, async |fs| fs.accept_loss().await);
     world.audit();
 }
 
