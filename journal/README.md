@@ -108,6 +108,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
 - [The kernel kept too large a size after an append beside another mount's cut](bug-append-ends-where-it-was-to-begin.md)
 - [An append was answered and never written](bug-append-is-taken-for-the-rest-of-another.md)
+- [A mount that could not see its callers gave zeros to a `read`](bug-blind-mount-reads-zeros.md)
 - [An append of many pieces was torn, and returned its full count](bug-append-is-torn-with-a-full-count.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)

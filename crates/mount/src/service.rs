@@ -80,13 +80,22 @@ impl Service {
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
         let Choice { transport, deafness, needs_filter } = choose_transport(setting.is_secluded);
-        let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
-        let caveat = deafness.map(|why| {
+        // One that can't see calls could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
+        let sees_calls = Task::can_be_traced()?;
+        let synchronous = options.sync || deafness.is_some();
+        let allows_stores = deafness.is_none() && sees_calls;
+        let deaf = deafness.map(|why| {
             format!(
                 "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
                  before Linux 6.18 only the jobs of `deputy run` delegate ({why})"
             )
         });
+        let blind = (!sees_calls).then_some(
+            "this mount can't read its callers' system calls and stacks, so it refuses shared mappings, even to read; \
+             they take CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it",
+        );
+        let caveat =
+            deaf.into_iter().chain(blind.map(str::to_owned)).reduce(|it, more| format!("{it}; {more}"));
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
@@ -106,7 +115,7 @@ impl Service {
         if !setting.restrictions.read_only {
             packs.show_a_token();
         }
-        let host = Linux::new(driver, slot, path, allows_stores)?;
+        let host = Linux::new(driver, slot, path, allows_stores, sees_calls)?;
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));

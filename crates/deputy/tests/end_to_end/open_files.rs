@@ -39,8 +39,14 @@ impl Mapping {
 
     /// One that only reads. It is private on a kernel that has no other kind, and shows the same pages.
     pub(crate) fn view(file: &File) -> Mapping {
-        let kind = if has_shared_mappings() { MapFlags::SHARED } else { MapFlags::PRIVATE };
-        Mapping::of_kind(file, 0, ProtFlags::READ, kind).unwrap()
+        match has_shared_mappings() {
+            true => Mapping::new(file, ProtFlags::READ).unwrap(),
+            false => Mapping::private_view(file),
+        }
+    }
+
+    pub(crate) fn private_view(file: &File) -> Mapping {
+        Mapping::of_kind(file, 0, ProtFlags::READ, MapFlags::PRIVATE).unwrap()
     }
 
     fn of_kind(file: &File, offset: u64, access: ProtFlags, kind: MapFlags) -> Result<Mapping, Errno> {

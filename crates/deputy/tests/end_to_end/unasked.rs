@@ -89,7 +89,7 @@ fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     let mut log = File::options().read(true).write(true).open(&here).unwrap();
     fcntl_setfl(&log, OFlags::APPEND).unwrap();
     let source = File::open(cluster.mount(2).join("source")).unwrap();
-    let (mapping, start) = (Mapping::new(&source, ProtFlags::READ).unwrap(), [b'a'; 4094]);
+    let (mapping, start) = (Mapping::private_view(&source), [b'a'; 4094]);
     let parts = [IoSlice::new(&start), IoSlice::new(&mapping.bytes()[..2])];
     // The second part's bytes are not to be had until this mount goes on.
     cluster.pause(&[Node::Mount(2)]);

@@ -11,7 +11,7 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::mm::ProtFlags;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, eventually, succeed};
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, succeed};
 use crate::locks::at_end;
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -47,16 +47,31 @@ fn a_write_at_an_old_end_whose_flags_cannot_be_read_is_refused_and_not_appended(
 }
 
 #[test]
-fn a_mount_that_cannot_see_its_callers_refuses_only_the_shared_mappings_that_could_take_stores() {
+fn a_mount_that_cannot_see_its_callers_refuses_shared_mappings_and_says_so_as_it_starts() {
     let cluster = TestCluster::up_with_hidden_calls(&format!("--shards 1 {NO_TIMEOUTS}"));
+    eventually("it has said why", || cluster.log(Node::Mount(0)).contains("refuses shared mappings"));
     let path = cluster.mount(0).join("f");
     fs::write(&path, "x").unwrap();
     let first_byte = |file: File| Mapping::new(&file, ProtFlags::READ).map(|it| it.load(0));
-    assert_eq!(
-        [File::open(&path).unwrap(), open_both_ways(&path)].map(first_byte),
-        [Ok(b'x'), Err(Errno::NODEV)]
-    );
-    eventually("it has said why", || cluster.log(Node::Mount(0)).contains("CAP_SYS_PTRACE"));
+    assert_eq!([File::open(&path).unwrap(), open_both_ways(&path)].map(first_byte), [Err(Errno::NODEV); 2]);
+    assert_eq!(Mapping::private_view(&File::open(&path).unwrap()).load(0), b'x');
+    assert_eq!(bash(&cluster.mount(0), "cp /bin/echo .; ./echo runs"), "runs\n");
+}
+
+/// A read that takes a page in hand can copy the zeros at its end, if the size is raised just then.
+#[test]
+fn a_mount_that_cannot_see_its_callers_reads_past_the_page_cache() {
+    let script = "
+import ctypes, mmap, os
+file = os.open('f', os.O_RDONLY)
+pages, present = mmap.mmap(file, 1, access=mmap.ACCESS_COPY), ctypes.c_char(b'?')
+assert os.pread(file, 1, 0) == b'x'
+at = ctypes.byref(ctypes.c_char.from_buffer(pages))
+assert ctypes.CDLL(None).mincore(at, ctypes.c_size_t(1), ctypes.byref(present)) == 0
+print(ord(present.value) & 1)";
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--shards 1 {NO_TIMEOUTS}"));
+    fs::write(cluster.mount(0).join("f"), "x").unwrap();
+    assert_eq!(succeed(Command::new("python3").args(["-c", script]).current_dir(cluster.mount(0))), "0\n");
 }
 
 /// As under a security module. The program covers its call with a file that not even root may read, and then starts the mount.

@@ -101,8 +101,7 @@ fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize
     let cluster = up("--mounts 3 --shards 1");
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
-    let mapping =
-        Mapping::new(&File::open(cluster.mount(2).join("source")).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::private_view(&File::open(cluster.mount(2).join("source")).unwrap());
     // These take away any right on the log that the third mount has got with its neighbour.
     let log = File::options().write(true).append(is_hidden).open(here).unwrap();
     let rival = File::options().append(true).open(&there).unwrap();
@@ -148,7 +147,7 @@ fn append_around_another_mounts_beside_a_mapping(lacking: &str) -> (usize, Vec<u
     let cluster = TestCluster::up_without(lacking, &format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
-    let map = |path: &Path| Mapping::new(&File::open(path).unwrap(), ProtFlags::READ).unwrap();
+    let map = |path: &Path| Mapping::private_view(&File::open(path).unwrap());
     let (source, follower) = (map(&cluster.mount(2).join("source")), map(&here));
     let [mut log, mut rival] = [&here, &there].map(|it| File::options().append(true).open(it).unwrap());
     log.write_all(b"0;").unwrap();

@@ -268,7 +268,11 @@ impl Filesystem for Adapter {
         let wanted = REQUIRED | FOR_ACLS | WELCOME & config.capabilities();
         let host = self.fs.host();
         // One flag allows all shared mappings of descriptors that bypass the cache. Linux has it from 6.6.
-        let maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
+        let mut maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
+        if !host.sees_calls {
+            // It would have to cache reads, and could not keep zeros out of those.
+            maps = InitFlags::empty();
+        }
         let caches_reads = !maps.is_empty() && !host.allows_stores();
         host.caches_reads.store(caches_reads, Ordering::Relaxed);
         // The first has each cached read begin with a getattr. The second keeps a new size or time from dropping pages that have stores.

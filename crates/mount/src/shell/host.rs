@@ -32,7 +32,6 @@ use super::reader::Reader;
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files};
 use crate::placement::{Placement, become_real_time};
-use crate::task::Task;
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
@@ -89,17 +88,10 @@ impl Linux {
         mount: &'static OnceLock<Mount>,
         mountpoint: &Path,
         allows_stores: bool,
+        sees_calls: bool,
     ) -> io::Result<Linux> {
         // The first timer starts a thread, which must not inherit the serving thread's placement.
         drop(Delay::new(Duration::ZERO));
-        // Without that it could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
-        let sees_calls = Task::can_be_traced()?;
-        if !sees_calls {
-            tracing::warn!(
-                "this mount can't read its callers' system calls and stacks, so it refuses writable shared mappings; \
-                 that takes CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it"
-            );
-        }
         let mut leases = LeaseFinder::default();
         Ok(Linux {
             driver,
@@ -109,7 +101,7 @@ impl Linux {
             page_holder: PageHolder::start(move |node, asked| {
                 mount.wait().host().open_unless_leased(node, asked, &mut leases)
             })?,
-            allows_stores: allows_stores && sees_calls,
+            allows_stores,
             caches_reads: AtomicBool::new(false),
             sees_calls,
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
