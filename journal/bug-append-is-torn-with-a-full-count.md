@@ -23,11 +23,14 @@ A write that follows while the witness is in the same sleep is therefore a later
 
 `write_bytes` in `/proc/TID/io` would have been simpler: in 6.12 it rises once for each call, hidden or not. But reading it takes the very right whose lack hides calls.
 
-**Still open** on a mount that may not use real-time priority, which takes `CAP_SYS_NICE`. There a hidden write is let through, since it is nearly always a plain append. A witness with ordinary priority was tried: with three appenders on each of two mounts, 2 of 489 plain appends got `EBUSY`.
+**At first it stayed open** on a mount that may not use real-time priority, which takes `CAP_SYS_NICE`. There a hidden write was let through, since it is nearly always a plain append. A witness with ordinary priority was tried: with three appenders on each of two mounts, 2 of 489 plain appends got `EBUSY`.
 By reading, a plain one could get `EBUSY` if two waiters that send no request are ahead of the witness, and the writer takes the lock between them. None of 1,140 did, with 230 witnesses. Under the same load 30 runs of bytes were torn among 91 appends of 600 pieces before, and none among 103 after.
 
+**Now that witness is used there,** and a failed look counts as a later part too. An ordinary witness errs only one way: the writer's next call can pass it, and is taken for a later part. So the price is a rare `EBUSY` with no effect, in place of a torn record with a full count.
+A call is now either seen to have few pieces or not, which removed a third state.
+
 **Tests.** In `vectors`: the three `…_of_a_thousand_pieces_that_race…`, whose mounts go in rounds and must have taken turns, and the `a_hidden_append_is_not_split_though…`.
-`a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority` is expected to fail.
+`a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority` is for that mount.
 
 **Cost.** A `stat` of a file waits for a hidden write of 256 bytes to 128 KiB at its end on the same mount, also while that waits to be saved. After any such write, hidden or not, it waits until the writer has run.
 A fill that needs a witness waits about a millisecond for it.

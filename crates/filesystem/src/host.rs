@@ -125,7 +125,7 @@ pub trait Kernel {
     /// In between, the host calls [`Filesystem::has_lock`](crate::Filesystem::has_lock).
     async fn pass_lock(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()>;
 
-    /// The same, but while it waits the lock's holder can't take that again. It fails at once if that can't be had.
+    /// The same, but while it waits the lock's holder can't take that again, if the host can see to that.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()>;
 }
 
@@ -153,15 +153,6 @@ pub enum AppendFlag {
     Hidden,
     /// The look at them has failed.
     Unreadable,
-}
-
-/// Whether the kernel may send a write of up to 128 KiB in several requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Splitting {
-    Never,
-    /// It is seen to have very many pieces.
-    Possible,
-    Unknown,
 }
 
 /// The bytes of a write that its caller has given in many pieces.
@@ -213,8 +204,8 @@ pub trait Callers {
     /// The same, if it waits in `io_submit`. This takes much longer.
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag;
 
-    /// For the write that it waits in.
-    fn splitting(&self, thread: Tid) -> Splitting;
+    /// Whether the write that it waits in is seen to have few pieces. The kernel then sends up to 128 KiB in one request.
+    fn has_few_pieces(&self, thread: Tid) -> bool;
 
     /// Those of the write that it waits in, which begins at `offset`.
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;

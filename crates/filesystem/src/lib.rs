@@ -17,7 +17,7 @@ mod requests;
 pub use errno::{Errno, Result};
 pub use host::{
     AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, PageHold, Pieces,
-    Runtime, Splitting,
+    Runtime,
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use requests::{

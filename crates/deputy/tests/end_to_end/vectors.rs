@@ -175,10 +175,8 @@ fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: pages hide the end of a call")]
 fn a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority() {
     let outcome = append_around_another_mounts_beside_a_mapping("-sys_ptrace,-sys_nice");
-    assert_ne!(outcome, (258, b"B;zz".to_vec()), "known issue: pages hide the end of a call");
     assert_eq!(outcome, (256, b"B;".to_vec()));
 }
 

@@ -8,15 +8,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_client::Credentials;
-use deputy_filesystem::{
-    AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime, Splitting,
-};
+use deputy_filesystem::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime};
 use deputy_kernel_cache::Tid;
 
 use super::host::Linux;
 use super::read_call::ReadCall;
 use super::system_call::{
-    Batch, Flock, Vector, append_flag, has_pass_to_spare, is_ftruncate, is_write, paths_to_change, splitting,
+    Batch, Flock, Vector, append_flag, has_few_pieces, has_pass_to_spare, is_ftruncate, is_write,
+    paths_to_change,
 };
 use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
@@ -167,8 +166,8 @@ impl Callers for Linux {
         self.await_memory(thread, move |task| lock.range(&task.memory()?)).await
     }
 
-    fn splitting(&self, thread: Tid) -> Splitting {
-        Task::from(thread).call().ok().flatten().map_or(Splitting::Unknown, |call| splitting(&call))
+    fn has_few_pieces(&self, thread: Tid) -> bool {
+        Task::from(thread).call().ok().flatten().is_some_and(|call| has_few_pieces(&call))
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

@@ -458,11 +458,11 @@ impl Kernel for Linux {
         self.unblock(move |channel| channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))).await
     }
 
-    /// The kernel lets no newcomer take a lock for which a real-time thread waits.
+    /// The kernel lets no newcomer take a lock for which a real-time thread waits. It may pass an ordinary one.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.unblock(move |channel| {
             let pass = || {
-                become_real_time()?;
+                let _ = become_real_time();
                 channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))
             };
             thread::scope(|scope| {

@@ -7,7 +7,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
-use deputy_filesystem::{AppendFlag, FromEnd, Pieces, Splitting};
+use deputy_filesystem::{AppendFlag, FromEnd, Pieces};
 
 use crate::task::{NAME_MAKERS, Task};
 
@@ -210,13 +210,10 @@ impl Batch {
     }
 }
 
-pub(super) fn splitting(call: &str) -> Splitting {
+pub(super) fn has_few_pieces(call: &str) -> bool {
     let takes_list = number(call).is_some_and(|it| LIST_WRITES.contains(&it) || LIST_WRITES_32.contains(&it));
-    match argument(call, 2) {
-        _ if read_flag(call).is_none() => Splitting::Unknown,
-        Some(len) if takes_list && u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN => Splitting::Possible,
-        _ => Splitting::Never,
-    }
+    let is_long = argument(call, 2).is_some_and(|len| u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN);
+    read_flag(call).is_some() && !(takes_list && is_long)
 }
 
 /// The pieces that a thread has given to `write`, `writev` or their like.

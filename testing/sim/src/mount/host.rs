@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_filesystem::{
     AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
-    Runtime, Splitting,
+    Runtime,
 };
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -271,8 +271,8 @@ impl Callers for Daemon {
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
     }
 
-    fn splitting(&self, _: Tid) -> Splitting {
-        Splitting::Unknown
+    fn has_few_pieces(&self, _: Tid) -> bool {
+        false
     }
 
     async fn pieces(&self, _: Tid, _: u64) -> Pieces {

@@ -9,6 +9,7 @@
 //!
 //! Beside pages that can't be waited for, since the write may be waiting for one of them. Then a *witness* takes the sign's place:
 //! a thread of the daemon's that queues for the inode's lock, and that no later call can pass. The call lasts while that sleeps on.
+//! Without real-time priority a later call can pass it, and is then refused though it is new.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::errno::{Errno, NOT_AT_END};
-use crate::host::{Host, Job, Splitting};
+use crate::host::{Host, Job};
 use crate::requests::{Filesystem, Origin};
 
 /// The longest append that is promised to be whole.
@@ -136,7 +137,7 @@ impl<H: Host> Filesystem<H> {
     /// For the write that is being served.
     pub(crate) async fn sequel(&self, origin: Origin, ino: Ino) -> Sequel {
         let last = || self.vectors.tails.find(ino, |it| it.stage == Stage::Followed);
-        if last().is_none() || self.host.splitting(origin.request.thread) == Splitting::Never {
+        if last().is_none() || self.host.has_few_pieces(origin.request.thread) {
             return Sequel::NewCall;
         }
         self.before_new_size(ino).await;
@@ -146,22 +147,16 @@ impl<H: Host> Filesystem<H> {
         last().filter(stands).and_then(|it| it.sequel).unwrap_or(Sequel::NewCall)
     }
 
-    /// Whether the append that is being served must come right behind the last one, or fail. In a doubt, only a call that is seen
-    /// to have many pieces is put at that risk.
+    /// Whether the append that is being served must come right behind the last one, or fail. In a doubt it must.
     pub(crate) async fn continues_append(&self, origin: Origin, ino: Ino) -> bool {
-        match self.sequel(origin, ino).await {
-            Sequel::NewCall => false,
-            Sequel::LaterPart => true,
-            Sequel::Unknown => self.host.splitting(origin.request.thread) == Splitting::Possible,
-        }
+        self.sequel(origin, ino).await != Sequel::NewCall
     }
 
     /// Whether a later part may follow the write that is being served. Its thread is looked at only while it can't be answered:
     /// it might go on to `exec`, and the look would wait for that.
     pub(crate) fn may_go_on(&self, ino: Ino) -> bool {
         self.vectors.tails.with(ino, |tails| {
-            tails
-                .retain(|it| it.stage != Stage::Served || self.host.splitting(it.thread) != Splitting::Never);
+            tails.retain(|it| it.stage != Stage::Served || !self.host.has_few_pieces(it.thread));
             tails.iter().any(|it| it.stage == Stage::Served)
         })
     }
