@@ -226,16 +226,14 @@ impl Handles {
         self.files.contains_key(&ino)
     }
 
-    /// Whether it is open for anything but to be run. A program must keep the bytes that it began with.
-    pub(crate) fn needs_fresh_pages(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| file.modes.iter().any(|(it, _)| !self.descriptors[it].runs))
-    }
-
-    /// Whether it does so even under a lease. Nobody changes a reserved file, but a reader's pages may outlast the reservation.
+    /// Whether its pages must go with its right even under a lease. Nobody changes a running program or a reserved file, but a
+    /// reader's pages may outlast those.
     pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
         match self.files.get(&ino).filter(|file| file.mode().reserves()) {
             Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
-            None => self.needs_fresh_pages(ino) || self.unprotected_programs(ino).next().is_some(),
+            None => {
+                self.descriptors_of(ino).any(|it| !it.runs) || self.unprotected_programs(ino).next().is_some()
+            }
         }
     }
 
@@ -245,11 +243,9 @@ impl Handles {
         modes.filter(|(it, mode)| self.descriptors[it].runs && !mode.executes).map(|&(it, _)| it)
     }
 
-    /// Whether any of its descriptors allows stores through a mapping.
-    pub(crate) fn may_have_stores_in(&self, ino: Ino) -> bool {
-        self.files
-            .get(&ino)
-            .is_some_and(|file| file.modes.iter().any(|(it, _)| self.descriptors[it].may_store))
+    /// Whether any of its descriptors runs it, or allows stores through a mapping.
+    pub(crate) fn may_keep_writers_out(&self, ino: Ino) -> bool {
+        self.descriptors_of(ino).any(|it| it.runs || it.may_store)
     }
 
     pub(crate) fn open_files(&self) -> impl Iterator<Item = Ino> {

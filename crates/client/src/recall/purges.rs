@@ -78,11 +78,9 @@ impl Purges {
         let may_change =
             |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes || node.last_batch() > saved;
         for ino in wb.handles.open_files() {
-            // A file that was reserved has kept its pages without a right.
-            let has_kept_pages = || ino.origin() == shard && wb.handles.may_have_stores_in(ino);
-            if wb.handles.needs_fresh_pages(ino)
-                && wb.cache.get_from(shard, ino).map_or_else(has_kept_pages, may_change)
-            {
+            // A file that kept writers out has kept its pages without a right.
+            let has_kept_pages = || ino.origin() == shard && wb.handles.may_keep_writers_out(ino);
+            if wb.cache.get_from(shard, ino).map_or_else(has_kept_pages, may_change) {
                 self.begin(wb.rt, ino, until);
             }
         }

@@ -120,7 +120,7 @@ fn a_mount_that_hears_nothing_drops_its_pages_once_when_its_lease_ends() {
 
 /// After an eviction they might not be had again.
 #[test]
-fn a_program_keeps_its_pages_and_so_does_a_removed_file_that_nobody_writes() {
+fn only_a_removed_file_that_nobody_writes_keeps_its_pages() {
     let is_purged = |nlink, open_elsewhere, modes: &[OpenMode]| {
         let mut grant = Grant { open_elsewhere, ..file_grant(Mode::Read) };
         grant.attr.nlink = nlink;
@@ -131,7 +131,8 @@ fn a_program_keeps_its_pages_and_so_does_a_removed_file_that_nobody_writes() {
         Recalls::default().purges.begin_all(wb, SHARD);
         std::iter::from_fn(|| wb.rt.poll_event()).any(|it| matches!(it, Event::Purge(_)))
     };
-    assert!(!is_purged(1, OpenMode::READ, &[OpenMode::EXECUTE]));
+    assert!(is_purged(1, OpenMode::READ, &[OpenMode::EXECUTE]));
+    assert!(!is_purged(0, OpenMode::READ, &[OpenMode::EXECUTE]));
     assert!(is_purged(1, OpenMode::READ, &[OpenMode::EXECUTE, OpenMode::MAP_READ]));
     assert!(!is_purged(0, OpenMode::READ, &[OpenMode::MAP_READ]));
     assert!(is_purged(0, OpenMode::WRITE, &[OpenMode::MAP_READ]));

@@ -16,7 +16,7 @@ use rustix::process::{Pid, kill_process};
 
 pub(crate) const DEPUTY: &str = env!("CARGO_BIN_EXE_deputy");
 /// Only so that a hang ends with a message. Nothing should come near it, even on two busy cores.
-const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Waits for the test to close its pipe, or to die or hang, and then takes the cluster down. Ending the
 /// mounts also frees a test that is stuck in one.

@@ -8,7 +8,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_local::Node;
 use rustix::io::Errno;
@@ -16,7 +16,7 @@ use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
 use crate::harness::{
-    NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,
+    NO_TIMEOUTS, PATIENCE, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,
 };
 use crate::kernel::errno;
 use crate::page_cache::has_shared_mappings;
@@ -524,7 +524,9 @@ fn a_small_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away(
     load_from_a_removed_library(4096);
 }
 
+/// The same goes for it, or it would show old bytes if it were overwritten instead.
 #[test]
+#[should_panic(expected = "known issue: a removed library gives SIGBUS")]
 fn a_large_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
     load_from_a_removed_library(128 << 10);
 }
@@ -553,10 +555,10 @@ assert pages[0] == 0x7f";
     eventually("it has been freed", || inodes() == 1);
     cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    eventually("a small one's page has been dropped", || {
+    eventually("its page has been dropped", || {
         let maps = fs::read_to_string(format!("/proc/{}/smaps", program.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.contains("/library"));
-        len >= 128 << 10 || lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+        lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
     });
     let status = program.wait().unwrap();
     assert_ne!(status.signal(), Some(nix::libc::SIGBUS), "known issue: a removed library gives SIGBUS");
@@ -592,7 +594,7 @@ fn with_a_lost_file(use_it: impl FnOnce(&File)) {
     use_it(&file);
 }
 
-/// It keeps its pages through an eviction, as a program does, and a read within its size sends no request.
+/// It uses the page cache, as a program does, so a read within its size sends no request.
 /// The first mount is still stopped when `then` is given a read of the byte that was 0.
 fn overwrite_an_evicted_library(
     then: impl FnOnce(&TestCluster, &File, &(dyn Fn() -> std::io::Result<[u8; 1]> + Sync)),
@@ -626,20 +628,29 @@ fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_byte
     });
 }
 
+/// The mount drops the page as soon as it runs, with no word from any server.
 #[test]
-#[should_panic(expected = "known issue: old bytes from a library")]
 fn a_read_of_an_overwritten_library_gives_no_old_bytes_before_its_mount_is_back() {
     overwrite_an_evicted_library(|cluster, _, read| {
         cluster.pause(&cluster.servers());
         cluster.resume(&[Node::Mount(0)]);
-        let (sender, receiver) = std::sync::mpsc::channel();
-        let early = thread::scope(|scope| {
-            scope.spawn(move || sender.send(read().ok()));
-            let early = receiver.recv_timeout(Duration::from_secs(60));
+        let began = Instant::now();
+        let first_that_is_not_old = || loop {
+            match read() {
+                Ok([0]) if began.elapsed() < PATIENCE => sleep(Duration::from_millis(10)),
+                outcome => return errno_of(outcome),
+            }
+        };
+        let waits = || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") > 0.0;
+        let outcome = thread::scope(|scope| {
+            let reader = scope.spawn(first_that_is_not_old);
+            while !waits() && !reader.is_finished() {
+                sleep(Duration::from_millis(10));
+            }
             cluster.resume(&cluster.servers());
-            early
+            reader.join().unwrap()
         });
-        assert_ne!(early, Ok(Some([0])), "known issue: old bytes from a library");
+        assert_eq!(outcome, Some(Errno::IO));
     });
 }
 
