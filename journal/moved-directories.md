@@ -73,9 +73,15 @@ The kernel checks a rename for cycles before it asks us, by the parents that it 
 If it has the other parent below what it finds, the mount looks up each name in between. If one has changed, that directory gets a new node, with nothing below it (`cycles.rs`).
 A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
 
-The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
-To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
-The first pass would have to end at the target's lookup, since any failed revalidation of the source detaches its mounts. The rename would then lack its second pass for [a wrong victim](#the-wrong-victim).
+The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error had become a silent unmount.
+
+| Option | |
+|---|---|
+| Never a new node; always `ESTALE` | The least code. But programs that shuffle directories through descriptors would meet it, with nothing mounted anywhere, and both checkers would have to excuse it |
+| **A new node only if nothing is mounted there** | Chosen, as in 73338cdf |
+
+The mount reads the table of each mount namespace that it can find, and only when it has found a false cycle. It goes by the directory's last name, and so errs towards refusing.
+An error for the source would drop its dentry too, so `ESTALE` goes to the lookup of the new name. A target that is a mount point or has entries is left to the kernel's `ENOTEMPTY`.
 
 ## A cycle that the notes miss
 

@@ -115,6 +115,9 @@ pub trait Kernel {
     /// Fails with `ESTALE` if the kernel has no such inode.
     async fn own_stat(&self, node: NodeId) -> Result<Cached>;
 
+    /// For any directory that it has under that name.
+    async fn mounted_at(&self, name: Name) -> Mounted;
+
     /// The size that the kernel has, with no request.
     async fn cached_size(&self, node: NodeId) -> Result<u64>;
 
@@ -133,6 +136,14 @@ pub trait Kernel {
 pub trait PageHold: Send {
     /// Gives `look` the bytes that they have now in `part`. It never blocks.
     fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()>;
+}
+
+/// Where other file systems are mounted, as seen from one directory. The greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mounted {
+    Nowhere,
+    Below,
+    On,
 }
 
 /// The kernel's own copy of an inode's attributes.

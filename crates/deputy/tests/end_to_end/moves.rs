@@ -476,15 +476,26 @@ fn a_program_inside_a_directory_that_its_mount_renames_into_a_former_child_sees_
 }
 
 #[test]
-#[should_panic(expected = "known issue: detached")]
 fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothing() {
     let cluster = TestCluster::up("--mounts 2");
-    let mut below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    let below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
     fs::write(below.0.join("kept"), "").unwrap();
     let inside = move_out(&cluster);
-    fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
-    below.0 = through(&inside).join("a/out");
-    assert_eq!(list(&below.0), ["kept"], "known issue: detached");
+    let rename = || errno(fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")));
+    assert_eq!((rename(), list(&below.0)), (Some(Errno::STALE), vec!["kept".to_owned()]));
+    drop(below);
+    assert_eq!((rename(), list(&cluster.mount(1).join("b"))), (None, vec!["a".to_owned()]));
+}
+
+#[test]
+fn a_rename_from_a_former_child_onto_its_full_parent_unmounts_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    fs::write(below.0.join("kept"), "").unwrap();
+    let inside = move_out(&cluster);
+    bash(&cluster.mount(1), "mkdir b/new");
+    let outcome = fs::rename(through(&inside).join("new"), cluster.mount(0).join("a"));
+    assert_eq!((errno(outcome), list(&below.0)), (Some(Errno::NOTEMPTY), vec!["kept".to_owned()]));
 }
 
 #[test]

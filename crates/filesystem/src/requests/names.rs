@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
-use deputy_kernel_cache::{Dentry, EntryFor, NodeId, Reply};
+use deputy_kernel_cache::{Cycle, Dentry, EntryFor, NodeId, Reply};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
 
 use super::attributes::attr_reply;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result, errno};
-use crate::host::Host;
+use crate::host::{Host, Mounted};
 use crate::reply::{Cacheable, EntryReply, LookupReply};
 
 pub(super) fn entry_reply(
@@ -26,6 +26,9 @@ pub(super) fn entry_reply(
 
 impl<H: Host> Filesystem<H> {
     pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
+        if self.cache.lock().refuses_target(origin.request, &dentry) {
+            return Err(Errno::STALE);
+        }
         let read = origin.request.began;
         loop {
             let result = self.look_up(origin, &dentry).await;
@@ -107,10 +110,25 @@ impl<H: Host> Filesystem<H> {
         for cycle in self.inspect_cache(|cache| cache.cycles(origin.request.thread, dentry, dir)) {
             for (step, ino) in &cycle.steps {
                 if self.now_at(origin, step).await?.is_none_or(|found| found.ino != *ino) {
-                    self.with(|cache| cache.break_cycle(&cycle)).await;
+                    Box::pin(self.break_cycle(origin, &cycle, dentry, dir)).await?;
                     break;
                 }
             }
+        }
+        Ok(())
+    }
+
+    async fn break_cycle(&self, origin: Origin, cycle: &Cycle, dentry: &Dentry, dir: Ino) -> Result<()> {
+        match (self.host.mounted_at(dentry.name.clone()).await, cycle.is_target) {
+            (Mounted::On | Mounted::Below, false) => {
+                self.cache.lock().bar_rename(self.host.now(), origin.request.thread);
+            }
+            // The kernel refuses to replace it, and should.
+            (Mounted::On, true) => {}
+            (Mounted::Below, true)
+                if self.call(origin, op::List { dir }).await?.entries.iter().next().is_some() => {}
+            // What is below an empty one is on a directory that another mount has moved or removed.
+            _ => self.with(|cache| cache.break_cycle(cycle)).await,
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Getting a FUSE connection that keeps the promises, and getting rid of it.
 
+mod all_mounts;
 mod attr;
 mod connection;
 mod device;
@@ -9,6 +10,7 @@ mod file_leases;
 mod guardian;
 mod loop_device;
 mod mount_table;
+mod mounts_below;
 mod namespaces;
 mod own_calls;
 mod syncfs;
@@ -21,6 +23,7 @@ pub(crate) use device_number::DeviceNumber;
 pub(crate) use dirty_limit::DirtyLimit;
 pub(crate) use file_leases::{LeaseFinder, leased_files};
 pub(crate) use mount_table::{MountEntry, MountTable};
+pub(crate) use mounts_below::mounted_at;
 pub(crate) use namespaces::{
     ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,
     is_deputy_root,

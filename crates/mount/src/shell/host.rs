@@ -1,5 +1,6 @@
 //! The real clock, client and kernel behind a [`Filesystem`].
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -14,7 +15,9 @@ use std::{io, thread};
 
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
-use deputy_filesystem::{Cached, ClientCore, Errno, Filesystem, Job, Kernel, PageHold, Result, Runtime};
+use deputy_filesystem::{
+    Cached, ClientCore, Errno, Filesystem, Job, Kernel, Mounted, PageHold, Result, Runtime,
+};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, LockCheck, Name};
 use fuser::{INodeNo, Notifier, Session};
@@ -30,7 +33,7 @@ use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files};
+use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
@@ -444,6 +447,11 @@ impl Kernel for Linux {
 
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.unblock(move |channel| channel.own_calls.stat(node)).await
+    }
+
+    async fn mounted_at(&self, name: Name) -> Mounted {
+        let device = self.own_calls().device_number();
+        self.pool.unblock(move || mounted_at(device, OsStr::from_bytes(&name))).await
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {

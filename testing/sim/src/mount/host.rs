@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_filesystem::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
-    Runtime,
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Mounted, Pieces,
+    Result, Runtime,
 };
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -195,6 +195,11 @@ impl Kernel for Daemon {
             Ok(Cached { essentials: Essentials::from(&attr), links: attr.nlink })
         })
         .await
+    }
+
+    /// The model has no mounts.
+    async fn mounted_at(&self, _: Name) -> Mounted {
+        Mounted::Nowhere
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {
