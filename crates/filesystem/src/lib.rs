@@ -17,7 +17,7 @@ mod requests;
 pub use errno::{Errno, Result};
 pub use host::{
     AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Mounted, PageHold,
-    Pieces, Progress, Runtime, Splitting,
+    Pieces, Progress, Runtime,
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use requests::{

@@ -48,6 +48,7 @@ pub(crate) struct Handles {
 pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
+    pub(crate) opener: u32,
     /// Whether it allows stores through a mapping.
     pub(crate) may_store: bool,
     /// Whether it allows mappings that only read.
@@ -68,6 +69,8 @@ struct OpenFile {
     pin: Option<OpenMode>,
     /// Present once a descriptor has allowed stores through a mapping.
     mapped: Option<Box<MappedFile>>,
+    /// The users other than root who have had a page filled through a descriptor that allows stores, whoever has opened that.
+    mappers: BTreeSet<u32>,
     /// A write-back waits, as for the right to write. Another client's write would make its page stale.
     stores_wait: bool,
     /// If it is being run, its extents and size when this client last held it.
@@ -95,8 +98,8 @@ pub(crate) enum Closed {
 
 impl Descriptor {
     fn new(ino: Ino) -> Descriptor {
-        let (is_dir, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
-        Descriptor { ino, is_dir, may_store, only_loads, is_barred, runs, has_lost }
+        let (is_dir, opener, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
+        Descriptor { ino, is_dir, opener, may_store, only_loads, is_barred, runs, has_lost }
     }
 }
 
@@ -162,6 +165,31 @@ impl Handles {
         self.descriptors.entry(handle).and_modify(|it| it.is_barred = is_barred);
     }
 
+    pub(crate) fn set_opener(&mut self, handle: Handle, uid: u32) {
+        self.descriptors.entry(handle).and_modify(|it| it.opener = uid);
+    }
+
+    /// Root is left out, since a mount makes faults of its own when it reads a caller's memory.
+    pub(crate) fn note_mapper(&mut self, ino: Ino, uid: u32) {
+        self.files.entry(ino).and_modify(|file| file.mappers.extend((uid != 0).then_some(uid)));
+    }
+
+    fn descriptors_of(&self, ino: Ino) -> impl Iterator<Item = &Descriptor> {
+        self.files.get(&ino).into_iter().flat_map(|file| &file.modes).map(|(it, _)| &self.descriptors[it])
+    }
+
+    /// The users whose stores a page of `ino` may have.
+    pub(crate) fn storers(&self, ino: Ino) -> impl Iterator<Item = u32> {
+        let mappers = self.files.get(&ino).into_iter().flat_map(|file| &file.mappers).copied();
+        self.descriptors_of(ino).filter(|it| it.may_store).map(|it| it.opener).chain(mappers)
+    }
+
+    /// Those, and all who may have seen such stores. `None` if root may have stored, whose programs can go on as any user.
+    pub(crate) fn users(&self, ino: Ino) -> Option<BTreeSet<u32>> {
+        let openers = self.descriptors_of(ino).map(|it| it.opener);
+        self.storers(ino).all(|uid| uid != 0).then(|| self.storers(ino).chain(openers).collect())
+    }
+
     fn add(&mut self, descriptor: Descriptor) -> Handle {
         self.last += 1;
         self.descriptors.insert(Handle(self.last), descriptor);
@@ -200,16 +228,14 @@ impl Handles {
         self.files.contains_key(&ino)
     }
 
-    /// Whether it is open for anything but to be run. A program must keep the bytes that it began with.
-    pub(crate) fn needs_fresh_pages(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|file| file.modes.iter().any(|(it, _)| !self.descriptors[it].runs))
-    }
-
-    /// Whether it does so even under a lease. Nobody changes a reserved file, but a reader's pages may outlast the reservation.
+    /// Whether its pages must go with its right even under a lease. Nobody changes a running program or a reserved file, but a
+    /// reader's pages may outlast those.
     pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
         match self.files.get(&ino).filter(|file| file.mode().reserves()) {
             Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
-            None => self.needs_fresh_pages(ino) || self.unprotected_programs(ino).next().is_some(),
+            None => {
+                self.descriptors_of(ino).any(|it| !it.runs) || self.unprotected_programs(ino).next().is_some()
+            }
         }
     }
 
@@ -219,11 +245,9 @@ impl Handles {
         modes.filter(|(it, mode)| self.descriptors[it].runs && !mode.executes).map(|&(it, _)| it)
     }
 
-    /// Whether any of its descriptors allows stores through a mapping.
-    pub(crate) fn may_have_stores_in(&self, ino: Ino) -> bool {
-        self.files
-            .get(&ino)
-            .is_some_and(|file| file.modes.iter().any(|(it, _)| self.descriptors[it].may_store))
+    /// Whether any of its descriptors runs it, or allows stores through a mapping.
+    pub(crate) fn may_keep_writers_out(&self, ino: Ino) -> bool {
+        self.descriptors_of(ino).any(|it| it.runs || it.may_store)
     }
 
     pub(crate) fn open_files(&self) -> impl Iterator<Item = Ino> {

@@ -100,8 +100,7 @@ fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize
     let cluster = up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
-    let mapping =
-        Mapping::new(&File::open(cluster.mount(2).join("source")).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::private_view(&File::open(cluster.mount(2).join("source")).unwrap());
     // These take away any right on the log that the third mount has got with its neighbour.
     let log = File::options().write(true).append(is_hidden).open(here).unwrap();
     let rival = File::options().append(true).open(&there).unwrap();
@@ -149,7 +148,7 @@ fn append_around_another_mounts_beside_a_mapping(lacking: &str) -> (usize, Vec<u
     let cluster = TestCluster::up_without(lacking, &format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("log"));
     bash(&cluster.mount(0), "touch log; printf zz >source; sync -f .");
-    let map = |path: &Path| Mapping::new(&File::open(path).unwrap(), ProtFlags::READ).unwrap();
+    let map = |path: &Path| Mapping::private_view(&File::open(path).unwrap());
     let (source, follower) = (map(&cluster.mount(2).join("source")), map(&here));
     let [mut log, mut rival] = [&here, &there].map(|it| File::options().append(true).open(it).unwrap());
     log.write_all(b"0;").unwrap();
@@ -177,10 +176,8 @@ fn a_hidden_append_is_not_split_though_its_mount_maps_the_end_of_the_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: pages hide the end of a call")]
 fn a_hidden_append_beside_a_mapping_is_not_split_on_a_mount_without_real_time_priority() {
     let outcome = append_around_another_mounts_beside_a_mapping("-sys_ptrace,-sys_nice");
-    assert_ne!(outcome, (258, b"B;zz".to_vec()), "known issue: pages hide the end of a call");
     assert_eq!(outcome, (256, b"B;".to_vec()));
 }
 

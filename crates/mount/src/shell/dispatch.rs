@@ -78,7 +78,6 @@ pub(crate) struct Adapter {
     pub(crate) ledger: &'static Ledger,
     pub(crate) visits: &'static Visits,
     pub(crate) has_xattrs: bool,
-    pub(crate) is_for_job: bool,
 }
 
 /// At `EINTR` from a `rename` or an `rmdir`, the kernel drops the dentry and detaches what is mounted below. It need not, since it
@@ -237,13 +236,11 @@ impl Adapter {
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
         let (own, sibling, thread) = (self.begin(request), self.sibling(request), Tid(request.pid()));
-        let is_for_job = self.is_for_job;
         let save = move |(fs, origin): (&'static Mount, Origin)| async move {
             fs.host().write_stores_back(thread).await?;
             // A drop does not wait for the write-backs that had begun.
             fs.follow_write_backs(origin).await?;
-            fs.syncfs(origin).await?;
-            if is_for_job && fs.has_given_up_a_read() { Err(deputy_filesystem::Errno::IO) } else { Ok(()) }
+            fs.syncfs(origin).await
         };
         let saves = Vec::from_iter([own].into_iter().chain(sibling).map(save));
         join_all(saves).map(|outcomes| outcomes.into_iter().collect())
@@ -318,8 +315,9 @@ impl Filesystem for Adapter {
         let wanted = if host.is_claimed() { wanted - FOR_LOCKS } else { wanted };
         // One flag allows all shared mappings of descriptors that bypass the cache. Linux has it from 6.6.
         let maps = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP & config.capabilities();
-        // In a claim, a descriptor that may be mapped uses the cache.
-        let maps = if host.is_claimed() && !host.allows_stores() { InitFlags::empty() } else { maps };
+        // Without stores, that takes cached reads. A claim has those anyway, and a mount that sees no calls could not keep zeros out of them.
+        let has_none = !host.sees_calls || host.is_claimed() && !host.allows_stores();
+        let maps = if has_none { InitFlags::empty() } else { maps };
         let caches_reads = !maps.is_empty() && !host.allows_stores();
         host.caches_reads.store(caches_reads, Ordering::Relaxed);
         // The first has each cached read begin with a getattr. The second keeps a new size or time from dropping pages that have stores.

@@ -35,7 +35,6 @@ use super::reader::Reader;
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
-use crate::task::Task;
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
@@ -95,18 +94,11 @@ impl Linux {
         mount: &'static OnceLock<Mount>,
         mountpoint: &Path,
         allows_stores: bool,
+        sees_calls: bool,
         is_claimed: bool,
     ) -> io::Result<Linux> {
         // The first timer starts a thread, which must not inherit the serving thread's placement.
         drop(Delay::new(Duration::ZERO));
-        // Without that it could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
-        let sees_calls = Task::can_be_traced()?;
-        if !sees_calls {
-            tracing::warn!(
-                "this mount can't read its callers' system calls and stacks, so it refuses writable shared mappings; \
-                 that takes CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it"
-            );
-        }
         let mut leases = LeaseFinder::default();
         Ok(Linux {
             driver,
@@ -116,7 +108,7 @@ impl Linux {
             page_holder: PageHolder::start(move |node, asked| {
                 mount.wait().host().open_unless_leased(node, asked, &mut leases)
             })?,
-            allows_stores: allows_stores && sees_calls,
+            allows_stores: allows_stores,
             is_claimed,
             sibling: OnceLock::new(),
             caches_reads: AtomicBool::new(false),
@@ -507,11 +499,11 @@ impl Kernel for Linux {
         self.unblock(move |channel| channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))).await
     }
 
-    /// The kernel lets no newcomer take a lock for which a real-time thread waits.
+    /// The kernel lets no newcomer take a lock for which a real-time thread waits. It may pass an ordinary one.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.unblock(move |channel| {
             let pass = || {
-                become_real_time()?;
+                let _ = become_real_time();
                 channel.own_calls.pass_lock(node, || _ = locker.set(this_thread()))
             };
             thread::scope(|scope| {
