@@ -81,9 +81,6 @@ impl Departure {
             thread::sleep(POLL_INTERVAL);
         }
         match self.call(op::SyncAll {}, OWN_CALL, timeout.saturating_sub(began.elapsed())) {
-            Some(Ok(())) if self.fs.has_given_up_a_read() => {
-                Err("a direct read into a mapping was lost".into())
-            }
             Some(outcome) => outcome.map_err(|error| error.to_string()),
             None => Err(unsaved()),
         }
