@@ -105,7 +105,7 @@ impl Service {
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
-        let packs = packs(options, cluster, &credentials, setting.restrictions)?;
+        let packs = packs(options, cluster, &credentials)?;
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
@@ -208,12 +208,7 @@ fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
 }
 
 /// A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
-fn packs(
-    options: &Options,
-    cluster: &Cluster,
-    credentials: &Credentials,
-    restrictions: Restrictions,
-) -> Result<Packs> {
+fn packs(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Packs> {
     static PACKS: OnceLock<Packs> = OnceLock::new();
     if let Some(packs) = PACKS.get() {
         return Ok(packs.sibling(packs.store().clone()));
