@@ -239,7 +239,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A job's `http_proxy` took its mount from the store](bug-job-daemon-takes-the-jobs-proxy.md)
 - [A job's renames failed with `EXDEV`](bug-job-directory-in-another-namespace.md)
 - [`deputy run --user` could give that user root's directory](bug-job-gives-away-anothers-directory.md)
-- [Another user's job can hand root's terminal to a process outside the job (open)](bug-job-hands-on-roots-terminal.md)
+- [Another user's job could hand root's terminal to a process outside the job](bug-job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bug-job-succeeds-in-unusual-places.md)
 - [A job succeeded though another mount had lost its lock](bug-job-succeeds-over-a-lost-lock.md)

@@ -1,4 +1,4 @@
-# Another user's job can hand root's terminal to a process outside the job (open)
+# Another user's job could hand root's terminal to a process outside the job
 
 **Found by** the author of [the filter against typing](bug-job-types-into-roots-terminal.md).
 
@@ -6,8 +6,9 @@
 
 **Cause.** The job shared the terminal, and nothing takes one descriptor of it back without ending them all.
 
-**A cure was built, and taken out again.** It is whole at 0b01ed14. The manual promises that the command shares the terminal and the process group of `deputy run`, and this cure ends both. By the cause above, no cure keeps that promise. So it waits for a decision to give the promise up. A tester also found four regressions in it, and `kill -STOP %1` never came to work.
-`a_terminal_that_a_job_hands_to_another_process…` is expected to fail. The rest describes the cure.
+**Fix.** The job gets a terminal of its own, as under `sudo`. That was built at 0b01ed14, and taken out again, since the manual promised that the command shares the terminal and the process group of `deputy run`. By the cause above, no cure keeps that promise. It has now been given up, for another user's job at a terminal alone.
+
+Pipes in place of the terminal would take about 60 lines, not 550. But such a job could then run no shell, debugger or password prompt, and Ctrl-Z would leave it running.
 
 ## Cures that would keep the promise
 
@@ -45,3 +46,5 @@ The job gets a pseudo-terminal, which hangs up at its end (`mount/src/job/termin
 | A job that started while another had the keys kept raw modes | They are copied again when root's terminal reads lines again |
 
 The last two tests of `terminal_jobs` cover them.
+
+One of twenty runs of `all_of_a_jobs_output…` on busy cores failed for a command that was not found. By reading, the group's founder had yet to end, and passed for a process that had outlived the command. The leader now waits for it.

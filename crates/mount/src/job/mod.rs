@@ -4,6 +4,7 @@
 //! [takes the place](graft) of the machine's mount, whose options and environment it copies. Where the kernel keeps `syncfs` from FUSE, both it
 //! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
 //! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
+//! That of another user also gets a [`terminal`] of its own.
 
 pub mod daemon;
 mod elsewhere;
@@ -16,6 +17,7 @@ mod processes;
 mod receipt;
 mod seccomp;
 mod supervisor;
+mod terminal;
 mod user;
 mod workplace;
 
@@ -35,6 +37,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use self::elsewhere::Elsewhere;
 use self::seccomp::Filter;
 use self::supervisor::{FAILURE, Supervisor, say};
+use self::terminal::Session;
 use self::user::User;
 use self::workplace::Destination;
 use crate::control::{self, Request};
@@ -70,7 +73,14 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     let destination = Destination::find(&args.dir, user.is_some());
     let destination = destination.with_context(|| args.dir.display().to_string())?;
     let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
-    let command_in = command(&args.command, user.clone(), &options)?;
+    let terminal = match user.as_ref().filter(|user| user.is_another()) {
+        Some(user) => {
+            terminal::prepare(&inherited, user.uid).context("cannot give the job a terminal of its own")?
+        }
+        None => None,
+    };
+    let (terminal, session) = terminal.unzip();
+    let command_in = command(&args.command, user.clone(), session, &options)?;
     options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
     // How it logs is for the job to say.
     let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
@@ -97,7 +107,7 @@ fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
     };
     let mut command = command_in(workplace.dir().try_clone_to_owned()?);
     command.env("PWD", &destination.dir);
-    supervisor.run(command, workplace)
+    supervisor.run(command, terminal, workplace)
 }
 
 /// Has `syncfs` reach the mounts that this process makes from now on, as in a job. Call on the main thread.
@@ -121,17 +131,19 @@ fn enter_namespace() -> io::Result<()> {
 fn command(
     words: &[OsString],
     user: Option<User>,
+    session: Option<Session>,
     options: &Options,
 ) -> Result<impl FnOnce(OwnedFd) -> Command + use<>> {
     let mut command = Command::new(&words[0]);
     let mut filter = None;
-    if user.as_ref().is_some_and(|user| !user.uid.is_root()) {
+    if user.as_ref().is_some_and(User::is_another) {
         keys::variables(options)?.into_iter().for_each(|name| _ = command.env_remove(name));
         filter = Some(Filter::against_typing().context("cannot keep the job from typing into the terminal")?);
     }
     command.args(&words[1..]).envs(user.iter().flat_map(User::environment));
     let (limits, supervisor) = (Limits::own(), getpid());
     let prepare = move |dir: &OwnedFd| {
+        let parent = session.as_ref().map_or(Ok(supervisor), |it| it.begin(supervisor))?;
         // First, so that it moves along into the new namespace. No rename or link crosses from one to the other.
         fchdir(dir)?;
         // SAFETY: the table of descriptors is left alone.
@@ -139,7 +151,7 @@ fn command(
         filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
         limits.impose()?;
         user.iter().try_for_each(User::assume)?;
-        processes::die_with(supervisor)
+        processes::die_with(parent)
     };
     Ok(move |dir| {
         // SAFETY: it makes only system calls, and neither allocates nor locks.

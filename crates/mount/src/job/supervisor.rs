@@ -20,7 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, setsid, wait,
 };
-use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
@@ -28,6 +28,7 @@ use super::graft::path_of;
 use super::link::{self, News, Order};
 use super::processes::{self, Found};
 use super::receipt::Receipt;
+use super::terminal::{Terminal, Unconnected};
 use super::workplace::Workplace;
 use crate::control;
 use crate::kernel::DeviceNumber;
@@ -71,6 +72,7 @@ pub(super) struct Supervisor {
     has_inner_loss: bool,
     /// Until it has been reaped.
     command: Option<Pid>,
+    terminal: Option<Terminal>,
     status: Option<u8>,
     /// When a signal asked for the end, and no command was left to take it.
     interruption: Option<Instant>,
@@ -100,7 +102,7 @@ impl Supervisor {
             .name("news".into())
             .spawn(move || news.for_each(|_| _ = losses.send(Event::Loss)))?;
         let (daemon, has_daemon) = (Pid::from_child(&child), true);
-        let (has_loss, command, status, interruption, saved, speaker) = Default::default();
+        let (has_loss, command, terminal, status, interruption, saved, speaker) = Default::default();
         let supervisor = Supervisor {
             link,
             events,
@@ -114,6 +116,7 @@ impl Supervisor {
             receipts: FxHashMap::default(),
             has_inner_loss: false,
             command,
+            terminal,
             status,
             interruption,
             saved,
@@ -123,15 +126,27 @@ impl Supervisor {
     }
 
     /// Returns the status to exit with.
-    pub(super) fn run(mut self, mut command: Command, workplace: Workplace) -> Result<u8> {
+    pub(super) fn run(
+        mut self,
+        mut command: Command,
+        terminal: Option<Unconnected>,
+        workplace: Workplace,
+    ) -> Result<u8> {
         // One that is ignored, as under nohup, stays so for the command.
         let ignored = Task(std::process::id()).ignored_signals();
-        for signal in FORWARDED.into_iter().filter(|signal| ignored & 1 << (signal - 1) == 0) {
+        let forwarded = FORWARDED.into_iter().chain(terminal.is_some().then_some(SIGTSTP));
+        for signal in forwarded.filter(|signal| ignored & 1 << (signal - 1) == 0) {
             self.signals.add_signal(signal)?;
         }
-        match command.spawn() {
-            Ok(child) => self.command = Some(Pid::from_child(&child)),
-            Err(error) => {
+        match (command.spawn(), terminal) {
+            (Ok(child), None) => self.command = Some(Pid::from_child(&child)),
+            (Ok(_), Some(terminal)) => {
+                // It has the session's end of a pipe.
+                drop(command);
+                (self.terminal, self.command) = Some(terminal.connect()?).unzip();
+            }
+            (Err(error), _) => {
+                self.reap();
                 say(format_args!("{}: {error}", command.get_program().display()));
                 self.status =
                     Some(if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE });
@@ -139,6 +154,7 @@ impl Supervisor {
         }
         self.wait_until(None, |it| it.status.is_some() || it.is_doomed());
         self.end_processes().context("cannot find the job's processes")?;
+        let relay = self.terminal.take().map(Terminal::hang_up);
 
         let workplace = Arc::new(workplace);
         let saved = self.save(Arc::clone(&workplace));
@@ -148,6 +164,7 @@ impl Supervisor {
             let _ = control::loss::describe(&path_of(workplace.dir()), &mut report);
         }
         self.dismiss_daemon();
+        relay.map(JoinHandle::join);
         self.speaker.take().map(JoinHandle::join);
         let _ = io::stderr().write_all(&report);
         saved?;
@@ -247,8 +264,8 @@ impl Supervisor {
         match event {
             Event::ChildEnded => self.reap(),
             Event::Signal { number, is_from_terminal } => match self.command {
-                Some(command) => pass_on(number, command, is_from_terminal),
-                None if matches!(number, SIGUSR1 | SIGUSR2) => {}
+                Some(command) => pass_on(number, command, is_from_terminal, self.terminal.as_ref()),
+                None if matches!(number, SIGUSR1 | SIGUSR2 | SIGTSTP) => {}
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
             Event::Loss => self.has_loss = true,
@@ -278,14 +295,26 @@ fn has_another_pid_namespace(process: Pid) -> bool {
     }
 }
 
-/// A terminal signals this process's whole group, which the command may have left.
-fn pass_on(number: i32, command: Pid, is_from_terminal: bool) {
+/// A terminal signals a whole group, which the command may have left: this process's, unless the job has its `own` terminal.
+fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Terminal>) {
     let signal = Signal::from_named_raw(number).expect("it is forwarded");
     // Not rustix's, which has no way to name a group outside this PID namespace.
     let process = unistd::Pid::from_raw(command.as_raw_pid());
-    match unistd::getpgid(Some(process)).ok().filter(|_| is_from_terminal) {
-        Some(group) if group == unistd::getpgrp() => {}
+    let signal_foreground = || match own {
+        Some(terminal) => terminal.signal(signal).map(|group| unistd::Pid::from_raw(group.as_raw_pid())),
+        None => Some(unistd::getpgrp()),
+    };
+    // Nothing shows whether a signal was sent to this process's group, which such a job has left.
+    let is_for_group = is_from_terminal || own.is_some() && !matches!(number, SIGUSR1 | SIGUSR2);
+    let group = unistd::getpgid(Some(process)).ok().filter(|_| is_for_group);
+    let signalled = group.and_then(|_| signal_foreground());
+    match group {
+        Some(_) if group == signalled => {}
         Some(group) if group == process => _ = kill_process_group(command, signal),
+        // Its own terminal has hung up, and has no foreground any more.
+        Some(group) if signalled.is_none() => {
+            _ = Pid::from_raw(group.as_raw()).map(|it| kill_process_group(it, signal))
+        }
         _ => processes::signal(&[command], signal),
     }
 }

@@ -46,6 +46,11 @@ impl User {
         })
     }
 
+    /// Whether it is not root.
+    pub(super) fn is_another(&self) -> bool {
+        !self.uid.is_root()
+    }
+
     pub(super) fn environment(&self) -> impl Iterator<Item = (&'static str, OsString)> {
         self.account.iter().flat_map(|it| {
             [
