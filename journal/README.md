@@ -418,7 +418,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`status` called a cluster healthy whose store took no writes](bug-status-misses-a-full-store.md)
 - [`status` was healthy while the servers refused a mount of an older release](bug-status-misses-a-refused-release.md)
 - [`status` said "healthy" while a mount could save nothing](bug-status-misses-a-stuck-mount.md)
-- [A create fails with `ENOTCONN` at `SIGTERM`, though it has made its file](bug-stopped-create-has-made-its-file.md)
+- [A create failed with `ENOTCONN` at `SIGTERM`, though it had made its file](bug-stopped-create-has-made-its-file.md)
 - [P9: a mount that is stopped gives `EINTR`](bug-stopping-mount-gives-eintr.md)
 - [A mount that the store refused took writes, and was evicted](bug-store-refuses-a-healthy-mount.md)
 - [A store to a page that a reader had filled was lost with no fault](bug-store-to-a-readers-page-is-lost.md)

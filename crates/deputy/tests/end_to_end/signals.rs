@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_local::{Condition, Node, Signal};
+use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
 use rustix::fs::{FlockOperation, OFlags, flock};
 use rustix::io::Errno;
 use rustix::process::{Pid, kill_process};
@@ -70,6 +71,28 @@ fn an_exclusive_create_that_its_stopping_mount_saves_does_not_fail() {
     let error = create.join().unwrap().err();
     assert!(cluster.mount(1).join("new").exists());
     assert_eq!(error, None);
+}
+
+/// A watcher of the directory holds the call up between its two requests.
+#[test]
+fn an_exclusive_create_does_not_fail_if_its_mount_is_stopped_just_after_making_the_file() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let (dir, path) = (File::open(cluster.mount(0)).unwrap(), cluster.mount(0).join("new"));
+    let watcher =
+        Fanotify::init(InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC, EventFFlags::O_RDONLY).unwrap();
+    let opens = MaskFlags::FAN_OPEN_PERM | MaskFlags::FAN_EVENT_ON_CHILD;
+    watcher.mark(MarkFlags::FAN_MARK_ADD, opens, &dir, None::<&str>).unwrap();
+    let create = thread::spawn(move || {
+        let made = File::options().write(true).create_new(true).open(path);
+        made.map(drop).map_err(|it| Errno::from_io_error(&it))
+    });
+    eventually("it is held up", || rustix::io::ioctl_fionread(&watcher).unwrap() > 0);
+    cluster.layout.process(Node::Mount(0)).signal(Signal::TERM).unwrap();
+    eventually("the mount refuses calls", || rustix::fs::fstatfs(&dir).is_err());
+    assert!(cluster.mount(1).join("new").exists());
+    drop(watcher);
+    assert_eq!(create.join().unwrap(), Ok(()));
+    eventually("it has left", || cluster.log(Node::Mount(0)).contains("everything is saved"));
 }
 
 /// `dd` catches `SIGUSR1`, and writes again after `EINTR`. Its name is not UTF-8 here, which once made it pass for dying.

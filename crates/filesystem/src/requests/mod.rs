@@ -8,7 +8,6 @@ mod fifos;
 mod files;
 mod hold;
 mod kernel_cache;
-mod last_creates;
 mod late_reads;
 mod libraries;
 mod listings;
@@ -48,7 +47,6 @@ pub use self::cached_reads::Unsent;
 use self::fifos::Fifos;
 pub use self::files::{Opening, WriteRequest};
 use self::hold::Holds;
-use self::last_creates::LastCreates;
 use self::libraries::LateLibraries;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
@@ -82,7 +80,6 @@ pub struct Filesystem<H> {
     has_refused_unseen: AtomicBool,
     fifos: Fifos,
     holds: Holds,
-    last_creates: LastCreates,
     late_libraries: LateLibraries,
     listings: Listings,
     looked_ahead: LookedAhead,
@@ -183,7 +180,6 @@ impl<H: Host> Filesystem<H> {
             has_refused_unseen,
             fifos: Fifos::default(),
             holds,
-            last_creates: LastCreates::default(),
             late_libraries: LateLibraries::default(),
             listings,
             looked_ahead: LookedAhead::default(),
@@ -259,7 +255,7 @@ impl<H: Host> Filesystem<H> {
         self.is_leaving.store(true, Ordering::SeqCst);
         let waiting = Vec::from_iter(self.calls.lock().iter().map(|(&id, &pending)| (id, pending)));
         waiting.iter().filter(|(_, it)| !it.has_taken_effect).for_each(|&(id, _)| self.host.interrupt(id));
-        waiting.is_empty() && self.last_creates.are_over(self.host.now())
+        waiting.is_empty()
     }
 
     async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
@@ -285,11 +281,6 @@ impl<H: Host> Filesystem<H> {
                 answer.await
             }
         };
-        if let Ok(Done::Created(created)) = &outcome
-            && self.is_leaving.load(Ordering::SeqCst)
-        {
-            self.last_creates.add(self.host.now(), created.found.stat.ino);
-        }
         self.calls.lock().remove(&id);
         let error = outcome.as_ref().err().copied();
         if let Some(place) = unreserved {
@@ -354,10 +345,7 @@ impl<H: Host> Filesystem<H> {
         }
         let mut calls = self.calls.lock();
         let is_closing = matches!(call, Call::Flush { .. } | Call::Unlock { .. });
-        let is_leaving = self.is_leaving.load(Ordering::SeqCst);
-        let has_taken_effect =
-            has_taken_effect || is_leaving && self.last_creates.admits(self.host.now(), call);
-        if is_leaving && !is_closing && !has_taken_effect {
+        if self.is_leaving.load(Ordering::SeqCst) && !is_closing && !has_taken_effect {
             return Err(Errno::NOTCONN);
         }
         calls.insert(

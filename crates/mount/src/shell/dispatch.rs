@@ -106,6 +106,25 @@ async fn set_lock(
     fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
 }
 
+async fn send_cacheable<R: Refuse, T>(
+    fs: &Mount,
+    reply: R,
+    Cacheable { reply: outcome, receipt }: Cacheable<Result<T>>,
+    send: impl FnOnce(R, T),
+) {
+    match outcome {
+        Ok(value) => send(reply, value),
+        Err(errno) => reply.refuse(errno),
+    }
+    fs.sent(receipt).await;
+}
+
+/// For a check of permission that passes whatever the attributes are. The kernel is made to discard them.
+async fn answer_in_vain(fs: &Mount, ino: INodeNo, kind: FileType, reply: ReplyAttr) {
+    fs.host().invalidate_attributes(NodeId(ino.0)).await;
+    reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE });
+}
+
 impl Adapter {
     fn dentry(&self, dir: INodeNo, name: &OsStr) -> Result<Dentry, Errno> {
         Ok(Dentry { parent: NodeId(dir.0), name: Name::new(name.as_bytes()).ok_or(Errno::ENAMETOOLONG)? })
@@ -194,14 +213,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
         let fs = self.fs;
-        self.serve(async move {
-            let Cacheable { reply: outcome, receipt } = work.await.into();
-            match outcome {
-                Ok(value) => send(reply, value),
-                Err(errno) => reply.refuse(errno),
-            }
-            fs.sent(receipt).await;
-        });
+        self.serve(async move { send_cacheable(fs, reply, work.await.into(), send).await });
     }
 
     fn answer_entry(
@@ -317,14 +329,24 @@ impl Filesystem for Adapter {
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         if let Some(kind) = self.own_opening(request) {
-            // Root needs no permission, so the answer does not matter as long as the kernel discards it.
-            let discarded = self.fs.host().invalidate_attributes(NodeId(ino.0));
-            return run(
-                discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
-            );
+            // Root needs no permission.
+            return run(answer_in_vain(self.fs, ino, kind, reply));
         }
         let (fs, origin) = self.begin(request);
-        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
+        let attributes = fs.getattr(origin, NodeId(ino.0), file.map(handle));
+        let Some(create) = self.departure.creates.resume(Task(request.pid()), ino) else {
+            return self.answer_cacheable(reply, attributes, send_attr);
+        };
+        self.serve(async move {
+            match attributes.await {
+                // Nor does whoever has just made the file.
+                Err(deputy_filesystem::Errno::NOTCONN) => {
+                    answer_in_vain(fs, ino, FileType::RegularFile, reply).await
+                }
+                outcome => send_cacheable(fs, reply, outcome.into(), send_attr).await,
+            }
+            drop(create);
+        });
     }
 
     fn setattr(
@@ -545,7 +567,8 @@ impl Filesystem for Adapter {
     ) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
-        let opener = Task(request.pid());
+        let (opener, creates) = (Task(request.pid()), &self.departure.creates);
+        let create = creates.begin();
         let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
         self.answer_cacheable(
             reply,
@@ -554,6 +577,7 @@ impl Filesystem for Adapter {
             }),
             move |reply, (open, entry)| {
                 fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
+                creates.made(create, opener, INodeNo(entry.node.0), FileHandle(open.handle.0));
                 send_created(reply, (open, entry));
             },
         );
@@ -761,6 +785,7 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
+        self.departure.creates.released(file);
         fs.host().mappable_files.released(handle(file));
         fs.host().read_ahead.released(handle(file));
         // `close` has returned already, and the next request may be for a lock that this one frees.

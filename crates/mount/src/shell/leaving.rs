@@ -1,11 +1,13 @@
 //! The end of a mount: take no more calls, save what is pending, give the rights back.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_client::{CallId, Caller, op};
 
+use super::creates::Creates;
 use super::host::Mount;
 
 /// The kernel numbers its requests from 2.
@@ -17,13 +19,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct Departure {
     fs: &'static Mount,
     save_timeout: Duration,
+    pub(super) creates: Creates,
+    is_unmounted: AtomicBool,
     outcome: OnceLock<Result<(), String>>,
     tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Departure {
     pub(crate) fn new(fs: &'static Mount, save_timeout: Duration) -> Departure {
-        Departure { fs, save_timeout, outcome: OnceLock::new(), tidy_up: OnceLock::new() }
+        let (creates, is_unmounted, outcome, tidy_up) = Default::default();
+        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up }
     }
 
     /// Has `umount` wait for `tidy_up` too.
@@ -33,6 +38,7 @@ impl Departure {
 
     /// The main thread reports the outcome.
     pub(super) fn unmounted(&self) {
+        self.is_unmounted.store(true, SeqCst);
         let _ = self.leave();
         self.tidy_up.get().into_iter().for_each(|tidy_up| tidy_up());
     }
@@ -45,6 +51,12 @@ impl Departure {
             let saved = self.save();
             if !driver.shut_down(allowed.saturating_sub(began.elapsed()).max(GOODBYE_TIMEOUT)) {
                 tracing::warn!("not every shard heard goodbye; others may wait out the recall timeout");
+            }
+            while !self.creates.are_over()
+                && !self.is_unmounted.load(SeqCst)
+                && began.elapsed() <= self.save_timeout
+            {
+                thread::sleep(POLL_INTERVAL);
             }
             saved
         };

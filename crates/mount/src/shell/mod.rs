@@ -1,6 +1,7 @@
 //! The shell around `deputy-filesystem`, which decides what each request is answered.
 
 mod callers;
+mod creates;
 mod dispatch;
 mod file_clock;
 mod host;
