@@ -6,12 +6,17 @@
 
 **Cause.** A mount left [its note](bug-job-succeeds-over-work-elsewhere.md) only before a change, or an `open` for writing. `flock` opens for reading.
 
-**Fix.** It leaves one before an exclusive `flock` too. An exclusive `fcntl` lock needs an `open` for writing anyway. To leave it after the grant would spare a job that is refused, but miss a loss that comes in between.
+**The first fix** left that note before an exclusive `flock` too. Shared locks counted as well, at first. A tester showed that a job which only queried an SQLite file on another mount then got 125 for a stranger's older loss, and waited for a stranger's upload. That takes plain use, so it was undone, and a lost shared lock failed no job.
 
-**Cost.** A job that has asked for such a lock on another mount waits for that mount's work and shares its losses, even if it only reads, or has unlocked long before. Each thread that takes locks has its ancestors looked up ten times a second.
+**Fix.** Every lock leaves a second kind of note, which asks for no save. The mount remembers with it how many locks it had lost by then. At the job's end it waits until it is sure of its locks (`ConfirmLocks`), and marks the note if that count has grown. A mount that has died can't answer, which fails the job too. To leave the note after the grant would spare a job that is refused, but miss a loss that comes in between.
 
-**Shared locks counted too, at first.** A tester of the fix showed that a job which only queried an SQLite file on another mount then got 125 for a stranger's older loss, and waited for a stranger's upload. That takes plain use, so it was worse than the bug, and was undone.
+Where no note can be left, a change is saved at once. A lock has no such way out, so it gets `ENOLCK`. That also goes for a caller whose ancestors can't be found.
 
-**What is left.** A lost shared lock fails no job. It would need a second kind of note, which asks for no save and counts only later losses. Where no note can be left, a change is saved at once instead. A lock has no such way out, so there only its descriptor reports the loss. To refuse such locks would break those jobs when nothing is wrong. `jobs::a_job_from_a_setuid_launcher_fails…` is expected to fail.
+| Considered | Why not |
+|---|---|
+| Mark the note when the eviction is announced, and ask nothing at the end | A mount that is cut off has not heard of it yet, and the announcement can trail an answer |
+| Follow which locks are the job's | They are inherited and passed on, and the kernel names only an owner's token |
 
-**Test.** `jobs::a_job_fails_if_another_mount_loses_its_lock…`, whose job gave 0 without the fix, and `a_job_with_a_shared_lock_on_another_mount…`.
+**Cost.** A job that has asked for a lock on another mount waits while that is paused, or holds any lock without a lease. It fails if that dies or loses anybody's lock, even if it has unlocked long before. A job with another `/run`, or from a setuid launcher, can use SQLite only on its own mount. Each thread that takes locks has its ancestors looked up ten times a second.
+
+**Tests.** `jobs::a_job_fails_if_another_mount_loses_its_lock…` and `…its_shared_lock`, `a_job_with_a_shared_lock_on_another_mount…`, `a_job_with_a_lock_on_another_mount…` and `a_job_from_a_setuid_launcher_gets_locks…`.

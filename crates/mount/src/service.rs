@@ -25,6 +25,7 @@ use crate::shell::{Adapter, Departure, Linux, Mount};
 use crate::task::Task;
 use crate::view::View;
 use crate::visits::Visits;
+use crate::visits::notes::Notes;
 
 /// What a mount is there for.
 pub(crate) struct Setting {
@@ -102,9 +103,10 @@ impl Service {
         let store = Store::open_as(cluster, &credentials)?;
         store.check_rights()?;
         let packs = Packs::new(store, (options.cache_mib as usize) << 20);
-        let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
-        let visits: &'static Visits = Box::leak(Box::new(visits));
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
+        let notes = Notes::new(|| slot.wait().host().driver.counters().lost_locks);
+        let visits = Visits::new(needs_filter, notes).context("cannot tell which job this mount runs in")?;
+        let visits: &'static Visits = Box::leak(Box::new(visits));
         let driver = Driver::start(
             configure(options, cluster, &setting.label, synchronous),
             dialer(options, cluster, &credentials)?,

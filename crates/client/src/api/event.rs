@@ -81,6 +81,8 @@ pub struct Counters {
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,
     pub evictions: u64,
+    /// On how many files it has lost locks, accepted or not.
+    pub lost_locks: u64,
     /// Bytes of contents that were looked for in the cluster, and those of them that it had.
     pub hashed_bytes: u64,
     pub found_bytes: u64,

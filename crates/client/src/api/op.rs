@@ -116,6 +116,8 @@ operations! {
     SyncAll -> ();
     /// Some bytes that were read into a mapping of this file can't be saved. That is a loss. Never waits.
     LoseRead { handle: Handle } -> ();
+    /// Waits while a lock may have been lost without this client's knowing. Unlike a sync it saves nothing, and no loss fails it.
+    ConfirmLocks -> ();
     /// Never waits.
     ShowLoss -> Losses;
     /// Lets changes and syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.

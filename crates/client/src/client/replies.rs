@@ -172,6 +172,7 @@ impl Client {
             locks: unlocked.len() as u64,
             paths: lost.paths(wb.cache, &unlocked),
         };
+        wb.rt.counters_mut().lost_locks += loss.locks;
         let loss = Some(loss)
             .filter(|loss| loss.changes + loss.locks > 0 || probe::planted(Bug::LoseAtEveryEviction));
         if !wb.sessions.is_closing() || loss.as_ref().is_some_and(|loss| loss.changes > 0) {

@@ -741,29 +741,63 @@ fn a_job_with_a_shared_lock_on_another_mount_does_not_fail_for_a_strangers_older
 }
 
 #[test]
-#[should_panic(expected = "known issue: a job succeeds over a lost shared lock")]
 fn a_job_fails_if_another_mount_loses_its_shared_lock() {
     let cluster = cluster_with("touch lock");
-    let status = status_of_a_locker(&cluster, "-s", || lose_the_other_mounts_locks(&cluster));
-    assert_ne!(status, Some(0), "known issue: a job succeeds over a lost shared lock");
-    assert_eq!(status, LOST);
+    let other = [Node::Mount(1)];
+    let lose_accept_and_stop = || {
+        lose_the_other_mounts_locks(&cluster);
+        accept_loss(&cluster.mount(1));
+        cluster.signal(&other, Signal::TERM, Condition::Dead);
+    };
+    assert_eq!(status_of_a_locker(&cluster, "-s", lose_accept_and_stop), LOST);
+    cluster.revive();
+    assert_eq!(status_of_a_locker(&cluster, "-s", || lose_the_other_mounts_locks(&cluster)), LOST);
+    assert_eq!(status_of_a_locker(&cluster, "-s", || cluster.kill(&other)), LOST);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a job without a note succeeds over a lost lock")]
-fn a_job_from_a_setuid_launcher_fails_if_another_mount_loses_its_lock() {
+fn a_job_with_a_lock_on_another_mount_waits_for_no_strangers_work() {
     let cluster = cluster_with("touch lock");
+    without_store(&cluster, || {
+        let script = "flock -s $OTHER/lock sh -c 'echo; read line'";
+        let mut job = Job::start(job(&cluster.mount(0), script).env("OTHER", cluster.mount(1)));
+        job.line();
+        let mut stranger =
+            Command::new("sh").args(["-c", "echo data >$0/f"]).arg(cluster.mount(1)).spawn().unwrap();
+        eventually("it is written", || cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes") > 0.0);
+        job.go_on();
+        assert_eq!(job.end().0, Some(0));
+        // On a mount that is synchronous it waits.
+        move || assert!(stranger.wait().unwrap().success())
+    })();
+}
+
+/// No mount can leave it a note.
+#[test]
+fn a_job_from_a_setuid_launcher_gets_locks_only_on_its_own_mount() {
+    let cluster = cluster_with("touch lock");
+    let program = "
+import errno, fcntl, sys
+for path in sys.argv[1:]:
+    for lock in fcntl.flock, fcntl.lockf:
+        for kind in fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN:
+            try: lock(open(path, 'r+'), kind); print('ok', end=' ')
+            except OSError as error: print(errno.errorcode[error.errno], end=' ')";
     let mut launcher = Command::new("setpriv");
-    launcher.args(["--ruid", "4321", DEPUTY, "run", "mnt0", "--", "sh", "-pec"]);
-    launcher.arg(format!("exec 9<{:?}; flock 9; echo; read line", cluster.mount(1).join("lock")));
-    let mut job = Job::start(launcher.current_dir(cluster.layout.root()));
-    job.line();
-    succeed(&mut cluster.command("evict --label mount-1"));
-    eventually("it is lost", || !loss(&cluster.mount(1)).output().unwrap().status.success());
-    job.go_on();
-    let (status, said) = job.end();
-    assert_ne!(status, Some(0), "known issue: a job without a note succeeds over a lost lock");
-    assert_eq!(status, LOST, "{said}");
+    launcher.args([
+        "--ruid",
+        "4321",
+        DEPUTY,
+        "run",
+        "mnt0/job",
+        "--",
+        "/usr/bin/python3",
+        "-c",
+        program,
+        "../lock",
+    ]);
+    let said = succeed(launcher.arg(cluster.mount(1).join("lock")).current_dir(cluster.layout.root()));
+    assert_eq!(said, "ok ".repeat(6) + &"ENOLCK ENOLCK ok ".repeat(2));
 }
 
 #[test]

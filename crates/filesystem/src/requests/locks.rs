@@ -116,6 +116,11 @@ impl<H: Host> Filesystem<H> {
         Ok(self.call(origin, call).await?.map(|lock| Lock { last: lock.last.min(LAST_BYTE), ..lock }))
     }
 
+    /// Returns once every lock that has been lost is known to be.
+    pub async fn confirm_locks(&self, origin: Origin) -> Result<()> {
+        self.call(origin, op::ConfirmLocks {}).await
+    }
+
     /// A process closes a descriptor, which ends all its locks on the file. Those that belong to the open file (`flock`,
     /// `F_OFD_SETLK`) end when the client core closes that. `ENOSYS` here would make the kernel stop asking for good.
     pub async fn flush(&self, origin: Origin, handle: Handle, process: u64) -> Result<()> {

@@ -8,9 +8,9 @@ use rustix::io::Errno;
 
 use super::graft::open_top;
 use super::inherited::kind;
-use crate::kernel::{DeviceNumber, MountTable, Tag, request_syncfs};
+use crate::kernel::{DeviceNumber, MountTable, Tag, confirm_locks, request_syncfs};
 use crate::visits::JobName;
-use crate::visits::notes::{Fate, Note};
+use crate::visits::notes::{Fate, Note, Stake};
 
 pub(super) struct Elsewhere {
     job: JobName,
@@ -33,20 +33,24 @@ impl Elsewhere {
 
     /// Waits for as long as those mounts, or their servers, are away.
     pub(super) fn save(&self) -> Result<()> {
-        let notes = Note::all_for(self.job).context("cannot tell which other mounts the job has changed")?;
         let inherited = self.inherited.iter().try_for_each(|(file, _)| save_inherited(file.as_fd()));
         inherited.context("what the job wrote through a descriptor that it inherited is not saved")?;
-        let visited = notes.iter().try_for_each(|note| self.save_visited(note));
-        visited.context("what the job wrote to another Deputy mount is not known to be saved")
+        self.settle(Stake::Changes, request_syncfs)
+            .context("what the job wrote to another Deputy mount is not known to be saved")?;
+        self.settle(Stake::Locks, confirm_locks)
+            .context("the job's locks on another Deputy mount are not known to have held")
     }
 
-    fn save_visited(&self, note: &Note) -> Result<()> {
-        let synced = self.reach(note.mount).and_then(|mount| Ok(request_syncfs(mount.as_fd())?));
-        match note.fate()? {
-            Fate::Open => synced,
-            Fate::Saved => Ok(()),
-            Fate::Lost => bail!("that mount has lost work since"),
+    fn settle(&self, stake: Stake, ask: fn(BorrowedFd<'_>) -> Result<(), Errno>) -> Result<()> {
+        for note in Note::all_for(self.job, stake).context("cannot tell which mounts the job has used")? {
+            let answer = self.reach(note.mount).and_then(|mount| Ok(ask(mount.as_fd())?));
+            match note.fate()? {
+                Fate::Open => answer?,
+                Fate::Saved => {}
+                Fate::Lost => bail!("that mount has had a loss since"),
+            }
         }
+        Ok(())
     }
 
     fn reach(&self, tag: Tag) -> Result<OwnedFd> {

@@ -29,5 +29,5 @@ pub(crate) use namespaces::{
     is_deputy_root,
 };
 pub(crate) use own_calls::{Errand, OwnCalls};
-pub(crate) use syncfs::{Choice, SYNCFS_XATTR, choose_transport, request_syncfs};
+pub(crate) use syncfs::{Choice, LOCKS_XATTR, SYNCFS_XATTR, choose_transport, confirm_locks, request_syncfs};
 pub(crate) use tag::Tag;

@@ -23,10 +23,21 @@ use super::connection::{Connection, Restrictions, Transport};
 /// To ask for this extended attribute is to call `syncfs`. For its namespace the kernel checks no permission and keeps no
 /// cache, so that is one request, on a file of any kind. It fails for good once the daemon has died.
 pub(crate) const SYNCFS_XATTR: &str = "system.deputy.syncfs";
+/// Likewise for [`confirm_locks`].
+pub(crate) const LOCKS_XATTR: &str = "system.deputy.locks";
 
 /// `syncfs` on any kernel, for a Deputy mount alone. `file` may have `O_PATH`.
 pub(crate) fn request_syncfs(file: BorrowedFd<'_>) -> Result<(), rustix::io::Errno> {
-    getxattr(format!("/proc/self/fd/{}", file.as_raw_fd()), SYNCFS_XATTR, &mut [0u8; 0]).map(drop)
+    request(file, SYNCFS_XATTR)
+}
+
+/// Returns once that mount has told jobs of every lock that it has lost.
+pub(crate) fn confirm_locks(file: BorrowedFd<'_>) -> Result<(), rustix::io::Errno> {
+    request(file, LOCKS_XATTR)
+}
+
+fn request(file: BorrowedFd<'_>, xattr: &str) -> Result<(), rustix::io::Errno> {
+    getxattr(format!("/proc/self/fd/{}", file.as_raw_fd()), xattr, &mut [0u8; 0]).map(drop)
 }
 
 pub(crate) struct Choice {

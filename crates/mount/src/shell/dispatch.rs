@@ -32,10 +32,11 @@ use super::replies::{
     send_pieces, send_statfs, send_xattr,
 };
 use super::tasks::{prepare, run};
-use crate::kernel::{Errand, NO_INODE, SYNCFS_XATTR, set_time};
+use crate::kernel::{Errand, LOCKS_XATTR, NO_INODE, SYNCFS_XATTR, set_time};
 use crate::loss::ledger::Ledger;
 use crate::task::Task;
-use crate::visits::Visits;
+use crate::visits::notes::Stake;
+use crate::visits::{Visit, Visits};
 
 /// The value of a result, or else fails the request and returns.
 macro_rules! or_refuse {
@@ -95,17 +96,6 @@ fn lock_mode(kind: LockType) -> Option<deputy_proto::Mode> {
     }
 }
 
-async fn set_lock(
-    fs: &Mount,
-    origin: Origin,
-    asker: (Ino, Tid),
-    lock: LockRequest,
-    wait: bool,
-) -> Result<()> {
-    let is_refused = |outcome: &Result<()>| *outcome == Err(deputy_filesystem::Errno::AGAIN);
-    fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
-}
-
 async fn send_cacheable<R: Refuse, T>(
     fs: &Mount,
     reply: R,
@@ -159,7 +149,6 @@ impl Adapter {
     }
 
     /// Stores through a mapping count when the file is opened, since any thread may write them back.
-    /// An exclusive `flock` counts, since it can be lost, and needs no such `open`.
     fn change_if<F: Future, W: FnOnce(Origin) -> F>(
         &self,
         counts: bool,
@@ -167,13 +156,42 @@ impl Adapter {
         origin: Origin,
         work: W,
     ) -> impl Future<Output = F::Output> + use<F, W> {
-        let (&Adapter { fs, ledger, visits, .. }, thread) = (self, request.pid());
+        let (visit, ledger) = (self.visit(request, Some(Stake::Changes)), self.ledger);
         async move {
-            let must_save = match if counts { visits.recall(thread) } else { Some(false) } {
+            let must_save = counts && (visit.await.must_save_at_once() || ledger.is_replaced());
+            work(origin.saving(must_save)).await
+        }
+    }
+
+    /// Refuses a lock whose loss would not fail its job.
+    fn set_lock<F: Future<Output = Result<LockRequest>>>(
+        &self,
+        request: &Request,
+        origin: Origin,
+        ino: INodeNo,
+        lock: F,
+        wait: bool,
+    ) -> impl Future<Output = Result<()>> + use<F> {
+        use deputy_filesystem::Errno;
+        let (fs, asker) = (self.fs, (Ino(ino.0), Tid(request.pid())));
+        let visit = self.visit(request, Some(Stake::Locks));
+        async move {
+            let lock = lock.await?;
+            if lock.mode.is_some() && !visit.await.is_noted {
+                return Err(Errno::NOLCK);
+            }
+            let is_refused = |outcome: &Result<()>| *outcome == Err(Errno::AGAIN);
+            fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
+        }
+    }
+
+    fn visit(&self, request: &Request, stake: Option<Stake>) -> impl Future<Output = Visit> + use<> {
+        let (&Adapter { fs, visits, .. }, question) = (self, (request.pid(), stake));
+        async move {
+            match visits.recall(question) {
                 Some(known) => known,
-                None => fs.host().pool.unblock(move || visits.look(thread)).await,
-            };
-            work(origin.saving(must_save || counts && ledger.is_replaced())).await
+                None => fs.host().pool.unblock(move || visits.look(question)).await,
+            }
         }
     }
 
@@ -233,6 +251,15 @@ impl Adapter {
             // A drop does not wait for the write-backs that had begun.
             fs.follow_write_backs(origin).await?;
             fs.syncfs(origin).await
+        }
+    }
+
+    fn confirm_locks(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
+        let ((fs, origin), visits) = (self.begin(request), self.visits);
+        async move {
+            fs.confirm_locks(origin).await?;
+            let reported = fs.host().pool.unblock(|| visits.notes.report_lost_locks()).await;
+            reported.map_err(|_| deputy_filesystem::Errno::IO)
         }
     }
 
@@ -384,6 +411,10 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         if name == SYNCFS_XATTR {
             return self.answer(reply, self.save_all(request), move |reply, ()| send_xattr(reply, room, &[]));
+        }
+        if name == LOCKS_XATTR {
+            return self
+                .answer(reply, self.confirm_locks(request), move |reply, ()| send_xattr(reply, room, &[]));
         }
         if !self.supports(name.as_bytes()) {
             return reply.error(Errno::EOPNOTSUPP);
@@ -962,8 +993,7 @@ impl Filesystem for Adapter {
         let (fs, origin) = self.begin(request);
         fs.host().read_ahead.note_lock(lock.handle);
         let lock = fs.place_lock(origin, NodeId(ino.0), lock);
-        let asker = (Ino(ino.0), Tid(request.pid()));
-        self.acknowledge(reply, async move { set_lock(fs, origin, asker, lock.await?, wait).await });
+        self.acknowledge(reply, self.set_lock(request, origin, ino, lock, wait));
     }
 
     fn flock(
@@ -988,11 +1018,6 @@ impl Filesystem for Adapter {
         };
         let (fs, origin) = self.begin(request);
         fs.host().read_ahead.note_lock(lock.handle);
-        let asker = (Ino(ino.0), Tid(request.pid()));
-        let work = move |_| set_lock(fs, origin, asker, lock, wait);
-        self.acknowledge(
-            reply,
-            self.change_if(lock.mode == Some(deputy_proto::Mode::Write), request, origin, work),
-        );
+        self.acknowledge(reply, self.set_lock(request, origin, ino, std::future::ready(Ok(lock)), wait));
     }
 }

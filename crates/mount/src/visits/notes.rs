@@ -1,6 +1,6 @@
 //! A note says that a job has changed or locked something on a mount that is not its own. It is a file, so that it outlives that mount.
 //!
-//! It is named for the job and the mount's tag, and is empty unless the mount has lost work since.
+//! It is named for the job, its [`Stake`] and the mount's tag, and is empty unless the mount has lost such a thing since.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
@@ -16,55 +16,103 @@ use crate::kernel::Tag;
 
 const DIR: &str = "/run/deputy-mounts/visits";
 
+/// What a job has on another mount.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Stake {
+    /// It must save that mount, and shares all its losses.
+    Changes,
+    /// It shares only later losses of locks, so a reader neither waits nor fails for a stranger's work.
+    Locks,
+}
+
+impl Stake {
+    fn start_of_name(self, job: JobName) -> String {
+        match self {
+            Stake::Changes => format!("{job}."),
+            Stake::Locks => format!("{job}.locks."),
+        }
+    }
+}
+
 /// Those that one mount has left.
-#[derive(Default)]
 pub(crate) struct Notes {
     tag: OnceLock<Tag>,
-    left: Mutex<Vec<(Job, File)>>,
+    left: Mutex<Vec<Left>>,
+    /// How many the mount has lost in its life.
+    lost_locks: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+struct Left {
+    job: Job,
+    stake: Stake,
+    file: File,
+    /// By the time that it was left.
+    lost_locks: u64,
+}
+
+impl Left {
+    /// A hole needs no room.
+    fn mark(&self) -> io::Result<()> {
+        self.file.set_len(1)
+    }
 }
 
 impl Notes {
+    pub(crate) fn new(lost_locks: impl Fn() -> u64 + Send + Sync + 'static) -> Notes {
+        Notes { tag: OnceLock::new(), left: Mutex::default(), lost_locks: Box::new(lost_locks) }
+    }
+
     /// Call before the first request.
     pub(crate) fn sign_as(&self, tag: Tag) {
         self.tag.get_or_init(|| tag);
     }
 
     /// Fails if the job may not find it, as one that has another `/run`.
-    pub(super) fn leave(&self, job: Job) -> io::Result<()> {
-        let mut left = self.left.lock();
-        if left.iter().all(|(noted, _)| *noted != job) {
+    pub(super) fn leave(&self, job: Job, stake: Stake) -> io::Result<()> {
+        let (lost_locks, mut left) = ((self.lost_locks)(), self.left.lock());
+        if left.iter().all(|note| (note.job, note.stake) != (job, stake)) {
             if !job.is_certain || !Interests::open()?.has(job.name)? {
                 return Err(ErrorKind::NotFound.into());
             }
-            left.extract_if(.., |(noted, _)| noted.is_known_to_be_over())
-                .for_each(|(over, _)| self.remove(over));
+            left.extract_if(.., |note| note.job.is_known_to_be_over()).for_each(|over| self.remove(&over));
             DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
-            left.push((job, File::options().append(true).create(true).open(self.path(job))?));
+            let file = File::options().append(true).create(true).open(self.path(job, stake))?;
+            left.push(Left { job, stake, file, lost_locks });
         }
         Ok(())
     }
 
-    /// The loss may have been accepted by the time that those jobs save. A hole needs no room.
+    /// The loss may have been accepted by the time that those jobs save.
     pub(crate) fn report_loss(&self) {
-        for (_, note) in self.left.lock().iter() {
-            note.set_len(1).unwrap_or_else(|error| tracing::error!(%error, "cannot tell a job of the loss"));
+        for note in self.left.lock().iter().filter(|note| note.stake == Stake::Changes) {
+            note.mark().unwrap_or_else(|error| tracing::error!(%error, "cannot tell a job of the loss"));
         }
     }
 
-    /// For a mount that has saved everything, and takes no more changes.
+    /// No job takes its locks for sound before it has had this done.
+    pub(crate) fn report_lost_locks(&self) -> io::Result<()> {
+        let (lost_locks, left) = ((self.lost_locks)(), self.left.lock());
+        left.iter()
+            .filter(|it| it.stake == Stake::Locks && it.lost_locks < lost_locks)
+            .try_for_each(Left::mark)
+    }
+
+    /// For a mount that has saved everything, and takes no more calls.
     pub(crate) fn withdraw(&self) {
-        let mut left = self.left.lock();
-        let settled = left.extract_if(.., |(_, note)| note.metadata().is_ok_and(|it| it.len() == 0));
-        settled.for_each(|(job, _)| self.remove(job));
+        if self.report_lost_locks().is_ok() {
+            let mut left = self.left.lock();
+            let settled = left.extract_if(.., |note| note.file.metadata().is_ok_and(|it| it.len() == 0));
+            settled.for_each(|note| self.remove(&note));
+        }
     }
 
-    fn remove(&self, job: Job) {
+    fn remove(&self, note: &Left) {
         // A job may have done so.
-        let _ = fs::remove_file(self.path(job));
+        let _ = fs::remove_file(self.path(note.job, note.stake));
     }
 
-    fn path(&self, job: Job) -> PathBuf {
-        format!("{DIR}/{}.{}", job.name, self.tag.wait()).into()
+    fn path(&self, job: Job, stake: Stake) -> PathBuf {
+        format!("{DIR}/{}{}", stake.start_of_name(job.name), self.tag.wait()).into()
     }
 }
 
@@ -82,12 +130,12 @@ pub(crate) enum Fate {
 }
 
 impl Note {
-    pub(crate) fn all_for(job: JobName) -> io::Result<Vec<Note>> {
+    pub(crate) fn all_for(job: JobName, stake: Stake) -> io::Result<Vec<Note>> {
         let entries = match fs::read_dir(DIR) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?.collect::<io::Result<Vec<_>>>()?,
         };
-        let start = format!("{job}.");
+        let start = stake.start_of_name(job);
         let note = |entry: fs::DirEntry| {
             let mount = Tag::parse(entry.file_name().to_str()?.strip_prefix(&start)?)?;
             Some(Note { mount, path: entry.path() })
@@ -95,7 +143,7 @@ impl Note {
         Ok(entries.into_iter().filter_map(note).collect())
     }
 
-    /// What has become of the job's changes, as far as the mount has said.
+    /// What has become of the job's stake, as far as the mount has said.
     pub(crate) fn fate(&self) -> io::Result<Fate> {
         match fs::metadata(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Fate::Saved),
