@@ -2,7 +2,8 @@
 //!
 //! A job's supervisor is an ancestor of all its processes, and is known by its [`JobName`]. Before a mount takes a change or a lock from
 //! some job other than those that it runs in itself, it leaves a [note](notes), which has that job ask this mount too at its end.
-//! And if `syncfs` arrives only through a job's filter, a change by a process outside that job is saved before it is answered.
+//! And if `syncfs` arrives only through a job's filter, a process outside that job can open nothing, since its `syncfs` would do nothing.
+//! Its other changes are saved before they are answered.
 
 mod lineage;
 pub(crate) mod notes;

@@ -1,14 +1,15 @@
 //! `syncfs` in a job, through its seccomp filter. Without a loop device a new kernel keeps the call to itself as an old one does.
 
-use std::fs;
+use std::fs::{self, File};
 use std::process::Command;
 
 use deputy_local::Node;
+use rustix::io::Errno;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, fsync, stop, succeed, syncfs};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, stop, succeed};
 use crate::jobs::{Job, evict_job, job_arguments};
-use crate::loss::{assert_lost, cluster_with, without_store};
+use crate::loss::{cluster_with, without_store};
 use crate::syncfs::{await_child, is_running};
 
 /// Runs the program with the arguments that are added.
@@ -146,38 +147,38 @@ fn callers_with_32_bits_their_own_filter_or_a_sandbox_are_told_of_a_loss() {
     assert_eq!(job.end().0, Some(0));
 }
 
-/// It has no filter, so its `syncfs` reaches nobody.
+/// It has no filter, so its `syncfs` reaches nobody. The job's own write keeps all that follows from being saved.
 #[test]
 fn changes_by_a_process_that_enters_a_job_are_saved_before_they_are_answered() {
     let cluster = cluster_with("mkdir job");
     let mut job = Job::start(&mut filtered_job(&cluster, "echo $$; read; echo own >own; echo; read"));
-    let file = format!("/proc/{}/cwd/entered", job.line());
+    let dir = format!("/proc/{}/cwd", job.line());
     let visitor = without_store(&cluster, || {
         job.go_on();
         job.line();
-        let visitor = std::thread::spawn(move || fs::write(file, "data"));
+        let visitor = std::thread::spawn(move || fs::rename(format!("{dir}/own"), format!("{dir}/entered")));
         std::thread::sleep(std::time::Duration::from_secs(1));
         assert!(!visitor.is_finished(), "it was answered, though nothing can be saved");
         visitor
     });
     visitor.join().unwrap().unwrap();
     kill_all_but_the_job(&job);
-    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/entered")).unwrap(), "data");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/entered")).unwrap(), "own\n");
 }
 
-/// The supervisor is stopped, and so can't end the job first.
 #[test]
-#[should_panic(expected = "known issue: no filter")]
-fn syncfs_by_a_process_that_enters_a_job_reports_a_loss() {
+fn a_process_that_enters_a_job_gets_no_descriptor_for_a_syncfs_that_would_reach_nobody() {
     let cluster = cluster_with("mkdir job");
-    without_store(&cluster, || {
-        let mut job = Job::start(&mut filtered_job(&cluster, "echo data >lost; echo $$; read"));
-        let dir = format!("/proc/{}/cwd", job.line());
-        stop(&[job.supervisor()]);
-        evict_job(&cluster, &cluster.mount(0).join("job"));
-        assert_lost(fsync(dir.as_ref()));
-        assert!(syncfs(dir.as_ref()).is_err(), "known issue: no filter");
-    });
+    let mut job = Job::start(&mut filtered_job(&cluster, "echo data >f; exec 3<f; echo $$; read; cat f"));
+    let process = format!("/proc/{}", job.line());
+    let refusal = |opened: std::io::Result<File>| Errno::from_io_error(&opened.unwrap_err());
+    for path in ["cwd", "cwd/f", "fd/3"] {
+        assert_eq!(refusal(File::open(format!("{process}/{path}"))), Some(Errno::ACCESS), "{path}");
+    }
+    assert_eq!(refusal(File::create(format!("{process}/cwd/new"))), Some(Errno::ACCESS));
+    job.go_on();
+    assert_eq!((job.line(), job.end().0), ("data".into(), Some(0)));
+    assert_eq!(bash(&cluster.mount(1), "ls job"), "f\n");
 }
 
 /// As the entry point of a container.

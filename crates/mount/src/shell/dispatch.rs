@@ -163,6 +163,16 @@ impl Adapter {
         }
     }
 
+    /// Does the `work` of a request that gives its caller a descriptor, unless `syncfs` on that would succeed without asking us.
+    fn if_heard<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &Request,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let visit = self.visit(request, None);
+        async move { if visit.await.is_heard { work.await } else { Err(deputy_filesystem::Errno::ACCESS) } }
+    }
+
     /// Refuses a lock whose loss would not fail its job.
     fn set_lock<F: Future<Output = Result<LockRequest>>>(
         &self,
@@ -603,9 +613,12 @@ impl Filesystem for Adapter {
         let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
         self.answer_cacheable(
             reply,
-            self.change(request, origin, move |origin| {
-                fs.create(origin, dentry, mode.bits(), Opening(flags.0))
-            }),
+            self.if_heard(
+                request,
+                self.change(request, origin, move |origin| {
+                    fs.create(origin, dentry, mode.bits(), Opening(flags.0))
+                }),
+            ),
             move |reply, (open, entry)| {
                 fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
                 creates.made(create, opener, INodeNo(entry.node.0), FileHandle(open.handle.0));
@@ -629,9 +642,12 @@ impl Filesystem for Adapter {
         let ((fs, origin), opener) = (self.begin(request), Task(request.pid()));
         self.answer_cacheable(
             reply,
-            self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
-                fs.open(origin, Ino(ino.0), Opening(flags.0))
-            }),
+            self.if_heard(
+                request,
+                self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
+                    fs.open(origin, Ino(ino.0), Opening(flags.0))
+                }),
+            ),
             move |reply, open| {
                 fs.host().mappable_files.opened(opener, open.handle, NodeId(ino.0), flags);
                 send_opened(reply, open);
@@ -863,7 +879,7 @@ impl Filesystem for Adapter {
             return reply.opened(OWN_HANDLE, FopenFlags::empty());
         }
         let (fs, origin) = self.begin_outside_exec(request);
-        self.answer(reply, fs.opendir(origin, NodeId(dir.0)), |reply, handle| {
+        self.answer(reply, self.if_heard(request, fs.opendir(origin, NodeId(dir.0))), |reply, handle| {
             reply.opened(FileHandle(handle.0), FopenFlags::empty())
         });
     }
