@@ -5,7 +5,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Baselines and evidence**
 - [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
 - [Bugs that the checks found](bugs.md)
-- [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md), [power cuts of S3 services](power-cuts-of-s3-services.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
 - [Stored formats](stored-formats.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)

@@ -242,10 +242,10 @@ impl Node {
 }
 
 /// `chattr +S`, as OPERATIONS.md asks: `metadata_fsync` alone does not sync each commit.
-fn sync_every_write(dir: &Path) {
-    fs::create_dir(dir).unwrap();
+pub fn sync_every_write(dir: &Path) {
+    fs::create_dir_all(dir).unwrap();
     let dir = File::open(dir).unwrap();
-    // Not every file system has the flag. No test cuts this store's power, so they can do without.
+    // Not every file system has the flag. A test that cuts the power brings one that has.
     let _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags | IFlags::SYNC));
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -148,14 +149,14 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     succeed(&mut cluster.command("fsck"));
 }
 
-#[test]
-#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
-fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
+/// `prepare` is given the directory for its metadata, while that is empty.
+fn garage_keeps_synced_packs_at_power_cuts(prepare: impl Fn(&Path)) -> bool {
     // The kernel may write any one round's commit back just before the cut.
-    for _ in 0..5 {
+    (0..5).all(|_| {
         let dir = tempfile::tempdir().unwrap();
         let metadata = dir.path().join("disk");
         let disk = Disk::new(&metadata, 8192).unwrap();
+        prepare(&metadata);
         let mut garage = Garage::with_plain_metadata_in(&metadata);
         let cluster = cluster_on(&garage, "--mounts 1 --shards 1");
         let has_packs = || Store::open(&cluster.description()).unwrap().has_packs().unwrap();
@@ -169,8 +170,19 @@ fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
         garage.kill();
         disk.restore_power().unwrap();
         garage.restart();
-        assert!(has_packs(), "known issue: Garage has lost a confirmed pack");
-    }
+        has_packs()
+    })
+}
+
+#[test]
+fn a_garage_with_the_guides_settings_keeps_a_synced_pack_at_a_power_cut() {
+    assert!(garage_keeps_synced_packs_at_power_cuts(deputy_garage::sync_every_write));
+}
+
+#[test]
+#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
+fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
+    assert!(garage_keeps_synced_packs_at_power_cuts(|_| {}), "known issue: Garage has lost a confirmed pack");
 }
 
 #[test]
