@@ -5,7 +5,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Baselines and evidence**
 - [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
 - [Bugs that the checks found](bugs.md)
-- [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [The black-box checker](check.md), [the simulator](simulator.md), [what they excuse](judges-excuses.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md), [power cuts of S3 services](power-cuts-of-s3-services.md)
 - [An outside check of the promises](promises.md), and [verdicts on the wrong answers that were admitted](kernel-verdicts.md)
 - [Stored formats](stored-formats.md), [rolling upgrades](rolling-upgrades.md), and [quick tests](quick-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md), and [verdicts on the admitted ways to lose data](loss-verdicts.md)
@@ -268,7 +268,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A job's `http_proxy` took its mount from the store](bug-job-daemon-takes-the-jobs-proxy.md)
 - [A job's renames failed with `EXDEV`](bug-job-directory-in-another-namespace.md)
 - [`deputy run --user` could give that user root's directory](bug-job-gives-away-anothers-directory.md)
-- [Another user's job can hand root's terminal to a process outside the job (open)](bug-job-hands-on-roots-terminal.md)
+- [Another user's job could hand root's terminal to a process outside the job](bug-job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bug-job-loses-a-btrfs-mount.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bug-job-succeeds-in-unusual-places.md)
 - [A job succeeded though another mount had lost its lock](bug-job-succeeds-over-a-lost-lock.md)
@@ -450,7 +450,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`status` called a cluster healthy whose store took no writes](bug-status-misses-a-full-store.md)
 - [`status` was healthy while the servers refused a mount of an older release](bug-status-misses-a-refused-release.md)
 - [`status` said "healthy" while a mount could save nothing](bug-status-misses-a-stuck-mount.md)
-- [A create fails with `ENOTCONN` at `SIGTERM`, though it has made its file](bug-stopped-create-has-made-its-file.md)
+- [A create failed with `ENOTCONN` at `SIGTERM`, though it had made its file](bug-stopped-create-has-made-its-file.md)
 - [P9: a mount that is stopped gives `EINTR`](bug-stopping-mount-gives-eintr.md)
 - [A mount that the store refused took writes, and was evicted](bug-store-refuses-a-healthy-mount.md)
 - [A store to a page that a reader had filled was lost with no fault](bug-store-to-a-readers-page-is-lost.md)

@@ -25,6 +25,7 @@ use crate::shell::{Adapter, Departure, Linux, Mount};
 use crate::task::Task;
 use crate::view::View;
 use crate::visits::Visits;
+use crate::visits::notes::Notes;
 
 /// What a mount is there for.
 pub(crate) struct Setting {
@@ -106,9 +107,10 @@ impl Service {
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
         let packs = packs(options, cluster, &credentials)?;
-        let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
-        let visits: &'static Visits = Box::leak(Box::new(visits));
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
+        let notes = Notes::new(|| slot.wait().host().driver.counters().lost_locks);
+        let visits = Visits::new(needs_filter, notes).context("cannot tell which job this mount runs in")?;
+        let visits: &'static Visits = Box::leak(Box::new(visits));
         let label = full_label(&setting.label, &credentials);
         let driver = Driver::start(
             configure(options, cluster, label.clone(), synchronous),

@@ -11,7 +11,6 @@ mod fifos;
 mod files;
 mod hold;
 mod kernel_cache;
-mod last_creates;
 mod late_reads;
 mod libraries;
 mod listings;
@@ -54,7 +53,6 @@ use self::claimed::Claimed;
 use self::fifos::Fifos;
 pub use self::files::{Opening, WriteRequest};
 use self::hold::Holds;
-use self::last_creates::LastCreates;
 use self::libraries::LateLibraries;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
@@ -92,7 +90,6 @@ pub struct Filesystem<H> {
     claimed: Claimed,
     fifos: Fifos,
     holds: Holds,
-    last_creates: LastCreates,
     late_libraries: LateLibraries,
     listings: Listings,
     looked_ahead: LookedAhead,
@@ -198,7 +195,6 @@ impl<H: Host> Filesystem<H> {
             claimed: Claimed::default(),
             fifos: Fifos::default(),
             holds,
-            last_creates: LastCreates::default(),
             late_libraries: LateLibraries::default(),
             listings,
             looked_ahead: LookedAhead::default(),
@@ -283,7 +279,7 @@ impl<H: Host> Filesystem<H> {
         self.is_leaving.store(true, Ordering::SeqCst);
         let waiting = Vec::from_iter(self.calls.lock().iter().map(|(&id, &pending)| (id, pending)));
         waiting.iter().filter(|(_, it)| !it.has_taken_effect).for_each(|&(id, _)| self.host.interrupt(id));
-        waiting.is_empty() && self.last_creates.are_over(self.host.now())
+        waiting.is_empty()
     }
 
     async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
@@ -311,11 +307,6 @@ impl<H: Host> Filesystem<H> {
                 answer.await
             }
         };
-        if let Ok(Done::Created(created)) = &outcome
-            && self.is_leaving.load(Ordering::SeqCst)
-        {
-            self.last_creates.add(self.host.now(), created.found.stat.ino);
-        }
         self.calls.lock().remove(&id);
         let error = outcome.as_ref().err().copied();
         if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
@@ -383,10 +374,7 @@ impl<H: Host> Filesystem<H> {
         }
         let mut calls = self.calls.lock();
         let is_closing = matches!(call, Call::Flush { .. } | Call::Unlock { .. });
-        let is_leaving = self.is_leaving.load(Ordering::SeqCst);
-        let has_taken_effect =
-            has_taken_effect || is_leaving && self.last_creates.admits(self.host.now(), call);
-        if is_leaving && !is_closing && !has_taken_effect {
+        if self.is_leaving.load(Ordering::SeqCst) && !is_closing && !has_taken_effect {
             return Err(Errno::NOTCONN);
         }
         calls.insert(

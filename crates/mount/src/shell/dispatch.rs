@@ -34,10 +34,11 @@ use super::replies::{
     send_pieces, send_statfs, send_statx, send_xattr,
 };
 use super::tasks::{prepare, run};
-use crate::kernel::{Errand, NO_INODE, SYNCFS_XATTR, set_time};
+use crate::kernel::{Errand, LOCKS_XATTR, NO_INODE, SYNCFS_XATTR, set_time};
 use crate::loss::ledger::Ledger;
 use crate::task::Task;
-use crate::visits::Visits;
+use crate::visits::notes::Stake;
+use crate::visits::{Visit, Visits};
 
 /// The value of a result, or else fails the request and returns.
 macro_rules! or_refuse {
@@ -104,15 +105,23 @@ fn lock_mode(kind: LockType) -> Option<deputy_proto::Mode> {
     }
 }
 
-async fn set_lock(
+async fn send_cacheable<R: Refuse, T>(
     fs: &Mount,
-    origin: Origin,
-    asker: (Ino, Tid),
-    lock: LockRequest,
-    wait: bool,
-) -> Result<()> {
-    let is_refused = |outcome: &Result<()>| *outcome == Err(deputy_filesystem::Errno::AGAIN);
-    fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
+    reply: R,
+    Cacheable { reply: outcome, receipt }: Cacheable<Result<T>>,
+    send: impl FnOnce(R, T),
+) {
+    match outcome {
+        Ok(value) => send(reply, value),
+        Err(errno) => reply.refuse(errno),
+    }
+    fs.sent(receipt).await;
+}
+
+/// For a check of permission that passes whatever the attributes are. The kernel is made to discard them.
+async fn answer_in_vain(fs: &Mount, ino: INodeNo, kind: FileType, reply: ReplyAttr) {
+    fs.host().invalidate_attributes(NodeId(ino.0)).await;
+    reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE });
 }
 
 impl Adapter {
@@ -154,7 +163,6 @@ impl Adapter {
     }
 
     /// Stores through a mapping count when the file is opened, since any thread may write them back.
-    /// An exclusive `flock` counts, since it can be lost, and needs no such `open`.
     fn change_if<F: Future, W: FnOnce(Origin) -> F>(
         &self,
         counts: bool,
@@ -162,13 +170,52 @@ impl Adapter {
         origin: Origin,
         work: W,
     ) -> impl Future<Output = F::Output> + use<F, W> {
-        let (&Adapter { fs, ledger, visits, .. }, thread) = (self, request.pid());
+        let (visit, ledger) = (self.visit(request, Some(Stake::Changes)), self.ledger);
         async move {
-            let must_save = match if counts { visits.recall(thread) } else { Some(false) } {
+            let must_save = counts && (visit.await.must_save_at_once() || ledger.is_replaced());
+            work(origin.saving(must_save)).await
+        }
+    }
+
+    /// Does the `work` of a request that gives its caller a descriptor, unless `syncfs` on that would succeed without asking us.
+    fn if_heard<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &Request,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let visit = self.visit(request, None);
+        async move { if visit.await.is_heard { work.await } else { Err(deputy_filesystem::Errno::ACCESS) } }
+    }
+
+    /// Refuses a lock whose loss would not fail its job.
+    fn set_lock<F: Future<Output = Result<LockRequest>>>(
+        &self,
+        request: &Request,
+        origin: Origin,
+        ino: INodeNo,
+        lock: F,
+        wait: bool,
+    ) -> impl Future<Output = Result<()>> + use<F> {
+        use deputy_filesystem::Errno;
+        let (fs, asker) = (self.fs, (Ino(ino.0), Tid(request.pid())));
+        let visit = self.visit(request, Some(Stake::Locks));
+        async move {
+            let lock = lock.await?;
+            if lock.mode.is_some() && !visit.await.is_noted {
+                return Err(Errno::NOLCK);
+            }
+            let is_refused = |outcome: &Result<()>| *outcome == Err(Errno::AGAIN);
+            fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
+        }
+    }
+
+    fn visit(&self, request: &Request, stake: Option<Stake>) -> impl Future<Output = Visit> + use<> {
+        let (&Adapter { fs, visits, .. }, question) = (self, (request.pid(), stake));
+        async move {
+            match visits.recall(question) {
                 Some(known) => known,
-                None => fs.host().pool.unblock(move || visits.look(thread)).await,
-            };
-            work(origin.saving(must_save || counts && ledger.is_replaced())).await
+                None => fs.host().pool.unblock(move || visits.look(question)).await,
+            }
         }
     }
 
@@ -208,14 +255,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
         let fs = self.fs;
-        self.serve(async move {
-            let Cacheable { reply: outcome, receipt } = work.await.into();
-            match outcome {
-                Ok(value) => send(reply, value),
-                Err(errno) => reply.refuse(errno),
-            }
-            fs.sent(receipt).await;
-        });
+        self.serve(async move { send_cacheable(fs, reply, work.await.into(), send).await });
     }
 
     fn answer_entry(
@@ -246,6 +286,15 @@ impl Adapter {
         join_all(saves).map(|outcomes| outcomes.into_iter().collect())
     }
 
+    fn confirm_locks(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
+        let ((fs, origin), visits) = (self.begin(request), self.visits);
+        async move {
+            fs.confirm_locks(origin).await?;
+            let reported = fs.host().pool.unblock(|| visits.notes.report_lost_locks()).await;
+            reported.map_err(|_| deputy_filesystem::Errno::IO)
+        }
+    }
+
     /// `ENOSYS` for the others would have the kernel ask for no ACL either.
     fn supports(&self, xattr: &[u8]) -> bool {
         self.has_xattrs || Xattrs::is_acl(xattr)
@@ -271,15 +320,20 @@ impl Adapter {
         reply: ReplyCreate,
     ) {
         let (fs, origin) = self.begin_outside_exec(request);
-        let opener = Task(request.pid());
+        let (opener, creates) = (Task(request.pid()), &self.departure.creates);
+        let create = creates.begin();
         let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
         self.answer_cacheable(
             reply,
-            self.change(request, origin, move |origin| {
-                fs.create(origin, dentry, mode.bits(), Opening(flags.0))
-            }),
+            self.if_heard(
+                request,
+                self.change(request, origin, move |origin| {
+                    fs.create(origin, dentry, mode.bits(), Opening(flags.0))
+                }),
+            ),
             move |reply, (open, entry)| {
                 fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
+                creates.made(create, opener, INodeNo(entry.node.0), FileHandle(open.handle.0));
                 send_created(fs, reply, (open, entry));
             },
         );
@@ -368,14 +422,24 @@ impl Filesystem for Adapter {
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         if let Some(kind) = self.own_opening(request) {
-            // Root needs no permission, so the answer does not matter as long as the kernel discards it.
-            let discarded = self.fs.host().invalidate_attributes(NodeId(ino.0));
-            return run(
-                discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
-            );
+            // Root needs no permission.
+            return run(answer_in_vain(self.fs, ino, kind, reply));
         }
         let (fs, origin) = self.begin(request);
-        self.answer_cacheable(reply, fs.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
+        let attributes = fs.getattr(origin, NodeId(ino.0), file.map(handle));
+        let Some(create) = self.departure.creates.resume(Task(request.pid()), ino) else {
+            return self.answer_cacheable(reply, attributes, send_attr);
+        };
+        self.serve(async move {
+            match attributes.await {
+                // Nor does whoever has just made the file.
+                Err(deputy_filesystem::Errno::NOTCONN) => {
+                    answer_in_vain(fs, ino, FileType::RegularFile, reply).await
+                }
+                outcome => send_cacheable(fs, reply, outcome.into(), send_attr).await,
+            }
+            drop(create);
+        });
     }
 
     fn setattr(
@@ -413,6 +477,10 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         if name == SYNCFS_XATTR {
             return self.answer(reply, self.save_all(request), move |reply, ()| send_xattr(reply, room, &[]));
+        }
+        if name == LOCKS_XATTR {
+            return self
+                .answer(reply, self.confirm_locks(request), move |reply, ()| send_xattr(reply, room, &[]));
         }
         if !self.supports(name.as_bytes()) {
             return self.refuse(reply, deputy_filesystem::Errno::OPNOTSUPP);
@@ -628,9 +696,12 @@ impl Filesystem for Adapter {
         let ((fs, origin), opener) = (self.begin(request), Task(request.pid()));
         self.answer_cacheable(
             reply,
-            self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
-                fs.open(origin, Ino(ino.0), Opening(flags.0))
-            }),
+            self.if_heard(
+                request,
+                self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
+                    fs.open(origin, Ino(ino.0), Opening(flags.0))
+                }),
+            ),
             move |reply, open| {
                 fs.host().mappable_files.opened(opener, open.handle, NodeId(ino.0), flags);
                 send_opened(reply, open);
@@ -815,6 +886,7 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
+        self.departure.creates.released(file);
         fs.host().mappable_files.released(handle(file));
         fs.host().read_ahead.released(handle(file));
         // `close` has returned already, and the next request may be for a lock that this one frees.
@@ -868,7 +940,7 @@ impl Filesystem for Adapter {
             return reply.opened(OWN_HANDLE, FopenFlags::empty());
         }
         let (fs, origin) = self.begin_outside_exec(request);
-        self.answer(reply, fs.opendir(origin, NodeId(dir.0)), |reply, handle| {
+        self.answer(reply, self.if_heard(request, fs.opendir(origin, NodeId(dir.0))), |reply, handle| {
             reply.opened(FileHandle(handle.0), FopenFlags::empty())
         });
     }
@@ -1002,8 +1074,7 @@ impl Filesystem for Adapter {
         let (fs, origin) = self.begin(request);
         fs.host().read_ahead.note_lock(lock.handle);
         let lock = fs.place_lock(origin, NodeId(ino.0), lock);
-        let asker = (Ino(ino.0), Tid(request.pid()));
-        self.acknowledge(reply, async move { set_lock(fs, origin, asker, lock.await?, wait).await });
+        self.acknowledge(reply, self.set_lock(request, origin, ino, lock, wait));
     }
 
     fn flock(
@@ -1028,11 +1099,6 @@ impl Filesystem for Adapter {
         };
         let (fs, origin) = self.begin(request);
         fs.host().read_ahead.note_lock(lock.handle);
-        let asker = (Ino(ino.0), Tid(request.pid()));
-        let work = move |_| set_lock(fs, origin, asker, lock, wait);
-        self.acknowledge(
-            reply,
-            self.change_if(lock.mode == Some(deputy_proto::Mode::Write), request, origin, work),
-        );
+        self.acknowledge(reply, self.set_lock(request, origin, ino, std::future::ready(Ok(lock)), wait));
     }
 }

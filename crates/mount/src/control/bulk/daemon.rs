@@ -31,6 +31,7 @@ use crate::loss::ledger::Ledger;
 use crate::shell::{Linux, Mount, before_removal_of_tree};
 use crate::task::Task;
 use crate::visits::Visits;
+use crate::visits::notes::Stake;
 
 /// A command that has been killed is noticed when it is next sent news.
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
@@ -123,7 +124,8 @@ impl Site {
             shown.iter().all(|it| self.shares_cluster_with(it.mount.device)),
             "the original is not on a mount of the same cluster"
         );
-        who.is_synchronous = !only_lists && (self.visits.look(process.0) || self.ledger.is_replaced());
+        let visit = || self.visits.look((process.0, Some(Stake::Changes)));
+        who.is_synchronous = !only_lists && (visit().must_save_at_once() || self.ledger.is_replaced());
 
         let report = |path: &[u8], errno: Errno| {
             _ = tell(News::Failed { path: path.to_vec(), errno: errno.raw_os_error() })
