@@ -12,6 +12,7 @@ use deputy_cluster::Cluster;
 use deputy_driver::{Driver, Notice};
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{Packs, Store};
+use deputy_proto::cut_label;
 use tracing::{error, warn};
 
 use crate::control::{self, Profile};
@@ -174,8 +175,7 @@ pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restricti
 }
 
 fn full_label(label: &str, credentials: &Credentials) -> String {
-    let suffix = credentials.name().map(|name| name.suffix()).unwrap_or_default();
-    label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES - suffix.len())].to_owned() + &suffix
+    cut_label(label) + &credentials.name().map(|name| name.suffix()).unwrap_or_default()
 }
 
 fn configure(options: &Options, cluster: &Cluster, label: String, synchronous: bool) -> Config {

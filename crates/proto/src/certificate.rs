@@ -9,6 +9,7 @@ use std::str::FromStr;
 use crate::ids::Principal;
 
 const MAX_NAME_BYTES: usize = 63;
+pub(crate) const MAX_SUFFIX_BYTES: usize = MAX_NAME_BYTES + " ()".len();
 const PRINCIPAL_DIGITS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

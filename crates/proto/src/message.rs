@@ -28,13 +28,14 @@ pub const MAX_LABEL_BYTES: usize = 256;
 /// The longest [`Request::StoreTrouble`].
 pub const MAX_TROUBLE_BYTES: usize = 1024;
 
-/// What a session keeps of it. One that is too long ends in a hash, so that jobs below one long path still differ.
+/// What a session keeps of it, with room for a certificate's name. One that is too long ends in a hash, so that jobs below one long path still differ.
 pub fn cut_label(label: &str) -> String {
-    if label.len() <= MAX_LABEL_BYTES {
+    const ROOM: usize = MAX_LABEL_BYTES - crate::certificate::MAX_SUFFIX_BYTES;
+    if label.len() <= ROOM {
         return label.to_owned();
     }
     let end = format!("~{}", &blake3::hash(label.as_bytes()).to_hex()[..16]);
-    format!("{}{end}", &label[..label.floor_char_boundary(MAX_LABEL_BYTES - end.len())])
+    format!("{}{end}", &label[..label.floor_char_boundary(ROOM - end.len())])
 }
 
 /// From a client to a shard.

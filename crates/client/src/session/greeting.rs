@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Distance, Instant, Opening, Request, Seen, SessionId, ShardId, cut_label, encode, stable_hash,
+    Distance, Instant, MAX_LABEL_BYTES, Opening, Request, Seen, SessionId, ShardId, cut_label, encode,
+    stable_hash,
 };
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
@@ -21,7 +22,7 @@ pub(super) struct Greeting {
 
 impl Greeting {
     pub(super) fn new(label: &str, instance: u64) -> Greeting {
-        let label = cut_label(label);
+        let label = if label.len() <= MAX_LABEL_BYTES { label.to_owned() } else { cut_label(label) };
         Greeting { identity: stable_hash(&encode(&(&label, instance))), label, in_touch: Default::default() }
     }
 

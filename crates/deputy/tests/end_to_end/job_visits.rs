@@ -17,7 +17,7 @@ const CHANGES: [[&str; 2]; 5] = [
     [r#""$0" remove old"#, "[[ ! -e old ]]"],
     [r#""$0" quota empty --files 77"#, "[[ $(stat -fc %c empty) == 77 ]]"],
     [
-        r#"python3 -c "import ctypes; assert not ctypes.CDLL(None).renameat2(-100, b'old/a', -100, b'old/b', 2)""#,
+        r#"/usr/bin/python3 -c "import ctypes; assert not ctypes.CDLL(None).renameat2(-100, b'old/a', -100, b'old/b', 2)""#,
         "[[ $(<old/a) == 2 ]]",
     ],
 ];

@@ -203,8 +203,9 @@ fn of_two_jobs_below_a_very_long_path_one_can_be_evicted_by_its_label() {
     let long = "x".repeat(255);
     let cluster = cluster_with(&format!("mkdir -p {long}/loser {long}/other"));
     let dirs = ["loser", "other"].map(|name| cluster.mount(0).join(&long).join(name));
-    let [mut loser, mut other] =
-        dirs.each_ref().map(|dir| Job::start(&mut job(dir, "exec 9>lock; flock 9; sync -f .; echo; read")));
+    let [mut loser, mut other] = dirs
+        .each_ref()
+        .map(|dir| Job::start(&mut job(dir, "exec 9>$PWD.lock; flock 9; sync -f .; echo; read")));
     loser.line();
     other.line();
     evict_job(&cluster, &dirs[0]);

@@ -95,6 +95,15 @@ fn a_store_to_a_page_that_was_filled_during_a_read_is_saved_with_that_read() {
 
 #[test]
 fn a_job_fails_if_its_mount_has_given_up_a_read() {
+    give_up_a_read_for_a_job_in("out");
+}
+
+#[test]
+fn a_job_fails_if_its_mount_has_given_up_a_read_outside_its_directory() {
+    give_up_a_read_for_a_job_in("job");
+}
+
+fn give_up_a_read_for_a_job_in(dir: &str) {
     const PROGRAM: &str = "
 import mmap, os, threading, time
 source, file = os.open(os.environ['SOURCE'], os.O_RDONLY), os.open('f', os.O_RDWR)
@@ -109,7 +118,7 @@ print(flush=True); reader.join(); pages[:6] = b'header'";
     bash(&cluster.mount(2), "mkdir in out; truncate -s 64K out/f; seq 20000 >in/source; sync -f .");
     let mut command = Command::new(DEPUTY);
     command.env("PROGRAM", PROGRAM).env("SOURCE", cluster.mount(1).join("in/source"));
-    job_arguments(&mut command, &cluster.mount(0).join("out"), r#"python3 -c "$PROGRAM""#);
+    job_arguments(&mut command, &cluster.mount(0).join(dir), r#"cd ../out; python3 -c "$PROGRAM""#);
     let mut job = Job::start(&mut command);
     job.line();
     // Whoever reads the source must now wait for the third mount.

@@ -88,7 +88,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// Whether the kernel may have stores through a mapping that it has not written back.
-    pub(super) fn may_hide_data(&self, ino: Ino) -> bool {
+    pub fn may_hide_data(&self, ino: Ino) -> bool {
         match self.is_claimed() {
             true => self.storers.has(ino),
             false => self.inspect_cache(|cache| cache.may_hide_data(ino)),

@@ -193,7 +193,8 @@ impl Linux {
     /// Those that may have some.
     fn files_with_stores(&self) -> FxHashSet<NodeId> {
         let mut nodes = self.mappable_files.nodes();
-        nodes.retain(|node| self.mount.wait().inspect_cache(|cache| cache.may_hide_data(cache.ino(*node))));
+        let fs = self.mount.wait();
+        nodes.retain(|&node| fs.may_hide_data(fs.inspect_cache(|cache| cache.ino(node))));
         nodes
     }
 
