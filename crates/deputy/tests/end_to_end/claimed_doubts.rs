@@ -58,22 +58,23 @@ fn a_call_in_a_claim_can_be_killed_after_its_change_and_its_kernel_has_that() {
     let mut watcher = start(&cluster.mount(1), "exec 3<job/f", "true");
     let (here, seen) = (claim.dir.join("f"), cluster.mount(2).join("job/f"));
     let changes = [
-        ("truncate -s 5000 f", 5000),
-        ("dd if=/dev/urandom of=f bs=3000 seek=1 count=1 conv=notrunc", 6000),
-        ("dd if=/dev/urandom of=f bs=500 count=1 oflag=append,dsync conv=notrunc", 6500),
-        ("fallocate -l 7000 f", 7000),
-        ("python3 -c 'import os; os.writev(3, [b\"b\"] * 600)'", 7600),
-        ("truncate -s 2 f", 2),
+        ("os.ftruncate(file, 5000)", 5000),
+        ("os.pwrite(file, os.urandom(3000), 3000)", 6000),
+        ("os.pwritev(file, [os.urandom(500)], 0, os.RWF_APPEND | os.RWF_DSYNC)", 6500),
+        ("os.posix_fallocate(file, 0, 7000)", 7000),
+        ("os.pwritev(file, [b'b'] * 600, 0, os.RWF_APPEND)", 7600),
+        ("os.ftruncate(file, 2)", 2),
     ];
     // Beside a reader, a writer uses the page cache.
     for has_reader in [false, true] {
         let _reader = has_reader.then(|| File::open(&here).unwrap());
         for (change, size) in changes {
             fs::read(&here).unwrap();
-            let mut changer = start(&claim.dir, "exec 3>>f", change);
+            let mut changer =
+                start_python(&here, "os.close(file); file = os.open(sys.argv[1], os.O_WRONLY)", change);
             cluster.pause(&[Node::Mount(1)]);
             drop(changer.stdin.take());
-            eventually("the change is saved", || fs::metadata(&seen).unwrap().len() == size);
+            eventually(&format!("`{change}` is saved"), || fs::metadata(&seen).unwrap().len() == size);
             changer.kill().unwrap();
             assert_eq!(changer.wait().unwrap().code(), None);
             cluster.resume(&[Node::Mount(1)]);
@@ -129,19 +130,16 @@ fn a_write_in_a_claim_can_be_killed_while_the_servers_are_away_and_leaves_its_pa
 
 #[test]
 fn a_mkdir_in_a_synchronous_claim_can_be_killed_while_the_servers_are_away_and_its_kernel_has_the_name() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let mut job = Command::new(DEPUTY);
-    job.args(["run", "--sync"]).arg(cluster.mount(0).join("job")).args(["--", "sh", "-c", "echo $$; read _"]);
-    let mut job = Job::start(&mut job);
-    let dir = PathBuf::from(format!("/proc/{}/cwd", job.line()));
-    let mut maker = start(&dir, "mkdir a; [[ ! -e b ]]", "mkdir b");
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 --sync {NO_TIMEOUTS}"));
+    let claim = Claim::on(&cluster, "job");
+    let mut maker = start(&claim.dir, "mkdir a; [[ ! -e b ]]", "mkdir b");
     cluster.pause(&cluster.servers());
     drop(maker.stdin.take());
     eventually("it waits", || has_thread_in(maker.id(), &["fuse_mkdir"]));
     maker.kill().unwrap();
     maker.wait().unwrap();
     cluster.resume(&cluster.servers());
-    assert_eq!(dir.join("b").exists(), list(&cluster.mount(1).join("job")).len() == 2);
+    assert_eq!(claim.dir.join("b").exists(), list(&cluster.mount(1).join("job")).len() == 2);
 }
 
 /// Returns the outcome of a sync, what `f` has after it, and the source.

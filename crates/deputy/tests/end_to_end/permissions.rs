@@ -103,7 +103,7 @@ fn compare_callers(is_claimed: bool) {
         )
         n=0
         for caller in "${callers[@]}"; do
-            mkdir -m 755 $((++n)); cd $n
+            mkdir -m 755 $((++n)); cd -P $n
             for call in "${calls[@]}"; do
                 rm -rf ./*; mkdir -m 770 d; mkdir -m 1777 t; mkdir -m 777 e; mkdir -m 555 t/d
                 touch f d/f t/f t/mine acl shut own suid; echo '#!/bin/true' >d/x
@@ -113,7 +113,7 @@ fn compare_callers(is_claimed: bool) {
                 $caller sh -c "$call" >/dev/null 2>&1 && outcome=done || outcome=refused
                 echo "$caller: $call: $outcome" $(stat -c %a:%u:%g f suid)
             done
-            cd ..
+            cd -P ..
         done"#;
     let cluster = open_cluster("");
     let claim = is_claimed.then(|| Claim::on(&cluster, "job"));

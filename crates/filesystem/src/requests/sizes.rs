@@ -105,7 +105,19 @@ impl<H: Host> Filesystem<H> {
     /// The kernel must not keep the size from before both.
     pub(super) async fn await_announced_sizes(&self, origin: Origin, ino: Ino) {
         let earlier = Vec::from_iter(self.sizes.arriving.lock().iter().filter(|it| it.ino == ino).copied());
-        while !earlier.is_empty() && !self.host.is_dying(origin.request.thread) {
+        if earlier.is_empty() {
+            return;
+        }
+        // The round would wait for this write, whose answer gives the kernel that very size.
+        let stat =
+            Box::pin(self.call(Origin { has_taken_effect: true, ..origin }, op::GetAttr { ino })).await;
+        if let Ok(stat) = stat
+            && Box::pin(self.would_feign_end(&stat)).await
+        {
+            return;
+        }
+        self.vectors.tails.settling(origin, ino);
+        while !self.host.is_dying(origin.request.thread) {
             let progress = self.holds.next_progress();
             if !self.sizes.arriving.lock().iter().any(|it| earlier.contains(it)) {
                 return;

@@ -20,6 +20,8 @@ use crate::requests::files::ANYWHERE;
 use crate::requests::{Filesystem, Origin, PATIENCE_OF_DYING};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread that can't be looked at for a second or more is taken to wait for the page.
+const MAX_FAILED_LOOKS: u32 = 1000;
 
 impl<H: Host> Filesystem<H> {
     /// For a `close`, which is all that the daemon hears of a process that was killed in a write.
@@ -96,7 +98,9 @@ impl<H: Host> Filesystem<H> {
     async fn drop_unless_locked(&self, node: NodeId, offset: u64) {
         let dropper = Arc::new(OnceLock::new());
         let is_locked = async {
-            while dropper.get().is_none_or(|&thread| self.host.is_awake(thread)) {
+            let mut failed_looks = 0;
+            while failed_looks < MAX_FAILED_LOOKS && dropper.get().is_none_or(|&it| self.host.is_awake(it)) {
+                failed_looks += u32::from(dropper.get().is_some_and(|&it| self.host.run_time(it).is_err()));
                 self.host.sleep(LOOK_INTERVAL).await;
             }
         };
