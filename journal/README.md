@@ -129,6 +129,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
 - [The kernel kept too large a size after an append beside another mount's cut](bug-append-ends-where-it-was-to-begin.md)
 - [An append was answered and never written](bug-append-is-taken-for-the-rest-of-another.md)
+- [A mount that could not see its callers gave zeros to a `read`](bug-blind-mount-reads-zeros.md)
 - [An append of many pieces was torn, and returned its full count](bug-append-is-torn-with-a-full-count.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
@@ -232,6 +233,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`fsync` of a lost directory succeeded once the loss was accepted](bug-fsync-of-a-lost-directory.md)
 - [`fsync` passed over another mount's changes](bug-fsync-passes-over-another-mount.md)
 - [An `fsync` waits for unrelated work on a shard that is away (open)](bug-fsync-waits-for-every-shard.md)
+- [A full bucket stopped every new mount and job](bug-full-bucket-stops-new-mounts.md)
 - [Entries that a full disk never wrote kept the others from electing](bug-full-disk-raises-the-floor.md)
 - [A server with a full disk won an election, and the shard stood still (H4)](bug-full-disk-wins-election.md)
 - [A full Garage 2.2 confirmed what it lost](bug-full-garage-confirms-what-it-loses.md)
@@ -348,6 +350,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H9: `--on-loss` leaves the mount read-only](bug-on-loss-runs-too-early.md)
 - [Inode numbers repeated when one backup was started twice](bug-one-backup-started-twice.md)
 - [One user can exhaust a mount that others share](bug-one-user-exhausts-a-mount.md)
+- [What is lost from a mapping stops only its file's users](losses-of-some-users.md)
 - [A late upload replaced a saved file after servers and store were restored](bug-late-upload-after-a-restore.md)
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
@@ -469,6 +472,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A thawed server voted without what its stand-in had saved (L12)](bug-thawed-server-votes.md)
 - [The test of sudden distance fails now and then on a starved machine](bug-the-check-fails-on-a-starved-machine.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)
+- [Throttled reads made writers delete confirmed packs, and send them again](bug-throttled-checks-resend-packs.md)
 - [A store that throttled kept rebooted servers down](bug-throttling-keeps-rebooted-servers-down.md)
 - [A crash at a new log file made a later start discard the whole log](bug-torn-header-spoils-a-log.md)
 - [An override on a trial of a backup stopped a live shard](bug-trial-reaches-a-live-server.md)

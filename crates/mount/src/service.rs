@@ -87,17 +87,26 @@ impl Service {
         static CHOICE: OnceLock<Choice> = OnceLock::new();
         let &Choice { transport, ref deafness, needs_filter } =
             CHOICE.get_or_init(|| choose_transport(setting.is_secluded));
-        let (synchronous, allows_stores) = (options.sync || deafness.is_some(), deafness.is_none());
-        let caveat = deafness.as_ref().map(|why| {
+        // One that can't see calls could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
+        let sees_calls = Task::can_be_traced()?;
+        let synchronous = options.sync || deafness.is_some();
+        let allows_stores = deafness.is_none() && sees_calls;
+        let deaf = deafness.as_ref().map(|why| {
             format!(
                 "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
                  before Linux 6.18 only the jobs of `deputy run` delegate ({why})"
             )
         });
+        let blind = (!sees_calls).then_some(
+            "this mount can't read its callers' system calls and stacks, so it refuses shared mappings, even to read; \
+             they take CAP_SYS_PTRACE, kernel.yama.ptrace_scope below 3, and no security module that forbids it",
+        );
+        let caveat =
+            deaf.into_iter().chain(blind.map(str::to_owned)).reduce(|it, more| format!("{it}; {more}"));
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
-        let packs = packs(options, cluster, &credentials, setting.restrictions)?;
+        let packs = packs(options, cluster, &credentials)?;
         let visits = Visits::new(needs_filter).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
@@ -112,18 +121,11 @@ impl Service {
         if !setting.restrictions.read_only {
             packs.show_a_token();
         }
-        let host = Linux::new(driver, slot, path, allows_stores, setting.is_claimed)?;
+        let host = Linux::new(driver, slot, path, allows_stores, sees_calls, setting.is_claimed)?;
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
-        let adapter = Adapter {
-            fs: mount,
-            departure,
-            ledger,
-            visits,
-            has_xattrs: options.xattrs,
-            is_for_job: setting.is_for_job,
-        };
+        let adapter = Adapter { fs: mount, departure, ledger, visits, has_xattrs: options.xattrs };
         let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
         visits.notes.sign_as(connection.tag());
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
@@ -206,18 +208,13 @@ fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
 }
 
 /// A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
-fn packs(
-    options: &Options,
-    cluster: &Cluster,
-    credentials: &Credentials,
-    restrictions: Restrictions,
-) -> Result<Packs> {
+fn packs(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Packs> {
     static PACKS: OnceLock<Packs> = OnceLock::new();
     if let Some(packs) = PACKS.get() {
         return Ok(packs.sibling(packs.store().clone()));
     }
     let store = Store::open_as(cluster, credentials)?;
-    store.check_rights(!restrictions.read_only)?;
+    store.check_rights()?;
     let packs = Packs::with_disk_cache(store, (options.cache_mib as usize) << 20, options.disk_cache());
     Ok(PACKS.get_or_init(|| packs).clone())
 }

@@ -20,7 +20,7 @@ use crate::backend::{
     SCRATCH, Slice, dir_name, group_name, missing_marker, pack_name, pack_named, stamp,
 };
 use crate::http::{BrokenOff, causes};
-use crate::key::{Key, NewKey, tries_dir};
+use crate::key::{Key, tries_dir};
 use crate::listing::{Listing, TempFile};
 use crate::read_back::{ReadBack, SERVICE_BLOCK_BYTES, compare};
 
@@ -33,6 +33,9 @@ const PROOF: &str = ".proof";
 /// Garage deletes a request's keys one by one, and under load a thousand outlast the time limit.
 const KEYS_PER_DELETION: usize = 100;
 const MAX_DELETIONS: usize = 8;
+/// How often a throttled read is repeated before the write that it checks is given up. That takes about ten seconds.
+const THROTTLED_REPEATS: usize = 16;
+const THROTTLED_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Bucket {
     service: AmazonS3,
@@ -82,27 +85,17 @@ impl Bucket {
         self.doubted_at.lock().is_some_and(|at| at.elapsed() < DOUBTED_FOR)
     }
 
-    /// Fails only if one is refused.
-    pub(crate) async fn check_rights(&self, will_write: bool) -> Result<()> {
+    /// Fails only if one is refused. The right to write can't be tested, since a full bucket may refuse with the same answer.
+    pub(crate) async fn check_rights(&self) -> Result<()> {
         let needs = |right: &str, error: Option<Error>| match error.filter(is_refusal) {
             Some(error) => Err(std::io::Error::other(format!("this node's keys may not {right}: {error}"))),
             None => Ok(()),
         };
-        // Without the marker it is not our store, and nothing is written there.
         if let Err(error) = self.service.head(&self.marker()).await {
             return needs("read objects (s3:GetObject)", Some(error));
         }
-        let list = async {
-            let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
-            needs("list the bucket (s3:ListBucket)", listed.err())
-        };
-        let write = async {
-            let (service, path) = (self.service.clone(), self.path(NewKey::later(SCRATCH, &[]).key()));
-            let written = self.writer.put(&path, Bytes::new().into()).await;
-            tokio::spawn(async move { service.delete(&path).await });
-            needs("write objects (s3:PutObject)", written.err())
-        };
-        if will_write { future::try_join(list, write).await.map(drop) } else { list.await }
+        let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
+        needs("list the bucket (s3:ListBucket)", listed.err())
     }
 
     pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
@@ -111,7 +104,14 @@ impl Bucket {
         }
         self.writer.put(&self.path(key), parts.iter().cloned().collect()).await.map_err(failed_write)?;
         // The service may have started again without its disk, and made the bucket anew.
-        let (probed, checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
+        let (mut probed, mut checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
+        if checked.is_ok() && probed.as_ref().is_err_and(is_throttled) {
+            probed = despite_throttling(|| self.probe()).await;
+            // The bucket that answers now may not be the one that took the bytes.
+            if probed.is_ok() {
+                checked = self.check(key, &parts, read_back).await;
+            }
+        }
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
         probed?;
         let error = match checked {
@@ -122,6 +122,9 @@ impl Bucket {
         };
         // Readers and collectors would take it for a try that the store can't serve just now.
         let _ = tokio::time::timeout(DISCARD_PATIENCE, self.delete(key.pack.shard, vec![key.name()])).await;
+        if is_throttled(&error) {
+            return Err(error);
+        }
         Err(std::io::Error::new(
             error.kind(),
             format!("it confirms writes that can't be read back; is it full? {error}"),
@@ -151,8 +154,9 @@ impl Bucket {
 
     async fn check(&self, key: Key, parts: &[Bytes], read_back: ReadBack) -> Result<()> {
         let ranges = read_back.ranges(parts.iter().map(|part| part.len() as u64).sum());
-        let check =
-            |range: Range<u64>| async move { compare(parts, range.clone(), self.get(key, range).await?) };
+        let check = |range: Range<u64>| async move {
+            compare(parts, range.clone(), despite_throttling(|| self.get(key, range.clone())).await?)
+        };
         future::try_join_all(ranges.map(check)).await.map(drop)
     }
 
@@ -211,6 +215,15 @@ impl Bucket {
     /// The first `count` of a shard's objects.
     pub(crate) async fn list_start(&self, shard: ShardId, count: usize) -> Result<Listing> {
         self.objects_in(shard, self.shard_path(shard), count).await
+    }
+
+    /// The first `count` of a shard's objects whose names begin with `start`, or as many as one answer has.
+    pub(crate) async fn keys_beginning(&self, shard: ShardId, start: &str, count: usize) -> Result<Vec<Key>> {
+        let dir = format!("{}/", self.shard_path(shard));
+        let options = PaginatedListOptions { max_keys: Some(count), ..Default::default() };
+        let page = self.service.list_paginated(Some(&format!("{dir}{start}")), options).await?.result.objects;
+        let keys = page.iter().filter_map(|it| Key::named(shard, it.location.as_ref().strip_prefix(&dir)?));
+        Ok(keys.take(count).collect())
     }
 
     pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
@@ -312,6 +325,22 @@ impl Bucket {
     }
 }
 
+/// For the checks of a write. To give that up would send all its bytes again, to a service that has asked for less.
+async fn despite_throttling<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    for _ in 0..THROTTLED_REPEATS {
+        match read().await {
+            Err(error) if is_throttled(&error) => tokio::time::sleep(THROTTLED_PAUSE).await,
+            result => return result,
+        }
+    }
+    read().await
+}
+
+fn is_throttled(error: &std::io::Error) -> bool {
+    let status = error.get_ref().and_then(|it| cause(it.downcast_ref()?)).and_then(RetryError::status);
+    matches!(status, Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS))
+}
+
 /// MinIO, Garage and SeaweedFS all begin an answer, and break it off at a bad checksum. Throttling and outages have other statuses.
 fn may_be_damage(error: &Error) -> bool {
     cause::<BrokenOff>(error).is_some()
@@ -325,11 +354,8 @@ fn failed_write(error: Error) -> std::io::Error {
     if is_declined { std::io::Error::other(Declined(error.into())) } else { error.into() }
 }
 
-/// Garage and Ceph give the same status when a bucket has reached its quota.
 fn is_refusal(error: &Error) -> bool {
-    let is_full =
-        cause(error).and_then(RetryError::body).is_some_and(|it| it.to_lowercase().contains("quota"));
-    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) && !is_full
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
 }
 
 fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {

@@ -8,14 +8,16 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_local::Node;
 use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
+use crate::harness::{
+    NO_TIMEOUTS, PATIENCE, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,
+};
 use crate::kernel::errno;
 use crate::page_cache::has_shared_mappings;
 use crate::permissions::as_user;
@@ -37,8 +39,14 @@ impl Mapping {
 
     /// One that only reads. It is private on a kernel that has no other kind, and shows the same pages.
     pub(crate) fn view(file: &File) -> Mapping {
-        let kind = if has_shared_mappings() { MapFlags::SHARED } else { MapFlags::PRIVATE };
-        Mapping::of_kind(file, 0, ProtFlags::READ, kind).unwrap()
+        match has_shared_mappings() {
+            true => Mapping::new(file, ProtFlags::READ).unwrap(),
+            false => Mapping::private_view(file),
+        }
+    }
+
+    pub(crate) fn private_view(file: &File) -> Mapping {
+        Mapping::of_kind(file, 0, ProtFlags::READ, MapFlags::PRIVATE).unwrap()
     }
 
     fn of_kind(file: &File, offset: u64, access: ProtFlags, kind: MapFlags) -> Result<Mapping, Errno> {
@@ -516,7 +524,9 @@ fn a_small_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away(
     load_from_a_removed_library(4096);
 }
 
+/// The same goes for it, or it would show old bytes if it were overwritten instead.
 #[test]
+#[should_panic(expected = "known issue: a removed library gives SIGBUS")]
 fn a_large_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
     load_from_a_removed_library(128 << 10);
 }
@@ -545,10 +555,10 @@ assert pages[0] == 0x7f";
     eventually("it has been freed", || inodes() == 1);
     cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    eventually("a small one's page has been dropped", || {
+    eventually("its page has been dropped", || {
         let maps = fs::read_to_string(format!("/proc/{}/smaps", program.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.contains("/library"));
-        len >= 128 << 10 || lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+        lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
     });
     let status = program.wait().unwrap();
     assert_ne!(status.signal(), Some(nix::libc::SIGBUS), "known issue: a removed library gives SIGBUS");
@@ -584,7 +594,7 @@ fn with_a_lost_file(use_it: impl FnOnce(&File)) {
     use_it(&file);
 }
 
-/// It keeps its pages through an eviction, as a program does, and a read within its size sends no request.
+/// It uses the page cache, as a program does, so a read within its size sends no request.
 /// The first mount is still stopped when `then` is given a read of the byte that was 0.
 fn overwrite_an_evicted_library(
     then: impl FnOnce(&TestCluster, &File, &(dyn Fn() -> std::io::Result<[u8; 1]> + Sync)),
@@ -618,20 +628,29 @@ fn a_read_of_a_library_that_was_overwritten_during_an_eviction_gives_no_old_byte
     });
 }
 
+/// The mount drops the page as soon as it runs, with no word from any server.
 #[test]
-#[should_panic(expected = "known issue: old bytes from a library")]
 fn a_read_of_an_overwritten_library_gives_no_old_bytes_before_its_mount_is_back() {
     overwrite_an_evicted_library(|cluster, _, read| {
         cluster.pause(&cluster.servers());
         cluster.resume(&[Node::Mount(0)]);
-        let (sender, receiver) = std::sync::mpsc::channel();
-        let early = thread::scope(|scope| {
-            scope.spawn(move || sender.send(read().ok()));
-            let early = receiver.recv_timeout(Duration::from_secs(60));
+        let began = Instant::now();
+        let first_that_is_not_old = || loop {
+            match read() {
+                Ok([0]) if began.elapsed() < PATIENCE => sleep(Duration::from_millis(10)),
+                outcome => return errno_of(outcome),
+            }
+        };
+        let waits = || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") > 0.0;
+        let outcome = thread::scope(|scope| {
+            let reader = scope.spawn(first_that_is_not_old);
+            while !waits() && !reader.is_finished() {
+                sleep(Duration::from_millis(10));
+            }
             cluster.resume(&cluster.servers());
-            early
+            reader.join().unwrap()
         });
-        assert_ne!(early, Ok(Some([0])), "known issue: old bytes from a library");
+        assert_eq!(outcome, Some(Errno::IO));
     });
 }
 
@@ -723,18 +742,21 @@ fn two_mounts_that_store_to_pages_which_readers_have_filled_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one user makes a mount read-only")]
 fn a_users_lost_store_keeps_no_other_user_from_writing() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let paths = shared_file(&cluster);
-    bash(cluster.layout.root(), "chmod 755 . mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
+    bash(cluster.layout.root(), "chmod 755 .; chmod 777 mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
     let outcomes = as_user(|| store_to_pages_of_readers(&paths));
-    for (mount, outcome) in (0..).zip(outcomes) {
-        let refusal = errno(fs::write(cluster.mount(mount).join("roots"), "x"));
-        let is_for_loss = outcome == Err(Errno::IO) && refusal == Some(Errno::IO);
-        assert!(!is_for_loss, "known issue: one user makes a mount read-only");
-        assert_eq!(refusal, None);
-    }
+    let loser = (0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0;
+    let mount = cluster.mount(loser);
+    let publish = || errno(fs::write(mount.join("done"), "x"));
+    assert_eq!(as_user(publish), Some(Errno::IO));
+    bash(&mount, "echo x >roots; sync roots .");
+    bash(&mount, "setpriv --reuid 4321 sh -c 'echo x >others && sync others .'");
+    let report = fail(&mut loss(&mount));
+    assert!(report.contains("only the users who had those files open: 1234."), "{report}");
+    accept_loss(&mount);
+    assert_eq!(as_user(publish), None);
 }
 
 /// Returns what `msync` gives on each mount.

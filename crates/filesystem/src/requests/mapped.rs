@@ -291,8 +291,9 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
-        let reads = self.hold_written_pages(origin, ino, offset, &data).await;
+        let held = self.hold_written_pages(origin, (ino, handle), offset, &data).await;
         let write = async {
+            held?;
             match self.is_claimed() {
                 true => self.claimed_write_back(origin, (ino, handle), offset, data).await,
                 false => {
@@ -306,15 +307,13 @@ impl<H: Host> Filesystem<H> {
             // The program may never call msync.
             tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
             self.held_pages.lock().overwritten(ino, offset..offset + len);
-        }
-        if outcome.and(reads).is_err() {
             // The kernel takes these pages for clean from now on, and a drop has left them.
             self.doubt_pages(NodeId::of(ino), self.pages(offset, len));
         }
         self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
         self.write_backs.end(origin.id);
         // `msync` passes this on, and it is a loss.
-        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno }).and(reads)
+        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
     }
 
     /// Starts to drop `pages`, which the caller's request may have locked. No `stat` or `open` gets by until they have gone.
