@@ -353,7 +353,7 @@ fn a_hidden_write_that_waives_o_append_goes_where_it_says_while_another_mount_ap
 
 /// It begins at the size that the kernel has, so an append would make the same request.
 #[test]
-#[should_panic(expected = "limit: an asynchronous write can't waive O_APPEND")]
+#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
 fn an_asynchronous_write_that_waives_o_append_at_an_appenders_old_end_goes_where_it_says() {
     let script = "
 os.close(here)
@@ -362,7 +362,7 @@ os.pwrite(there, b'B;', 2)
 print(write(here, b'1', 2, 0x20))";
     let outputs = with_hidden_flags(script);
     let is_unheeded = outputs == ["1 0;B;1"] || !can_waive() && outputs == ["ENOTSUP 0;B;"];
-    assert!(!is_unheeded, "limit: an asynchronous write can't waive O_APPEND");
+    assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
     assert_eq!(outputs, ["1 0;1;"]);
 }
 

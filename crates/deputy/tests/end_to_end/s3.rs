@@ -181,9 +181,9 @@ fn a_garage_with_the_guides_settings_keeps_a_synced_pack_at_a_power_cut() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: Garage has lost a confirmed pack")]
+#[should_panic(expected = "limit: Garage has lost a confirmed pack")]
 fn a_synced_pack_outlasts_a_power_cut_of_a_garage_without_chattr() {
-    assert!(garage_keeps_synced_packs_at_power_cuts(|_| {}), "known issue: Garage has lost a confirmed pack");
+    assert!(garage_keeps_synced_packs_at_power_cuts(|_| {}), "limit: Garage has lost a confirmed pack");
 }
 
 #[test]
