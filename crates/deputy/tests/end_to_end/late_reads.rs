@@ -107,6 +107,8 @@ print(flush=True); input()
 reader = threading.Thread(target=os.readv, args=(source, [memoryview(pages)[512:]])); reader.start()
 stack = lambda: open(f'/proc/thread-self/../{reader.native_id}/stack').read()
 while not ('fuse_direct_io' in stack() and 'request_wait' in stack()): time.sleep(0.01)
+# In a claim a new mapping drops no page, but this does.
+if os.path.ismount('.'): os.pwrite(os.open('f', os.O_WRONLY | os.O_DIRECT), bytes(1), 300)
 view = mmap.mmap(file, 0, prot=mmap.PROT_READ); assert view[600] == 0
 print(flush=True); reader.join(); pages[:6] = b'header'";
     let cluster = three_mounts();
