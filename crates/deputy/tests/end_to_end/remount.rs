@@ -282,6 +282,30 @@ fn a_mount_that_has_been_replaced_after_a_lazy_umount_answers_no_change_before_i
 }
 
 #[test]
+fn an_unpacking_whose_mount_is_replaced_meanwhile_ends_only_once_it_is_saved() {
+    let cluster = crate::others_work::cluster();
+    let (mount, daemon) = (cluster.mount(0), cluster.layout.process(MOUNT).pid().unwrap().unwrap());
+    bash(&cluster.scratch(), "touch empty late; tar -cf first.tar empty; tar -cf last.tar late");
+    let script = r#"exec 3<$1; (head -c 512 first.tar; echo >&4; read; cat last.tar) | "$0" unpack - $1/dir"#;
+    let mut command = Command::new("bash");
+    command.args(["-ec", &format!("exec 4>&1; {script}; echo; read"), DEPUTY]).arg(&mount);
+    let mut unpacker = Job::start(command.current_dir(cluster.scratch()));
+    unpacker.line();
+    eventually("the command has begun", || {
+        bash("/proc".as_ref(), &format!("cat {daemon}/task/*/comm || :")).contains("progress")
+    });
+    succeed(Command::new("umount").arg("--lazy").arg(&mount));
+    let (mut command, successor) = (cluster.command("mount"), Node::Mount(2));
+    command.arg(&mount);
+    cluster.start(successor, command);
+    eventually("it is mounted", || cluster.log(successor).contains("mounted path="));
+    unpacker.go_on();
+    unpacker.line();
+    cluster.kill(&[MOUNT]);
+    assert!(cluster.mount(1).join("dir/late").exists());
+}
+
+#[test]
 fn no_sync_reaches_the_bare_mount_point_while_a_dead_mount_is_replaced() {
     let cluster = cluster_with("mkdir p");
     let mount = cluster.mount(0);

@@ -28,8 +28,13 @@ pub(super) async fn before_removal(
 /// For `deputy remove`, on a thread of its own.
 pub(crate) async fn before_removal_of_tree(mount: &Mount, remover: Tid) -> Result<()> {
     let Some(other) = mount.host().sibling.get().filter(|it| has_unsaved_work(it)) else { return Ok(()) };
+    save_for_command(other, remover).await
+}
+
+/// For any command, on a thread of its own.
+pub(crate) async fn save_for_command(mount: &Mount, process: Tid) -> Result<()> {
     let id = CallId(1 << 60 | u64::from(this_thread().0));
-    other.syncfs(other.origin(id, [0, 0], remover)).await
+    mount.syncfs(mount.origin(id, [0, 0], process)).await
 }
 
 fn has_unsaved_work(mount: &Mount) -> bool {

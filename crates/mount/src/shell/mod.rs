@@ -19,6 +19,6 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
-pub(crate) use edge::before_removal_of_tree;
+pub(crate) use edge::{before_removal_of_tree, save_for_command};
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

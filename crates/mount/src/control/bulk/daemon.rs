@@ -28,7 +28,7 @@ use super::{News, Order, QuotaReport, frames};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 use crate::loss::ledger::Ledger;
-use crate::shell::{Linux, Mount, before_removal_of_tree};
+use crate::shell::{Linux, Mount, before_removal_of_tree, save_for_command};
 use crate::task::Task;
 use crate::visits::Visits;
 use crate::visits::notes::Stake;
@@ -181,6 +181,10 @@ impl Site {
                     let dir = if lists_all && is_owner { Ino::ROOT } else { dir.ino };
                     tell(News::Quotas(quota(bulk, dir, limits.get(), is_owner)?));
                 }
+            }
+            // The mount may have lost its place only since the command began.
+            if !only_lists && self.ledger.is_replaced() {
+                block_on(save_for_command(self.mount, process)).context("its work is not saved")?;
             }
             Ok(())
         })
