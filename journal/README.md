@@ -412,6 +412,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a stall of the store, the collector rested twenty times as long](bug-stall-earns-the-collector-a-rest.md)
 - [256 waiting calls stopped every query of a mount](bug-stalled-queries-block-a-mount.md)
 - [Servers that were started elsewhere served beside those that were only cut off](bug-stand-ins-outwait-nothing.md)
+- [A clone passed for a reboot](bug-clone-passes-for-a-reboot.md)
 - [P7: a `stat` of a saved file waits for the store, behind another program's call (half open)](bug-stat-waits-behind-another-call.md)
 - [`status` forgot that clients could not reach a server](bug-status-forgets-an-unreachable-server.md)
 - [`status` was healthy beside a damaged pack](bug-status-misses-a-damaged-pack.md)

@@ -27,3 +27,5 @@ Found by reading. One with the same `/etc/machine-id` and listening address pass
 **Cost.** A cold start or override takes 5 min 30 s for a server that has both rebooted and got another data directory.
 
 **What is left.** A clone that is alike in all of those shows a server just what a reboot does. To outwait the lease after every reboot would close that, and break the promise that a cluster heals within a minute of a power cut. Two sites also pass for one by chance, once in 65,536.
+
+**Since then,** [every reboot outwaits the lease](bug-clone-passes-for-a-reboot.md).

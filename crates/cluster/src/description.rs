@@ -31,7 +31,7 @@ pub struct Cluster {
     /// How long a silent session lasts if nobody needs what it holds.
     #[serde(with = "humantime_serde")]
     pub reconnect_window: Duration,
-    /// How long a shard serves on after its leader last read the object store. Some overrides outwait it.
+    /// How long a shard serves on after its leader last read the object store. A cold start after a reboot outwaits it, as do some overrides.
     #[serde(with = "humantime_serde", default = "usual_store_lease")]
     pub store_lease: Duration,
     /// How long bytes that were written more than once are kept for the next writer, when no file has them.
@@ -95,8 +95,9 @@ pub enum Invalid {
     RoundTrip,
 }
 
+/// A cold start after a reboot takes a tenth more, and is to take under a minute.
 fn usual_store_lease() -> Duration {
-    Duration::from_secs(300)
+    Duration::from_secs(45)
 }
 
 fn usual_shared_pack_grace() -> Duration {

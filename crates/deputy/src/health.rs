@@ -148,7 +148,11 @@ impl Health {
             Some(Twin::MayRun) => {
                 let what =
                     format!("server {id} has moved or rebooted, and is making sure that it runs only once");
-                self.report(what, None, "This ends by itself if the object store takes a deletion: in 15 s, or after a move in store_lease and a tenth");
+                self.report(
+                    what,
+                    None,
+                    "This ends by itself in store_lease and a tenth, if the object store takes a deletion",
+                );
             }
             Some(Twin::Runs) => {
                 let advice = "Stop the copy, and restart the other if it waits. Try a backup only with a copy of the store";

@@ -56,7 +56,7 @@ pub(crate) struct Settings {
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
-    /// How long the shards serve on without the object store. Some overrides wait as long [default: 5m]
+    /// How long the shards serve on without the object store. A cold start after a reboot waits as long [default: 45s]
     #[arg(long, env = "DEPUTY_STORE_LEASE", value_name = "TIME", value_parser = humantime::parse_duration)]
     store_lease: Option<Duration>,
     /// How long repeated bytes that no file has are kept for the next writer [default: 3m]

@@ -8,14 +8,15 @@ use crate::key::{NewKey, nonce};
 use crate::marks::NUMBERS;
 use crate::{Store, StoreError};
 
-/// Where a server runs, as three hashes.
+/// Where a server runs, as two hashes, and how.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Site {
     /// With the listening address.
     pub machine: u16,
     /// With the network namespace.
     pub boot: u16,
-    pub disk: u16,
+    /// Its store lease. Earlier builds of format 8 had a hash of their disk here.
+    pub lease_seconds: u16,
 }
 
 /// Its name is that of a remainder, which no mark or ticket has.
@@ -29,20 +30,26 @@ impl Beacon {
 
     pub fn site(self) -> Site {
         let PackId { session: SessionId(place), batch, .. } = self.0;
-        Site { machine: (place >> 16) as u16, boot: place as u16, disk: (batch.0 >> 32) as u16 }
+        Site { machine: (place >> 16) as u16, boot: place as u16, lease_seconds: (batch.0 >> 32) as u16 }
+    }
+
+    pub fn server(self) -> ServerId {
+        ServerId(self.0.batch.0 as u32)
     }
 }
 
 /// All of these block.
 impl Store {
-    pub fn beacons(&self, server: ServerId) -> Result<Vec<Beacon>, StoreError> {
+    /// Those of these `servers`.
+    pub fn beacons(&self, servers: &[ServerId]) -> Result<Vec<Beacon>, StoreError> {
         let listed = self.runtime().block_on(self.objects.in_time(self.objects.list(MARKS)))??.objects;
         let beacons = listed.into_iter().filter_map(|(key, _)| Beacon::of(key.pack));
-        Ok(beacons.filter(|it| it.0.batch.0 as u32 == server.0).collect())
+        Ok(beacons.filter(|it| servers.contains(&it.server())).collect())
     }
 
     pub fn add_beacon(&self, server: ServerId, site: Site) -> Result<(), StoreError> {
-        let batch = Seq(((nonce() << 16 | u64::from(site.disk)) % NUMBERS) << 32 | u64::from(server.0));
+        let batch =
+            Seq(((nonce() << 16 | u64::from(site.lease_seconds)) % NUMBERS) << 32 | u64::from(server.0));
         let session = SessionId(u32::from(site.machine) << 16 | u32::from(site.boot));
         let pack = PackId { shard: MARKS, session, batch }.remainder();
         let put = self.objects.put(NewKey::first(pack), vec![Bytes::new()]);

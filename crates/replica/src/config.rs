@@ -49,7 +49,7 @@ impl Default for Limits {
             append_bytes: 1 << 20,
             chunk_bytes: 1 << 20,
             notice_ticks: 300,
-            store_lease: Duration::from_secs(300),
+            store_lease: Duration::from_secs(45),
         }
     }
 }

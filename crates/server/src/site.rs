@@ -1,8 +1,8 @@
-//! What tells this server's machine, boot and disk from those of a copy.
+//! What tells this server's machine and boot from those of a copy.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::Duration;
 use std::{fs, io};
 
 use deputy_packs::Site;
@@ -10,15 +10,13 @@ use deputy_proto::{encode, stable_hash};
 use serde::Serialize;
 
 /// No two processes have the same machine and boot at once, since only one can listen at an `address` of a network namespace.
-pub(crate) fn site(address: &str, disk: &Path) -> io::Result<Site> {
+pub(crate) fn site(address: &str, store_lease: Duration) -> io::Result<Site> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
-    // Without it, a reboot can't be told from a move.
     let system = fs::read("/etc/machine-id").ok().filter(|id| id.trim_ascii().len() == 32);
-    let disk = fs::metadata(disk)?;
     Ok(Site {
         machine: hash(&(system.as_ref().unwrap_or(&boot), hardware(Path::new("/sys/class")), address)),
         boot: hash(&(&boot, fs::metadata("/proc/self/ns/net")?.ino())),
-        disk: hash(&(disk.ino(), disk.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()))),
+        lease_seconds: store_lease.as_secs_f64().ceil() as u16,
     })
 }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
 use deputy_local::Node::{Mount, Server};
@@ -41,7 +42,7 @@ fn start_elsewhere(cluster: &TestCluster, mut description: Cluster, file: &str, 
 fn await_beacons(cluster: &TestCluster) {
     let store = Store::open(&cluster.description()).unwrap();
     for server in cluster.description().server_ids() {
-        eventually("the server has its beacons", || store.beacons(server).unwrap().len() == 2);
+        eventually("the server has its beacons", || store.beacons(&[server]).unwrap().len() == 2);
     }
 }
 
@@ -97,6 +98,25 @@ fn a_backup_that_is_started_beside_the_live_cluster_serves_nothing_and_cannot_be
     succeed(cluster.up_command().args(["--mounts", "2"]));
     assert_eq!(bash(root, "echo saved >mnt0/file; sync -f mnt0; cat mnt1/file"), "saved\n");
     eventually("the live cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+/// To the servers, a reboot is the same as the start of their clones.
+#[test]
+fn a_cold_start_in_a_new_boot_outwaits_the_usual_store_lease_which_leaves_it_under_a_minute() {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    succeed(cluster.up_command().env_remove("DEPUTY_STORE_LEASE").args(["--mounts", "0", "--shards", "1"]));
+    let lease = cluster.description().store_lease;
+    assert!(lease * 11 / 10 < Duration::from_secs(50));
+    await_beacons(&cluster);
+    cluster.kill(&cluster.servers());
+
+    let (began, mut reboot) = (Instant::now(), Command::new("unshare"));
+    let script =
+        r#"cat /proc/sys/kernel/random/uuid >boot; mount --bind boot /proc/sys/kernel/random/boot_id; "$@""#;
+    reboot.args(["--mount", "sh", "-ec", script, "sh", DEPUTY]).args(cluster.up_command().get_args());
+    succeed(reboot.current_dir(root));
+    assert!(began.elapsed() > lease, "it served after {:?}", began.elapsed());
 }
 
 #[test]
@@ -366,7 +386,7 @@ fn a_server_that_is_frozen_through_a_restore_of_the_others_and_the_store_takes_n
     eventually("the shards serve", || cluster.status()["available"] == true);
     cluster.resume(&[Server(3)]);
     eventually("it knows", || cluster.log(Server(3)).contains("the object store has gone back"));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     assert_eq!(cluster.status()["servers"][2]["id"], 2);
 }
 

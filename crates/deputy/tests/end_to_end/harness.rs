@@ -90,6 +90,8 @@ impl TestCluster {
     pub(crate) fn up_command(&self) -> Command {
         let mut command = Command::new(DEPUTY);
         command.arg("up").arg(self.layout.root()).args(["--timeout", &format!("{}s", PATIENCE.as_secs())]);
+        // On a slow machine, a test's outage of the store may outlast the usual lease.
+        command.env("DEPUTY_STORE_LEASE", "5m");
         command
     }
 

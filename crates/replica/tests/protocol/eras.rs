@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::ServerId;
-use deputy_replica::{Machine, MemoryDisk, Override, Refusal, Replica, Role, Waiting};
+use deputy_replica::{Limits, Machine, MemoryDisk, Override, Refusal, Replica, Role, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::ledger::Ledger;
@@ -262,7 +262,7 @@ fn an_override_outwaits_the_store_lease_of_a_running_majority_that_has_lost_the_
     let (mut cluster, leader) = restore_beside_a_running_majority(cluster);
     (3..6).for_each(|number| cluster.servers[number].reaches_store = false);
     cluster.override_all(&[0, 1, 2]);
-    cluster.run_ms(280_000);
+    cluster.run_ms(Limits::default().store_lease.as_secs() * 1000 - 20_000);
     assert!(confirms_a_number(&mut cluster, leader) && !serves(&cluster, 0..3));
     cluster.run_ms(20_000);
     assert!(!confirms_a_number(&mut cluster, leader) && !serves(&cluster, 0..3));

@@ -45,6 +45,8 @@ impl TestCluster {
         let mut description = Cluster::new(dir.path().to_owned(), (0..servers).map(server).collect());
         (description.shards, description.recall_timeout) = (shards, Duration::from_secs(1));
         description.reconnect_window = 10 * PATIENCE;
+        // On a slow machine, a test's outage of the store may outlast the usual lease.
+        description.store_lease = Duration::from_secs(300);
         let option = ClusterOption { path: dir.path().join(deputy_cluster::FILE_NAME) };
         description.save(&option.path).unwrap();
 

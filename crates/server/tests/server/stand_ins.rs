@@ -19,7 +19,7 @@ fn moved_with_a_lease_of(store_lease: Duration) -> TestCluster {
     cluster.admin().audit(false, PATIENCE).unwrap();
     let store = Store::open(&cluster.description).unwrap();
     for id in ALL {
-        eventually("it has its beacons", || (store.beacons(id).unwrap().len() == 2).then_some(()));
+        eventually("it has its beacons", || (store.beacons(&[id]).unwrap().len() == 2).then_some(()));
         cluster.stop(id);
     }
     (1..3).for_each(|k| cluster.description.servers[k].address = cluster.free_address());

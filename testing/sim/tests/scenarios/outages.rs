@@ -47,7 +47,7 @@ fn an_outage_of_an_hour_loses_nothing_and_evicts_nobody() {
 fn a_lapse_of_the_store_lease_loses_nothing_and_evicts_nobody() {
     let (mut world, a, b) = cluster_with(sharded(2), |_| ());
     world.set_store_stalled(true);
-    world.run_for(secs(200));
+    world.run_for(deputy_replica::Limits::default().store_lease * 2 / 3);
     must(&mut world, a, async |fs| fs.touch("d/early").await);
     assert_eq!(syncfs(&mut world, a), Ok(()));
     must(&mut world, a, async |fs| fs.put("d/f", "unsaved".repeat(10_000)).await);
