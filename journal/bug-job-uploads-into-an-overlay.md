@@ -42,3 +42,24 @@ A server can't remember its proof across a restart: an overlay's device number i
 | 0.8 s | 0.7 to 0.8 s | 1.4 to 1.6 s |
 | 1.2 s | 0.9 to 1.0 s | 1.9 to 2.3 s |
 | 1.5 s | 0.9 to 1.1 s | 2.3 to 2.7 s |
+
+## Servers refuse overlays
+
+Tokens between servers left two holes: servers below one overlay found each other's, and an only server had nobody to ask. No look from below an overlay shows who else is there, so servers no longer look.
+
+**The rule.** A server's store on overlayfs or FUSE counts as away, unless it has a *permit*: an empty file that is named for the file system's kind and id. Whoever makes a store there writes one. A later overlay shows that file too, but has another id.
+Each operation checks that where it checks the marker, so an overlay that comes while a server runs is refused too. `PeerTokens` and two messages are gone, as is the wait of a sole replica.
+
+| Other way | Why not |
+|---|---|
+| Allow it if the server's disk is in the same overlay | A sandbox that covers the whole tree covers both |
+| A flag from `deputy up` to its servers | It would also allow an overlay that was laid on the store alone |
+| One permit for any overlay | A sandbox inside a container would pass |
+
+`deputy up` also writes a permit if the store is on the file system of its own directory. Otherwise each cluster that an earlier build made in a container, or that was copied into one, would stop.
+
+**Cost.** A store on s3fs or ceph-fuse that was made elsewhere stops until an operator creates the file, which `status` names. Each operation of a server on a directory makes one `fstatfs` more.
+
+**What is left,** by reading. FUSE has no id, nor has an overlay one of its own before Linux 6.6, so there a permit holds for others of its kind, or on the same upper disk. `deputy up` below an overlay on the whole cluster saves into that, with the servers' disks.
+
+**Tests.** In `moved_store`: `an_only_server_below_an_overlay…`, `servers_that_are_all_below_one_overlay…`, `a_cluster_that_is_copied_whole…` and `a_sole_replica_on_overlayfs…`.

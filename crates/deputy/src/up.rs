@@ -8,11 +8,12 @@ mod mounts;
 mod wait;
 
 use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use deputy_cluster::{Cluster, Server};
+use deputy_cluster::{Cluster, Server, Store};
 use deputy_local::{Layout, Node, reserve_ports};
 use deputy_proto::ServerId;
 
@@ -66,6 +67,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     let (cluster, mut mounts) = reopen(&args, &layout)?;
     mounts.grow(&layout, &cluster, args.mounts.unwrap_or(0))?;
+    allow_store_beside_the_disks(&layout, &cluster)?;
     drop(lock);
     if args.no_start {
         return Ok(());
@@ -129,6 +131,17 @@ fn reopen(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {
         );
     }
     Ok((cluster, mounts))
+}
+
+/// A cluster that has been copied into a container lives in one overlay, with all its nodes.
+fn allow_store_beside_the_disks(layout: &Layout, cluster: &Cluster) -> Result<()> {
+    let Store::Directory { path } = cluster.resolved_store() else { return Ok(()) };
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    if device(&path.join(cluster.id.to_string())) == device(layout.root()) {
+        // The servers say what is wrong with a store.
+        _ = deputy_packs::Store::open(cluster)?.allow_file_system();
+    }
+    Ok(())
 }
 
 fn apply(args: &Args, cluster: &mut Cluster) -> Result<()> {

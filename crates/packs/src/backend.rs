@@ -90,7 +90,6 @@ pub(crate) struct Declined(pub(crate) io::Error);
 pub(crate) struct Location {
     pub(crate) device: u64,
     pub(crate) inode: u64,
-    pub(crate) may_be_overlay: bool,
 }
 
 /// Part of an object.

@@ -14,7 +14,8 @@ use deputy_proto::{PackId, ShardId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{
-    AtFlags, CWD, Dir, FileType, FsWord, Mode, OFlags, fstatfs, mkdirat, openat, renameat, statat, unlinkat,
+    AtFlags, CWD, Dir, FileType, FsWord, Mode, OFlags, fstatfs, fstatvfs, mkdirat, openat, renameat, statat,
+    unlinkat,
 };
 use rustix::io::Errno;
 
@@ -38,20 +39,29 @@ const TOKEN_LIFE_SECONDS: i64 = 120;
 pub(crate) struct Directory {
     /// The cluster's own part of the store.
     path: PathBuf,
+    /// A mount's writes are proved by its tokens, but nobody checks a server's. So that uses no overlay but one that is [allowed](Self::allow_file_system).
+    is_servers: bool,
     /// Shards whose directories this process knows to be durable.
     synced: Mutex<FxHashSet<ShardId>>,
 }
 
 impl Directory {
-    pub(crate) fn new(path: PathBuf) -> Directory {
-        Directory { path, synced: Mutex::default() }
+    pub(crate) fn new(path: PathBuf, is_servers: bool) -> Directory {
+        Directory { path, is_servers, synced: Mutex::default() }
     }
 
     pub(crate) fn create(&self) -> io::Result<()> {
         let missing = self.path.ancestors().take_while(|dir| !dir.exists()).count();
         DirBuilder::new().recursive(true).mode(PRIVATE_DIR).create(&self.path)?;
         self.path.ancestors().take(missing + 1).try_for_each(|dir| File::open(dir)?.sync_all())?;
-        publish(&File::open(&self.path)?, MARKER, &[MARKER_TEXT.into()])
+        publish(&File::open(&self.path)?, MARKER, &[MARKER_TEXT.into()])?;
+        self.allow_file_system()
+    }
+
+    /// Lets servers use the store on the file system that it is on now.
+    pub(crate) fn allow_file_system(&self) -> io::Result<()> {
+        let root = self.open()?;
+        lacking_permit(&root)?.map_or(Ok(()), |name| publish(&root, &name, &[]))
     }
 
     /// Fails unless the store is there.
@@ -59,9 +69,19 @@ impl Directory {
         let root = openat(CWD, &self.path, READ_DIR, Mode::empty())
             .and_then(|root| statat(&root, MARKER, AtFlags::empty()).and(Ok(root)));
         let root = unless_missing(root)?.map(File::from);
-        root.ok_or_else(|| {
+        let root = root.ok_or_else(|| {
             io::Error::other(missing_marker(self.path.file_name().unwrap_or_default().display()))
-        })
+        })?;
+        if self.is_servers
+            && let Some(name) = lacking_permit(&root)?
+        {
+            let permit = self.path.join(name);
+            return Err(io::Error::other(format!(
+                "it is on overlayfs or FUSE, and was not made there. If all nodes see what is written there, create {}",
+                permit.display()
+            )));
+        }
+        Ok(root)
     }
 
     /// `None` if nothing has been written to that shard yet.
@@ -176,11 +196,8 @@ impl Directory {
         location_of(&root)
     }
 
-    pub(crate) fn find_token(&self, token: u64) -> io::Result<Option<Location>> {
-        let root = self.open()?;
-        unless_missing(statat(&root, token_name(token), AtFlags::empty()))?
-            .map(|_| location_of(&root))
-            .transpose()
+    pub(crate) fn find_token(&self, token: u64) -> io::Result<bool> {
+        Ok(unless_missing(statat(self.open()?, token_name(token), AtFlags::empty()))?.is_some())
     }
 
     pub(crate) fn delete_token(&self, token: u64) -> io::Result<()> {
@@ -192,9 +209,21 @@ fn token_name(token: u64) -> String {
     format!("{TOKEN_PREFIX}{token:016x}")
 }
 
+/// The name of the file that would allow the file system of `root`, if that needs one and has none.
+///
+/// An overlay shows the permits from below it, so each is named for its file system.
+fn lacking_permit(root: &File) -> io::Result<Option<String>> {
+    let kind = match fstatfs(root)?.f_type {
+        OVERLAYFS => "overlayfs",
+        FUSE => "fuse",
+        _ => return Ok(None),
+    };
+    let name = format!("allow-{kind}-{:x}", fstatvfs(root)?.f_fsid);
+    Ok(unless_missing(statat(root, &name, AtFlags::empty()))?.is_none().then_some(name))
+}
+
 fn location_of(root: &File) -> io::Result<Location> {
-    let may_be_overlay = [OVERLAYFS, FUSE].contains(&fstatfs(root)?.f_type);
-    root.metadata().map(|root| Location { device: root.dev(), inode: root.ino(), may_be_overlay })
+    root.metadata().map(|root| Location { device: root.dev(), inode: root.ino() })
 }
 
 fn list(dir: &File, shard: ShardId) -> io::Result<Listing> {

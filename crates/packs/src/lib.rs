@@ -69,5 +69,5 @@ pub use store::{Store, StoreError, StoreSize};
 pub use sweep::Sweeper;
 pub use tally::Tally;
 pub use tester::StoreTester;
-pub use tokens::{Lookers, PeerTokens, TokenFinder};
+pub use tokens::{Lookers, TokenFinder};
 pub use verdicts::Stage;

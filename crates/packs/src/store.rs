@@ -3,15 +3,14 @@
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
-use deputy_net::Credentials;
+use deputy_net::{Credentials, Role};
 use deputy_proto::{PackId, ShardId, Stamp};
-use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -89,7 +88,11 @@ impl Store {
                     .canonicalize()
                     .or_else(|_| std::path::absolute(&path))
                     .map_err(|error| StoreError::new(path.display(), error))?;
-                (path.display().to_string(), Backend::Directory(Arc::new(Directory::new(path.join(&id)))))
+                let is_servers = credentials.as_ref().is_some_and(|it| matches!(it.role(), Role::Server(_)));
+                (
+                    path.display().to_string(),
+                    Backend::Directory(Arc::new(Directory::new(path.join(&id), is_servers))),
+                )
             }
             deputy_cluster::Store::S3 { endpoint, region, bucket } => {
                 let name = format!("{}/{bucket}", endpoint.as_deref().unwrap_or("s3:/"));
@@ -110,7 +113,6 @@ impl Store {
                 has_stored_contents: false.into(),
                 expected: ExpectedStamp::default(),
                 tested_at: None.into(),
-                overlay_check: OnceLock::new(),
             }),
             threads: Arc::new(threads),
         })
@@ -122,6 +124,12 @@ impl Store {
             Backend::Directory(directory) => directory.create(),
             Backend::Bucket(bucket) => self.runtime().block_on(bucket.create()),
         })
+    }
+
+    /// Lets servers use a directory where it is now, though that be on overlayfs or FUSE. It fails if the store is away.
+    pub fn allow_file_system(&self) -> Result<(), StoreError> {
+        let Backend::Directory(directory) = &self.objects.backend else { return Ok(()) };
+        self.objects.name_in_error(directory.allow_file_system())
     }
 
     /// Whether the store answers, and is this cluster's. Blocks.
@@ -201,12 +209,7 @@ pub(crate) struct Objects {
     pub(crate) expected: ExpectedStamp,
     /// When a [tester](crate::StoreTester) last began a write.
     pub(crate) tested_at: Mutex<Option<Instant>>,
-    /// Only a server has one.
-    pub(crate) overlay_check: OnceLock<OverlayCheck>,
 }
-
-/// See [`Objects::check_overlay`].
-type OverlayCheck = Box<dyn Fn(Location, bool) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct ExpectedStamp {
@@ -241,23 +244,9 @@ impl Objects {
     /// and for any length of time.
     pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = new.key();
-        let location = self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
-        let has_contents = is_needed_by_files(key.pack);
-        self.check_overlay(location, has_contents).await?;
-        self.has_stored_contents.fetch_or(has_contents, Relaxed);
+        self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
+        self.has_stored_contents.fetch_or(is_needed_by_files(key.pack), Relaxed);
         self.wait_until_listed(key, MAX_LISTING_LAG).await.map(|()| key)
-    }
-
-    /// Fails if other servers don't see what this one writes in `location`. If it `needs_proof`, one must have said that it does.
-    pub(crate) async fn check_overlay(
-        &self,
-        location: Location,
-        needs_proof: bool,
-    ) -> Result<(), StoreError> {
-        match self.overlay_check.get() {
-            Some(check) if location.may_be_overlay => check(location, needs_proof).await,
-            _ => Ok(()),
-        }
     }
 
     /// Unlike a directory, that has late listings, and rights and limits for each user.
@@ -423,12 +412,10 @@ impl Objects {
     }
 
     /// The answer proves nothing unless a probe shows that the store is there.
-    pub(crate) async fn find_token(&self, token: u64) -> Result<Option<Location>, StoreError> {
+    pub(crate) async fn find_token(&self, token: u64) -> Result<bool, StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.find_token(token)).await,
-            Backend::Bucket(bucket) => {
-                bucket.has(NewKey::token(token).key()).await.map(|has| has.then(Location::default))
-            }
+            Backend::Bucket(bucket) => bucket.has(NewKey::token(token).key()).await,
         })
     }
 

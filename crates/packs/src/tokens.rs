@@ -140,20 +140,15 @@ impl TokenFinder {
 
     /// Looks in the background, and tells `done` whether it is there. If that can't be told, `done` is dropped.
     pub fn look_for(&self, token: u64, done: impl FnOnce(TokenVerdict) + Send + 'static) {
-        self.look(token, true, done);
-    }
-
-    /// A mount may be below the same overlay as this server, so its token `needs_proof` that others see this store.
-    fn look(&self, token: u64, needs_proof: bool, done: impl FnOnce(TokenVerdict) + Send + 'static) {
         let Ok(turn) = self.turns.clone().try_acquire_owned() else { return };
         let objects = self.store.objects.clone();
         self.store.runtime().spawn(async move {
             let look = async {
-                let found = objects.find_token(token).await?;
+                let is_found = objects.find_token(token).await?;
                 objects.probe().await?;
-                let Some(location) = found else { return Ok(TokenVerdict::Missed) };
-                objects.check_overlay(location, needs_proof).await?;
-                Ok(if objects.is_address_doubted() {
+                Ok(if !is_found {
+                    TokenVerdict::Missed
+                } else if objects.is_address_doubted() {
                     TokenVerdict::FoundInDoubt
                 } else {
                     TokenVerdict::Found
@@ -162,45 +157,5 @@ impl TokenFinder {
             _ = objects.in_time(look).await.flatten().map(done);
             drop(turn);
         });
-    }
-}
-
-/// Both sides, between servers. One that may be below an overlay stores no file's bytes until another has found its token.
-///
-/// The rest are not held to that, since a server must be able to serve its own shards while all others are down.
-pub struct PeerTokens {
-    own: Arc<Tokens>,
-    finder: TokenFinder,
-}
-
-impl PeerTokens {
-    pub fn new(
-        store: Store,
-        has_peers: impl Fn() -> bool + Send + Sync + 'static,
-        ask_all: impl Fn(u64) + Send + Sync + 'static,
-    ) -> PeerTokens {
-        let own = Arc::new(Tokens::new(store.objects.clone(), Box::new(move |token, _| ask_all(token))));
-        let (weak, stopped) = (Arc::downgrade(&own), store.objects.error("this server has stopped"));
-        _ = store.objects.overlay_check.set(Box::new(move |location, needs_proof| {
-            let (own, has_peers) = (weak.upgrade().ok_or(stopped.clone()), has_peers());
-            Box::pin(async move {
-                let own = own?;
-                if has_peers && (needs_proof || own.are_missed()) {
-                    own.check(Some(location)).await
-                } else {
-                    Ok(())
-                }
-            })
-        }));
-        PeerTokens { own, finder: TokenFinder::new(store) }
-    }
-
-    /// Like [`TokenFinder::look_for`], for another server.
-    pub fn look_for(&self, token: u64, done: impl FnOnce(TokenVerdict) + Send + 'static) {
-        self.finder.look(token, false, done);
-    }
-
-    pub fn on_looked_for(&self, token: u64, verdict: TokenVerdict) {
-        self.own.on_answer(token, verdict);
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The version of the messages. Peers compare it when they connect. What is stored has a [`Format`](crate::Format).
-pub const VERSION: u16 = 9;
+pub const VERSION: u16 = 11;
 /// The largest encoded [`Request`](crate::Request) that a server accepts.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The largest encoded [`Reply`](crate::Reply) that a client accepts. None comes near it: a large answer has [parts](crate::Part).

@@ -82,13 +82,6 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
         PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
-        PeerFrame::LookFor { token } => {
-            let peers = shared.peers.clone();
-            shared.tokens.look_for(token, move |verdict| {
-                peers.send(&mut vec![(peer, PeerFrame::LookedFor { token, verdict })])
-            });
-        }
-        PeerFrame::LookedFor { token, verdict } => shared.tokens.on_looked_for(token, verdict),
         PeerFrame::Vouch => {
             vouching::forget_unproven_eras(shared);
             shared.marks.stamps().on_vouched_for();

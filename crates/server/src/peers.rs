@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
 use deputy_net::{Addresses, Credentials, Roster};
-use deputy_packs::{PeerTokens, Store};
 use deputy_proto::{Note, ServerId, ShardId};
 use deputy_shard::Shard;
 
@@ -63,17 +62,6 @@ impl Peers {
         for senders in self.senders.read().unwrap().values() {
             senders.bulk.send([PeerFrame::Census { shard, census: census.clone(), may_relay }].into_iter());
         }
-    }
-
-    /// Has these servers look for the tokens that are written to `store`.
-    pub(crate) fn tokens(self: &Arc<Peers>, store: Store) -> PeerTokens {
-        let (counted, asked) = (self.clone(), self.clone());
-        let ask_all = move |token| {
-            for senders in asked.senders.read().unwrap().values() {
-                senders.urgent.send([PeerFrame::LookFor { token }].into_iter());
-            }
-        };
-        PeerTokens::new(store, move || !counted.senders.read().unwrap().is_empty(), ask_all)
     }
 
     /// Takes all of `frames`, and never waits for the network.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
-use deputy_packs::{DamagedPacks, Noticeboard, PeerTokens, Store};
+use deputy_packs::{DamagedPacks, Noticeboard, Store};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
@@ -34,7 +34,6 @@ pub(crate) struct Shared {
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
     pub(crate) shards: Vec<Handle<Shard>>,
     pub(crate) store: Store,
-    pub(crate) tokens: PeerTokens,
     pub(crate) noticeboard: Arc<Noticeboard>,
     /// For each shard.
     pub(crate) damaged_packs: Vec<Arc<DamagedPacks>>,

@@ -1,7 +1,7 @@
 //! A store in a directory goes to another disk while a mount writes.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -124,18 +124,19 @@ fn a_server_below_an_overlay_has_nothing_saved_into_that_and_status_names_it() {
     let mut mount = Command::new(DEPUTY);
     mount.arg("mount").arg(cluster.mount(1)).arg("--cluster").arg(root.join("covered.toml"));
     cluster.start(Mount(1), mount);
-    eventually("it has mounted", || cluster.log(Mount(1)).contains(" mounted "));
-
-    fs::write(cluster.mount(1).join("a/f"), "precious").unwrap();
-    eventually("status names the server", || {
-        assert_eq!(
-            bash(root, "touch mnt0/b/marked; sync -f mnt0; grep -rls precious changes/upper || true"),
-            ""
-        );
-        let problems = cluster.status()["problems"].to_string();
-        problems.contains("server 0 cannot write") && problems.contains("is it an overlay")
-    });
+    await_the_refusal_of_the_overlay(&cluster, 1);
     cluster.kill(&[Mount(1)]);
+}
+
+/// So many `servers` must say so, and have written nothing there. Returns the file that they ask for.
+fn await_the_refusal_of_the_overlay(cluster: &TestCluster, servers: usize) -> PathBuf {
+    let mut problems = String::new();
+    eventually("status names the servers", || {
+        assert_eq!(bash(cluster.layout.root(), "find changes/upper -path '*/*/*/*/*'"), "");
+        problems = cluster.status()["problems"].to_string();
+        problems.matches("is on overlayfs").count() == servers
+    });
+    problems.split(", create ").nth(1).unwrap().split(['"', ' ']).next().unwrap().into()
 }
 
 /// Runs `steps` on a cluster whose store is one overlay for all, once it has saved a file there.
@@ -158,7 +159,6 @@ fn a_cluster_that_lives_in_one_overlay_saves_there() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it has nobody to find its token")]
 fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_takes_new_uploads() {
     in_one_overlay(&format!("--replicas 1 --small-write-bytes 0 {NO_TIMEOUTS}"), |cluster| {
         assert_eq!(cluster.status()["shards"][0]["leader"], 0);
@@ -166,23 +166,54 @@ fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_ta
         cluster.start(Server(0), crate::backups::server(cluster, 0, "cluster.toml", "server-"));
         bash(&cluster.mount(0), "touch empty; sync -f .");
         let has_saved = crate::behind_the_store::does_a_new_job_save_before(cluster, || cluster.revive());
-        assert!(has_saved, "known issue: it has nobody to find its token");
+        assert!(has_saved, "it has waited for another server");
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: an only server saves into an overlay")]
 fn an_only_server_below_an_overlay_confirms_nothing_that_a_mount_outside_cannot_read() {
     let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1 --servers 1 --replicas 1 --no-start");
     let root = cluster.layout.root();
     let _changes = Cover::new(root.join("changes"), "rw");
     bash(root, "mkdir -p changes/{upper,work} nodes; ln -s ../credentials nodes");
-    let _overlay = Cover::of_type("overlay", root.join("nodes/store"), &layers(root, "store"));
+    let overlay = Cover::of_type("overlay", root.join("nodes/store"), &layers(root, "store"));
     for node in [Server(0), Mount(1)] {
         cluster.description().save(&cluster.layout.own_cluster_file(node)).unwrap();
     }
+    succeed(cluster.up_command().arg("--no-wait"));
+    await_the_refusal_of_the_overlay(&cluster, 1);
+    assert_eq!(cluster.status()["available"], false);
+
+    drop(overlay);
+    bash(root, "mv nodes/store nodes/covered; ln -s ../store nodes");
+    eventually("it serves", || cluster.status()["available"] == true);
     cluster.revive();
-    let places =
-        bash(root, "echo precious >mnt1/f; sync mnt1/f; grep -rls precious changes/upper store || true");
-    assert!(!places.starts_with("changes/upper"), "known issue: an only server saves into an overlay");
+    assert_eq!(bash(root, "echo precious >mnt1/f; sync mnt1/f; cat mnt0/f"), "precious\n");
+}
+
+#[test]
+fn servers_that_are_all_below_one_overlay_write_nothing_there_until_an_operator_allows_it() {
+    let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1 --servers 3 --no-start");
+    let root = cluster.layout.root();
+    let _changes = Cover::new(root.join("changes"), "rw");
+    bash(root, "mkdir changes/{upper,work}");
+    let _overlay = Cover::of_type("overlay", root.join("store"), &layers(root, "store"));
+    succeed(cluster.up_command().arg("--no-wait"));
+    fs::write(await_the_refusal_of_the_overlay(&cluster, 3), "").unwrap();
+    eventually("they serve", || cluster.status()["available"] == true);
+    cluster.revive();
+    assert_eq!(bash(root, "echo saved >mnt0/f; sync mnt0/f; cat mnt1/f"), "saved\n");
+}
+
+#[test]
+fn a_cluster_that_is_copied_whole_into_an_overlay_saves_there() {
+    let (original, copy) =
+        (TestCluster::up_uploading_all("--mounts 2 --shards 1 --no-start"), TestCluster::empty());
+    let root = original.layout.root();
+    let _changes = Cover::new(root.join("changes"), "rw");
+    bash(root, "mkdir changes/{lower,upper,work}; cp -a $(ls | grep -vx changes) changes/lower");
+    let _overlay = Cover::of_type("overlay", copy.layout.root().into(), &layers(root, "changes/lower"));
+    copy.revive();
+    assert_eq!(bash(copy.layout.root(), "echo saved >mnt0/f; sync mnt0/f; cat mnt1/f"), "saved\n");
+    succeed(Command::new(DEPUTY).arg("down").arg(copy.layout.root()));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use deputy_net::Roster;
-use deputy_proto::{Note, ShardId, Stamp, TokenVerdict};
+use deputy_proto::{Note, ShardId, Stamp};
 use deputy_replica::PeerMessage;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,6 @@ pub(crate) enum PeerFrame {
     Census { shard: ShardId, census: Bytes, may_relay: bool },
     Claims(Claims),
     Vouch,
-    LookFor { token: u64 },
-    LookedFor { token: u64, verdict: TokenVerdict },
     Endorsed,
 }
 
@@ -57,8 +55,6 @@ impl PeerFrame {
                 | PeerFrame::Capacity(_)
                 | PeerFrame::Stamp(_)
                 | PeerFrame::Claims(_)
-                | PeerFrame::LookFor { .. }
-                | PeerFrame::LookedFor { .. }
                 | PeerFrame::Endorsed
                 | PeerFrame::Vouch => 0,
             }
