@@ -346,7 +346,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [A plain append gave `EBUSY`](bug-plain-append-gives-ebusy.md)
-- [Polling for an absent name keeps a quiet directory's times at the present (open)](bug-polling-hides-the-times.md)
+- [Polling for an absent name kept a quiet directory's times at the present](bug-polling-hides-the-times.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A mapping showed old bytes after another mount's `fsync`](bug-purge-gives-up.md)

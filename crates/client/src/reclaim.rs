@@ -98,7 +98,7 @@ fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
         && !wb.rt.waiters().has_waiter_on(ino)
 }
 
-fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
+fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &mut Prefixes, dir: Ino) {
     let (now, node) = (wb.rt.now(), &wb.cache[dir]);
     let shard = node.home();
     let is_idle = |right: &NameRight| {
@@ -111,6 +111,11 @@ fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
             && !is_referenced(wb.rt, dir, right)
     };
     let idle: Vec<bool> = node.name_rights().iter().map(is_idle).collect();
+    let mut written = node.name_rights().iter().zip(&idle).filter(|(right, _)| right.mode() == Mode::Write);
+    if written.clone().any(|(right, _)| right.is_polled()) && written.all(|(_, &is_idle)| is_idle) {
+        // Otherwise the next lookup would ask for such a right again.
+        prefixes.note_finished(dir);
+    }
     if node.whole().is_none() && !idle.contains(&false) {
         if may_release(wb, dir) {
             wb.release(dir);

@@ -231,13 +231,17 @@ impl Node {
         if is_removed {
             return Err(FsError::NotFound);
         }
+        let dentry = dir.entries.get(name);
         if !holds_whole {
             let Some(right) = dir.right_on_mut(name).filter(|right| right.mode >= mode) else {
                 return Ok(None);
             };
-            right.used_at = now;
+            right.is_polled = right.mode > mode && dentry.is_none();
+            if !right.is_polled {
+                right.used_at = now;
+            }
         }
-        Ok(Some(dir.entries.get(name)))
+        Ok(Some(dentry))
     }
 
     /// The directory must be held whole.

@@ -34,7 +34,7 @@ struct History {
     conflicts: Conflicts,
     /// Whether it has created a subdirectory while others held names here too.
     is_shared_parent: bool,
-    /// Whether it has synced, and changed no name since. A right to write one would hide the directory's true times.
+    /// Whether it has synced or only polled, and changed no name since. A right to write one would hide the directory's true times.
     is_finished: bool,
     used_at: Instant,
 }
@@ -79,7 +79,7 @@ impl Prefixes {
         Some(widest.cloned().or_else(learnt).unwrap_or_else(|| NameRange::only(&place.name)))
     }
 
-    /// A sync has given back the names in `dir`.
+    /// It has given back the names in `dir`, for a sync or since it only polls there.
     pub(crate) fn note_finished(&mut self, dir: Ino) {
         self.dirs.entry(dir).and_modify(|history| history.is_finished = true);
     }

@@ -285,7 +285,6 @@ fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye(
 }
 
 #[test]
-#[should_panic(expected = "known issue: polling hides the times")]
 fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
     let (mut world, a, b) = cluster();
     share(&mut world, [a, b]);
@@ -303,7 +302,7 @@ fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
         }
         world.run_for(Duration::from_millis(300));
     }
-    assert_eq!(attr(&mut world, b).nlink, 8, "known issue: polling hides the times");
+    assert_eq!(attr(&mut world, b).nlink, 8);
 }
 
 /// Seed 151030426 at bdf1f425. The worker changes nothing in `d`, but gets the next name to write, as part of a handover.
