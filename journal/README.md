@@ -313,6 +313,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
+- [A store that lost its last marks needed an operator](bug-store-loses-its-last-marks.md)
 - [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Instant, ServerId, ShardId};
+use deputy_proto::{Instant, Moment, ServerId, ShardId};
 use deputy_shard::Reachability;
 
 /// A deterministic state machine with a leader's side that makes up its entries.
@@ -48,6 +48,10 @@ pub trait Machine: Send + Sized + 'static {
     /// The latest era whose ids it has reached. One that issues many runs ahead of the era that it was told.
     fn era_reached(&self) -> u64 {
         0
+    }
+    /// Since this moment, it has come to need no further object in the store.
+    fn last_upload(&self) -> Moment {
+        Moment::default()
     }
     /// This replica does not lead. It believes that `leader` does, or is about to.
     fn follow(&mut self, leader: Option<ServerId>);

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Chunk, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
+use deputy_proto::{Chunk, Health, Instant, Moment, Note, PackId, Principal, Request, ServerId, ShardId};
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
@@ -76,6 +76,10 @@ impl Machine for Shard {
 
     fn era_reached(&self) -> u64 {
         Shard::era_reached(self)
+    }
+
+    fn last_upload(&self) -> Moment {
+        Shard::last_upload(self)
     }
 
     fn follow(&mut self, leader: Option<ServerId>) {

@@ -13,14 +13,14 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
-use deputy_proto::{ServerId, ShardId, decode, encode};
+use deputy_proto::{Moment, ServerId, ShardId, decode, encode};
 use deputy_replica::{Limits, Mark, Position, Replica, Role};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
-use crate::stamps::Stamps;
+use crate::stamps::{Needs, Stamps};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every server crashed leaves no trace in the store.
@@ -427,6 +427,15 @@ impl Marks {
         if new.has_news_for(&stored) { self.write(|record| record.add(new.shards)) } else { Ok(()) }
     }
 
+    /// Writes the marks again if the store has lost those, and nothing else.
+    fn rewrite_if_lost(&self, last_uploads: Vec<Moment>) -> Result<(), StoreError> {
+        let no_write = self.stored.lock().unwrap();
+        let are_lost =
+            self.stamps.fall_back(Needs { last_uploads, endorsements: self.store.endorsement_stage() });
+        drop(no_write);
+        if are_lost { self.write(|_| ()) } else { Ok(()) }
+    }
+
     fn exchange(
         &self,
         replicas: &[Handle<Shard>],
@@ -436,6 +445,7 @@ impl Marks {
         let loaded = shards().map(|(shard, replica)| (shard, replica.status()));
         let loaded = loaded.filter(|(_, status)| status.role != Role::Loading);
         let known = Vec::from_iter(loaded);
+        self.rewrite_if_lost(known.iter().map(|(_, status)| status.last_upload).collect())?;
         let eras = Vec::from_iter(known.iter().filter_map(|(shard, it)| Some((*shard, it.unrecorded_era?))));
         if !eras.is_empty() {
             self.record_eras(&eras).inspect_err(|error| debug!(%error, "cannot record a cold start"))?;

@@ -4,11 +4,14 @@
 //! Otherwise it has *gone back*, and counts as away until the right one returns or an operator accepts this one.
 //! Nothing is written to it meanwhile, since that would hide the difference.
 //!
+//! A store may lose only a running server's last marks, at a power cut. That server then goes by its [`Fallback`], and writes them again.
+//!
 //! A server that finds only its own stamp has been writing to a copy. If it has left nothing but marks there, it *disowns* those.
 //!
 //! A disk goes on though its server writes no marks, as when the store is away for it. So it *borrows* every new stamp of a peer until it
 //! has written, or has missed that one in a good store. Its next start looks for those too.
 
+mod fallback;
 pub(crate) mod files;
 
 use std::collections::BTreeMap;
@@ -21,6 +24,8 @@ use deputy_packs::{Store, StoreError};
 use deputy_proto::{ServerId, Stamp};
 use tracing::{error, warn};
 
+use self::fallback::Fallback;
+pub(crate) use self::fallback::Needs;
 use self::files::Stored;
 
 /// What a disk borrows whose stamps are lost. It may be from any time, and no store has this.
@@ -36,6 +41,8 @@ const MIN_WITNESSES: usize = 2;
 const CHECK_INTERVAL: Duration = Duration::from_millis(1500);
 /// Marks are written once a second at most, so a check is long overdue after so many of one peer.
 const MARKS_AHEAD: u32 = 4;
+/// A batch whose pack the store has lost with the marks is given this long to be applied.
+const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Stamps {
     store: Store,
@@ -46,6 +53,9 @@ pub(crate) struct Stamps {
 #[derive(Default)]
 struct State {
     own: Option<Stamp>,
+    /// Since when every check has missed it.
+    own_missed_since: Option<Instant>,
+    fallback: Fallback,
     borrowed: BTreeMap<ServerId, Stamp>,
     /// What the disk has, if this process has put that there.
     saved: Option<Stored>,
@@ -126,6 +136,11 @@ impl Stamps {
             Vec::from_iter(all.into_iter().zip(found).filter(|(_, is_found)| !is_found).map(|it| it.0));
         let lacks_own = of_disk.iter().any(|it| missing.contains(it));
         let proof = missing.last().copied().filter(|_| lacks_own || 2 * missing.len() > of_peers.len());
+        if state.own.is_some_and(|it| missing.contains(&it)) {
+            state.own_missed_since.get_or_insert_with(Instant::now);
+        } else {
+            state.own_missed_since = None;
+        }
         if proof.is_some() && !state.has_gone_back {
             error!("the object store has gone back, and counts as away; `deputy status` says what to do");
         }
@@ -139,6 +154,7 @@ impl Stamps {
         }
         if proof.is_none() {
             state.borrowed.retain(|_, it| !missing.contains(it));
+            state.fallback.on_found(Instant::now());
         }
         state.has_gone_back = proof.is_some();
         state.is_disk_vetted |= !lacks_own;
@@ -152,6 +168,28 @@ impl Stamps {
         proof.map_or(Ok(()), |_| Err(self.store.gone_back()))
     }
 
+    /// Goes by an earlier stamp, if the store has lost nothing that files have these `needs` of. Returns whether it has done so.
+    ///
+    /// It may block, and no marks may be written meanwhile.
+    pub(crate) fn fall_back(&self, needs: Needs) -> bool {
+        let mut state = self.state.lock().unwrap();
+        state.fallback.on_needs(needs);
+        let is_due = state.own_missed_since.is_some_and(|since| since.elapsed() >= FALLBACK_DELAY);
+        let Some(earlier) = state.fallback.stamp().filter(|&it| is_due && state.own != Some(it)) else {
+            return false;
+        };
+        drop(state);
+        let is_found = self.store.has_stamps(&[earlier]).is_ok_and(|found| found == [true]);
+        if is_found {
+            warn!(
+                "the object store has lost only this server's last marks, so it is used again; it does not keep all that it confirms"
+            );
+            let mut state = self.state.lock().unwrap();
+            (state.own, state.own_missed_since) = (Some(earlier), None);
+        }
+        is_found
+    }
+
     pub(crate) fn on_failed_write(&self) {
         self.state.lock().unwrap().has_failed_to_write = true;
     }
@@ -159,6 +197,7 @@ impl Stamps {
     pub(crate) fn on_written(&self, stamp: Stamp) {
         let mut state = self.state.lock().unwrap();
         (state.own, state.has_written) = (Some(stamp), true);
+        state.fallback.on_written(stamp, Instant::now());
         if std::mem::take(&mut state.has_failed_to_write) {
             state.ahead.clear();
         }
@@ -228,6 +267,7 @@ impl Stamps {
         if state.has_gone_back {
             warn!("an operator has accepted a store that has gone back");
             (state.own, state.inherited, state.borrowed, state.inherited_loans) = Default::default();
+            state.fallback = Fallback::default();
         }
     }
 

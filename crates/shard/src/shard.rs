@@ -8,8 +8,8 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId,
-    SessionId, ShardId, Span, Stock, decode, encode,
+    Chunk, Extent, Health, Ino, Instant, Mode, Moment, Note, PackId, Principal, Reply, Request, Retired,
+    ServerId, SessionId, ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -401,6 +401,11 @@ impl Shard {
     /// The latest era whose ids have been reached.
     pub fn era_reached(&self) -> u64 {
         self.state.era_reached()
+    }
+
+    /// Since this moment, it has come to need no further object in the store. Replicas may differ in it.
+    pub fn last_upload(&self) -> Moment {
+        self.state.last_upload()
     }
 
     /// Evicts a session once its lease has run out. False if this replica leads no such session.

@@ -119,6 +119,9 @@ pub(crate) struct State {
     #[serde(skip)]
     confirmed_packs: Arc<ConfirmedPacks>,
     residents: Residents,
+    /// No later entry has relied on an object in the store. It is not stored, and no verdict depends on it.
+    #[serde(skip)]
+    last_upload: Moment,
     totals: Totals,
     verdicts: Verdicts,
     /// For audits: inodes whose names or place the latest entry changed, in a way that other shards can see.
@@ -169,6 +172,10 @@ impl State {
 
     pub(crate) fn moment(&self) -> Moment {
         self.history.now()
+    }
+
+    pub(crate) fn last_upload(&self) -> Moment {
+        self.last_upload
     }
 
     pub(crate) fn era(&self) -> u64 {
@@ -309,6 +316,7 @@ impl State {
             retired: Arc::default(),
             confirmed_packs: Arc::default(),
             residents: Residents::default(),
+            last_upload: Moment::default(),
             totals: Totals::default(),
             verdicts: Verdicts::default(),
             moved: Vec::new(),
@@ -389,6 +397,9 @@ impl State {
     }
 
     fn on_command(&mut self, command: Command, events: &mut Events) {
+        if matches!(command, Command::Shared(_) | Command::Shelved(_)) {
+            self.last_upload = self.history.next_moment();
+        }
         match command {
             Command::Lead { era, build, patience, limits, started } => {
                 if self.recalls.leader_number() == 0 {

@@ -1,5 +1,6 @@
 //! Copies of disks and of the store, used on purpose or by mistake.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command};
@@ -191,6 +192,56 @@ fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted(
     accept_the_store(&cluster);
     assert_eq!(bash(root, "echo new >mnt0/new; sync -f mnt0; cat mnt1/{early,new}"), "early\nnew\n");
     assert!(fail(&mut cluster.command("fsck")).contains("/late"));
+}
+
+/// As a power cut would, takes back what the store has had for a few seconds: a save of so many `bytes`, and each server's marks of that.
+fn after_the_store_has_lost_a_save_of(bytes: u32) -> TestCluster {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let (root, servers) = (cluster.layout.root(), cluster.servers());
+    let store = Store::open(&cluster.description()).unwrap();
+    let newest = || {
+        BTreeMap::from_iter(store.marks(ServerId(u32::MAX)).unwrap().iter().map(|it| (it.0.server(), it.0)))
+    };
+    await_new_stamps(&cluster);
+    eventually("the servers are held within five seconds of the copy", || {
+        cluster.pause(&servers);
+        bash(root, "rm -rf copy; until cp -aT store copy; do :; done");
+        let (copied, began) = (newest(), Instant::now());
+        cluster.resume(&servers);
+        bash(root, &format!("head -c {bytes} /dev/urandom >data; cp data mnt0/late; sync mnt0/late"));
+        while newest().iter().any(|(server, name)| copied[server] == *name) {
+            bash(&cluster.mount(0), "touch prod; sync -f .; sleep 0.1");
+        }
+        cluster.pause(&servers);
+        began.elapsed() < Duration::from_secs(5)
+    });
+    bash(root, "mv store lost; mv copy store");
+    cluster.resume(&servers);
+    cluster
+}
+
+#[test]
+fn a_store_that_has_lost_only_the_last_marks_needs_no_operator_then_or_at_the_next_cold_start() {
+    let cluster = after_the_store_has_lost_a_save_of(2000);
+    await_new_stamps(&cluster);
+    cluster.kill(&cluster.servers());
+    cluster.revive();
+    bash(
+        cluster.layout.root(),
+        "cmp data mnt1/late; head -c 1M /dev/urandom >data; cp data mnt0/new; sync mnt0/new; cmp data mnt1/new",
+    );
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_store_that_has_lost_a_pack_with_the_last_marks_stays_refused() {
+    let cluster = after_the_store_has_lost_a_save_of(200_000);
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    // Much longer than a server takes to fall back.
+    std::thread::sleep(Duration::from_secs(6));
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    bash(cluster.layout.root(), "mv store copy; mv lost store; cmp data mnt1/late");
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
 
 const BACK_UP: &str = "mkdir /backup/K";

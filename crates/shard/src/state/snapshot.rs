@@ -62,7 +62,7 @@ impl Snapshot {
     }
 
     pub(crate) fn into_state(self) -> State {
-        self.0
+        State { last_upload: self.0.moment(), ..self.0 }
     }
 
     pub(crate) fn basis(&self) -> Basis {
