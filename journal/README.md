@@ -342,6 +342,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bug-next-job-starts-before-the-agent-ends.md)
 - [An old copy of the store took synced files](bug-old-copy-of-the-store.md)
+- [A store that lost its last marks needed an operator](bug-store-loses-its-last-marks.md)
 - [A mount was never told a file's size again](bug-old-debt-keeps-sizes-back.md)
 - [`add-server` with an old cluster.toml erased two replicas of three](bug-old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bug-old-description-reaches-another-cluster.md)
@@ -377,7 +378,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [A plain append gave `EBUSY`](bug-plain-append-gives-ebusy.md)
-- [Polling for an absent name keeps a quiet directory's times at the present (open)](bug-polling-hides-the-times.md)
+- [Polling for an absent name kept a quiet directory's times at the present](bug-polling-hides-the-times.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A mapping showed old bytes after another mount's `fsync`](bug-purge-gives-up.md)
@@ -444,6 +445,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [After a stall of the store, the collector rested twenty times as long](bug-stall-earns-the-collector-a-rest.md)
 - [256 waiting calls stopped every query of a mount](bug-stalled-queries-block-a-mount.md)
 - [Servers that were started elsewhere served beside those that were only cut off](bug-stand-ins-outwait-nothing.md)
+- [A clone passed for a reboot](bug-clone-passes-for-a-reboot.md)
 - [P7: a `stat` of a saved file waits for the store, behind another program's call (half open)](bug-stat-waits-behind-another-call.md)
 - [`status` forgot that clients could not reach a server](bug-status-forgets-an-unreachable-server.md)
 - [`status` was healthy beside a damaged pack](bug-status-misses-a-damaged-pack.md)

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use deputy_proto::{
-    Chunk, Format, Health, Instant, Note, PackId, PackStamp, Principal, Request, ServerId, ShardId,
+    Chunk, Format, Health, Instant, Moment, Note, PackId, PackStamp, Principal, Request, ServerId, ShardId,
 };
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
@@ -87,6 +87,10 @@ impl Machine for Shard {
 
     fn era_reached(&self) -> u64 {
         Shard::era_reached(self)
+    }
+
+    fn last_upload(&self) -> Moment {
+        Shard::last_upload(self)
     }
 
     fn follow(&mut self, leader: Option<ServerId>) {

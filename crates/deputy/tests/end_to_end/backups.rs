@@ -1,8 +1,10 @@
 //! Copies of disks and of the store, used on purpose or by mistake.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
 use deputy_cluster::Cluster;
 use deputy_local::Node::{Mount, Server};
@@ -41,7 +43,7 @@ fn start_elsewhere(cluster: &TestCluster, mut description: Cluster, file: &str, 
 fn await_beacons(cluster: &TestCluster) {
     let store = Store::open(&cluster.description()).unwrap();
     for server in cluster.description().server_ids() {
-        eventually("the server has its beacons", || store.beacons(server).unwrap().len() == 2);
+        eventually("the server has its beacons", || store.beacons(&[server]).unwrap().len() == 2);
     }
 }
 
@@ -97,6 +99,25 @@ fn a_backup_that_is_started_beside_the_live_cluster_serves_nothing_and_cannot_be
     succeed(cluster.up_command().args(["--mounts", "2"]));
     assert_eq!(bash(root, "echo saved >mnt0/file; sync -f mnt0; cat mnt1/file"), "saved\n");
     eventually("the live cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+/// To the servers, a reboot is the same as the start of their clones.
+#[test]
+fn a_cold_start_in_a_new_boot_outwaits_the_usual_store_lease_which_leaves_it_under_a_minute() {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    succeed(cluster.up_command().env_remove("DEPUTY_STORE_LEASE").args(["--mounts", "0", "--shards", "1"]));
+    let lease = cluster.description().store_lease;
+    assert!(lease * 11 / 10 < Duration::from_secs(50));
+    await_beacons(&cluster);
+    cluster.kill(&cluster.servers());
+
+    let (began, mut reboot) = (Instant::now(), Command::new("unshare"));
+    let script =
+        r#"cat /proc/sys/kernel/random/uuid >boot; mount --bind boot /proc/sys/kernel/random/boot_id; "$@""#;
+    reboot.args(["--mount", "sh", "-ec", script, "sh", DEPUTY]).args(cluster.up_command().get_args());
+    succeed(reboot.current_dir(root));
+    assert!(began.elapsed() > lease, "it served after {:?}", began.elapsed());
 }
 
 #[test]
@@ -171,6 +192,56 @@ fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted(
     accept_the_store(&cluster);
     assert_eq!(bash(root, "echo new >mnt0/new; sync -f mnt0; cat mnt1/{early,new}"), "early\nnew\n");
     assert!(fail(&mut cluster.command("fsck")).contains("/late"));
+}
+
+/// As a power cut would, takes back what the store has had for a few seconds: a save of so many `bytes`, and each server's marks of that.
+fn after_the_store_has_lost_a_save_of(bytes: u32) -> TestCluster {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let (root, servers) = (cluster.layout.root(), cluster.servers());
+    let store = Store::open(&cluster.description()).unwrap();
+    let newest = || {
+        BTreeMap::from_iter(store.marks(ServerId(u32::MAX)).unwrap().iter().map(|it| (it.0.server(), it.0)))
+    };
+    await_new_stamps(&cluster);
+    eventually("the servers are held within five seconds of the copy", || {
+        cluster.pause(&servers);
+        bash(root, "rm -rf copy; until cp -aT store copy; do :; done");
+        let (copied, began) = (newest(), Instant::now());
+        cluster.resume(&servers);
+        bash(root, &format!("head -c {bytes} /dev/urandom >data; cp data mnt0/late; sync mnt0/late"));
+        while newest().iter().any(|(server, name)| copied[server] == *name) {
+            bash(&cluster.mount(0), "touch prod; sync -f .; sleep 0.1");
+        }
+        cluster.pause(&servers);
+        began.elapsed() < Duration::from_secs(5)
+    });
+    bash(root, "mv store lost; mv copy store");
+    cluster.resume(&servers);
+    cluster
+}
+
+#[test]
+fn a_store_that_has_lost_only_the_last_marks_needs_no_operator_then_or_at_the_next_cold_start() {
+    let cluster = after_the_store_has_lost_a_save_of(2000);
+    await_new_stamps(&cluster);
+    cluster.kill(&cluster.servers());
+    cluster.revive();
+    bash(
+        cluster.layout.root(),
+        "cmp data mnt1/late; head -c 1M /dev/urandom >data; cp data mnt0/new; sync mnt0/new; cmp data mnt1/new",
+    );
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_store_that_has_lost_a_pack_with_the_last_marks_stays_refused() {
+    let cluster = after_the_store_has_lost_a_save_of(200_000);
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    // Much longer than a server takes to fall back.
+    std::thread::sleep(Duration::from_secs(6));
+    await_the_news_that_the_store_has_gone_back(&cluster);
+    bash(cluster.layout.root(), "mv store copy; mv lost store; cmp data mnt1/late");
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
 
 const BACK_UP: &str = "mkdir /backup/K";
@@ -366,7 +437,7 @@ fn a_server_that_is_frozen_through_a_restore_of_the_others_and_the_store_takes_n
     eventually("the shards serve", || cluster.status()["available"] == true);
     cluster.resume(&[Server(3)]);
     eventually("it knows", || cluster.log(Server(3)).contains("the object store has gone back"));
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     assert_eq!(cluster.status()["servers"][2]["id"], 2);
 }
 
