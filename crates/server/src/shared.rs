@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
-use deputy_packs::{DamagedPacks, Noticeboard, PeerTokens, Store};
+use deputy_packs::{DamagedPacks, Noticeboard, Store};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
@@ -42,7 +42,6 @@ pub(crate) struct Shared {
     /// Other servers know of so many.
     pub(crate) heard_of_shards: AtomicU16,
     pub(crate) store: Store,
-    pub(crate) tokens: PeerTokens,
     pub(crate) revocations: Arc<Revocations>,
     pub(crate) noticeboard: Arc<Noticeboard>,
     /// For each shard that there may be.

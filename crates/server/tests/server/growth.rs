@@ -75,7 +75,7 @@ fn a_server_that_may_have_a_twin_founds_no_shard() {
 
     cluster.stop(SPARE);
     let store = servers_store(&cluster);
-    store.delete_beacons(&store.beacons(SPARE).unwrap()).unwrap();
+    store.delete_beacons(&store.beacons(&[SPARE]).unwrap()).unwrap();
     cluster.restart(SPARE);
     await_its_opening(&cluster);
 }
