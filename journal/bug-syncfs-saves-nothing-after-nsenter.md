@@ -8,6 +8,7 @@
 Counting a caller's filters would not do: a container's process has one of its own.
 
 Such a `syncfs` still sent no request, so it saved neither the job's changes nor stores through a mapping, and reported no loss. No daemon can change that. So the process now gets no descriptor to call it on: `open`, `opendir` and `create` give it `EACCES`. So they do if its ancestors can't be found.
+In a claim the kernel usually opens directories with no request. A mount that needs the filter has it ask, at two requests for each.
 
 **What is left.** The kernel asks nobody when it opens a FIFO or a device, or when a descriptor is passed on.
 Nor does `syncfs` reach the machine's own mounts there, which have nothing unsaved: `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, which only virtiofs had.

@@ -60,9 +60,14 @@ impl Visits {
         Ok(Visits { notes, filtered: outermost.copied().filter(|_| needs_filter), own, known })
     }
 
+    /// Whether everybody's `syncfs` reaches the mount.
+    pub(crate) fn hears_all(&self) -> bool {
+        self.filtered.is_none()
+    }
+
     /// What a [look](Self::look) has just found, which then stands for another.
     pub(crate) fn recall(&self, question: Question) -> Option<Visit> {
-        if question.1.is_none() && self.filtered.is_none() {
+        if question.1.is_none() && self.hears_all() {
             return Some(Visit { is_heard: true, is_noted: true });
         }
         let (since, answers) = &mut *self.known.lock();

@@ -90,8 +90,10 @@ fn a_jobs_kernel_answers_for_names_listings_attributes_and_pages_while_the_daemo
     const LOOK: &str = "
 import os
 file = os.open('d/f', os.O_RDONLY)
+# Where syncfs needs a filter, the daemon is asked who may open a directory.
+listed = os.open('d', os.O_RDONLY) if 'Seccomp:\t2' in open('/proc/self/status').read() else 'd'
 def look():
-    return os.listdir('d'), os.stat('d/f').st_size, os.stat('d').st_nlink, os.path.exists('d/g'), os.pread(file, 9, 0)
+    return os.listdir(listed), os.stat('d/f').st_size, os.stat('d').st_nlink, os.path.exists('d/g'), os.pread(file, 9, 0)
 for _ in range(50): look()
 input('\\n')
 print(look(), flush=True)";

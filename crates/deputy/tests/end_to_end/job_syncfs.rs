@@ -170,10 +170,13 @@ fn changes_by_a_process_that_enters_a_job_are_saved_before_they_are_answered() {
 #[test]
 fn a_process_that_enters_a_job_gets_no_descriptor_for_a_syncfs_that_would_reach_nobody() {
     let cluster = cluster_with("mkdir job");
-    let mut job = Job::start(&mut filtered_job(&cluster, "echo data >f; exec 3<f; echo $$; read; cat f"));
+    let mut job = Job::start(&mut filtered_job(
+        &cluster,
+        "echo data >f; ls >/dev/null; exec 3<f; echo $$; read; cat *",
+    ));
     let process = format!("/proc/{}", job.line());
     let refusal = |opened: std::io::Result<File>| Errno::from_io_error(&opened.unwrap_err());
-    for path in ["cwd", "cwd/f", "fd/3"] {
+    for path in ["cwd", "cwd/..", "cwd/f", "fd/3"] {
         assert_eq!(refusal(File::open(format!("{process}/{path}"))), Some(Errno::ACCESS), "{path}");
     }
     assert_eq!(refusal(File::create(format!("{process}/cwd/new"))), Some(Errno::ACCESS));

@@ -932,12 +932,18 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        if self.fs.is_claimed() {
+        if self.fs.is_claimed() && self.visits.hears_all() {
             // From now on the kernel opens directories by itself, and keeps their listings.
             return self.decline(reply);
         }
         if self.own_opening(request).is_some() {
             return reply.opened(OWN_HANDLE, FopenFlags::empty());
+        }
+        if self.fs.is_claimed() {
+            // As it would by itself, but not for everybody.
+            let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_CACHE_DIR;
+            let heard = self.if_heard(request, std::future::ready(Ok(())));
+            return self.answer(reply, heard, move |reply, ()| reply.opened(FileHandle(0), flags));
         }
         let (fs, origin) = self.begin_outside_exec(request);
         self.answer(reply, self.if_heard(request, fs.opendir(origin, NodeId(dir.0))), |reply, handle| {
@@ -964,7 +970,7 @@ impl Filesystem for Adapter {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        if file != OWN_HANDLE {
+        if file != OWN_HANDLE && !self.fs.is_claimed() {
             self.fs.releasedir(handle(file));
         }
         reply.ok();
