@@ -73,9 +73,9 @@ The kernel checks a rename for cycles before it asks us, by the parents that it 
 If it has the other parent below what it finds, the mount looks up each name in between. If one has changed, that directory gets a new node, with nothing below it (`cycles.rs`).
 A true cycle costs those lookups, and leaves the dentry alone. The simulator's oracle used to excuse any cycle through a name that the call had not looked up. Now each step must have been true during the call.
 
-The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error has become a silent unmount.
-To keep them, the kernel would have to follow the other mount's move between the rename's two passes, when it holds no lock. That is not built.
-The first pass would have to end at the target's lookup, since any failed revalidation of the source detaches its mounts. The rename would then lack its second pass for [a wrong victim](#the-wrong-victim).
+The kernel drops the dentry of a directory that gets a new node, and detaches what is mounted below. So where there are such mounts, a needless error had become a silent unmount.
+There the rename is now [refused with `ESTALE`](#refusing-rather-than-detaching), as in 73338cdf. Its way of [leading the kernel first](#following-before-the-locks) is left out, so a program inside the renamed directory keeps the old `..`.
+To refuse every such rename would end that too, with less code. But programs that shuffle directories through descriptors would meet the error with nothing mounted anywhere, and both checkers would have to excuse it.
 
 ## A cycle that the notes miss
 

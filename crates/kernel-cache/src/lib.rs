@@ -40,6 +40,7 @@ mod sizes;
 
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use checks::Check;
+pub use cycles::Cycle;
 pub use departures::{Admission, OldName};
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;

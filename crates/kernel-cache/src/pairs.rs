@@ -45,6 +45,8 @@ pub(crate) struct Pairs {
     firsts: FxHashMap<Tid, (Source, Instant)>,
     /// The source of each thread whose latest lookup was a rename's second, and the directory that that lookup was in.
     sources: FxHashMap<Tid, (Source, NodeId, Instant)>,
+    /// The threads whose renames are to be refused at their second lookups.
+    barred: FxHashMap<Tid, Instant>,
 }
 
 impl Pairs {
@@ -73,16 +75,26 @@ impl Pairs {
         self.sources.get(&thread).map(|(source, parent, _)| (source, *parent))
     }
 
+    pub(crate) fn bar(&mut self, now: Instant, thread: Tid) {
+        self.barred.insert(thread, now);
+    }
+
+    pub(crate) fn is_barred(&self, thread: Tid, dentry: &Dentry) -> bool {
+        self.barred.contains_key(&thread) && self.source(thread, dentry).is_some()
+    }
+
     pub(crate) fn arrived(&mut self, thread: Tid) {
         self.sources.remove(&thread);
     }
 
     pub(crate) fn asked_for_attributes(&mut self, thread: Tid) {
         self.firsts.remove(&thread);
+        self.barred.remove(&thread);
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
         self.firsts.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
+        self.barred.retain(|_, asked| now.since(*asked) < SILENCE);
         self.sources.retain(|_, (.., asked)| now.since(*asked) < SILENCE);
     }
 }

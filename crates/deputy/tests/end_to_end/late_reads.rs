@@ -98,6 +98,7 @@ fn a_job_fails_if_its_mount_has_given_up_a_read_outside_its_directory() {
     give_up_a_read_for_a_job_in("job");
 }
 
+/// A truncation drops the pages, also in a claim.
 fn give_up_a_read_for_a_job_in(dir: &str) {
     const PROGRAM: &str = "
 import mmap, os, threading, time
@@ -109,7 +110,7 @@ stack = lambda: open(f'/proc/thread-self/../{reader.native_id}/stack').read()
 while not ('fuse_direct_io' in stack() and 'request_wait' in stack()): time.sleep(0.01)
 # In a claim a new mapping drops no page, but this does.
 if os.path.ismount('.'): os.pwrite(os.open('f', os.O_WRONLY | os.O_DIRECT), bytes(1), 300)
-view = mmap.mmap(file, 0, prot=mmap.PROT_READ); assert view[600] == 0
+os.ftruncate(file, 60 << 10); assert pages[600] == 0
 print(flush=True); reader.join(); pages[:6] = b'header'";
     let cluster = three_mounts();
     bash(&cluster.mount(2), "mkdir in out; truncate -s 64K out/f; seq 20000 >in/source; sync -f .");

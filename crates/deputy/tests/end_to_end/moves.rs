@@ -478,11 +478,10 @@ fn a_program_inside_a_directory_that_its_mount_renames_into_a_former_child_sees_
 #[test]
 fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothing() {
     let cluster = TestCluster::up("--mounts 2");
-    let mut below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
+    let below = Cover::new(cluster.mount(0).join("a/out"), "size=4k");
     fs::write(below.0.join("kept"), "").unwrap();
     let inside = move_out(&cluster);
-    fs::rename(cluster.mount(0).join("a"), through(&inside).join("a")).unwrap();
-    below.0 = through(&inside).join("a/out");
+    assert_eq!(errno(fs::rename(cluster.mount(0).join("a"), through(&inside).join("a"))), Some(Errno::STALE));
     assert_eq!(list(&below.0), ["kept"]);
 }
 
@@ -490,12 +489,11 @@ fn a_rename_into_a_former_child_that_another_mount_has_moved_out_unmounts_nothin
 fn a_hidden_rename_into_a_former_descendant_that_is_now_far_away_unmounts_nothing() {
     let cluster = TestCluster::up_with_hidden_calls("--mounts 2");
     let here = cluster.mount(0);
-    let mut below = Cover::new(here.join("a/out"), "size=4k");
+    let below = Cover::new(here.join("a/out"), "size=4k");
     bash(&here, "touch a/out/kept; mkdir -p a/b/c/d");
     let inside = File::open(here.join("a/b/c/d")).unwrap();
     bash(&cluster.mount(1), "mkdir -p x/y; mv a/b/c x/y/z");
-    fs::rename(here.join("a"), through(&inside).join("../a")).unwrap();
-    below.0 = here.join("x/y/z/a/out");
+    assert_eq!(errno(fs::rename(here.join("a"), through(&inside).join("../a"))), Some(Errno::STALE));
     assert_eq!(list(&below.0), ["kept"]);
 }
 
@@ -510,7 +508,7 @@ fn a_rename_into_a_former_child_that_another_mount_has_removed_unmounts_nothing(
     assert_eq!(list(&below.0), ["kept"]);
 }
 
-/// As `move_out`, but the kernel can't be led after it: a call that makes a name is given a new node.
+/// As `move_out`, but the kernel can never follow: a call that makes a name is given a new node.
 fn leave_behind(cluster: &TestCluster) -> File {
     let inside = move_out(cluster);
     assert_eq!(errno(fs::create_dir(cluster.mount(0).join("b"))), Some(Errno::EXIST));

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
-use deputy_kernel_cache::{Dentry, EntryFor, NodeId, Reply, Source};
+use deputy_kernel_cache::{Cycle, Dentry, EntryFor, NodeId, Reply, Source};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
 
@@ -31,6 +31,9 @@ impl<H: Host> Filesystem<H> {
     pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
         if self.is_claimed() {
             return Box::pin(self.claimed_lookup(origin, dentry)).await.map(Cacheable::untracked);
+        }
+        if self.cache.lock().refuses_target(origin.request, &dentry) {
+            return Err(Errno::STALE);
         }
         let read = origin.request.began;
         loop {
@@ -146,10 +149,25 @@ impl<H: Host> Filesystem<H> {
         for cycle in self.inspect_cache(|cache| cache.cycles(origin.request.thread, dentry, dir)) {
             for (step, ino) in &cycle.steps {
                 if self.now_at(origin, step).await?.is_none_or(|found| found.ino != *ino) {
-                    self.with(|cache| cache.break_cycle(&cycle)).await;
+                    Box::pin(self.break_cycle(origin, &cycle, dentry, dir)).await?;
                     break;
                 }
             }
+        }
+        Ok(())
+    }
+
+    async fn break_cycle(&self, origin: Origin, cycle: &Cycle, dentry: &Dentry, dir: Ino) -> Result<()> {
+        match (self.host.mounted_at(dentry.name.clone()).await, cycle.is_target) {
+            (Mounted::On | Mounted::Below, false) => {
+                self.cache.lock().bar_rename(self.host.now(), origin.request.thread);
+            }
+            // The kernel refuses to replace it, and should.
+            (Mounted::On, true) => {}
+            (Mounted::Below, true)
+                if self.call(origin, op::List { dir }).await?.entries.iter().next().is_some() => {}
+            // What is below an empty one is on a directory that another mount has moved or removed.
+            _ => self.with(|cache| cache.break_cycle(cycle)).await,
         }
         Ok(())
     }
