@@ -12,7 +12,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Verdicts on the admitted hangs, evictions and waits](wait-verdicts.md), and [what the judges see when a fix is taken out](fixes-taken-out.md)
 - Searches for new bugs: [the store and transactions](hunt-store.md), [limits, mappings and hung disks](hunt-limits.md), and [overrides and remounts](hunt-overrides-and-remounts.md)
 - [Telling a torn log from a damaged one](inspecting-the-log.md)
-- [Work that was kept, and not released](unreleased-work.md), and [its merge](merging-the-unreleased-work.md)
+- [Work that was kept, and not released](unreleased-work.md), and [its merge](merging-the-unreleased-work.md): [packs](merging-the-packs.md), [servers](merging-the-servers.md)
 - [Judging waits and evictions](judging-waits.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
 - [What made the code hard to read for the first time](first-reading.md)
@@ -106,6 +106,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [What the kernel never asks](what-the-kernel-never-asks.md), so that no daemon can mend it
 - [Known issues that became limits](limits.md), each with its proof
 - [A cache on the worker's disk](disk-cache.md), shared by its mounts and jobs
+- [A server's read of a shared pack counts for five minutes](sharing-window.md)
+- [Unpacking as tar does](unpacking-like-tar.md)
 - [Announcing a new size](announcing-sizes.md) to the kernels that have the file open
 - [Nameless files, exchanges and birth times](what-tools-expect.md)
 - [Directories that another mount has moved](moved-directories.md)

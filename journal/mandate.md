@@ -1,5 +1,7 @@
 # A leader needs a mandate
 
+**This design is not in the product.** It is whole at 73338cdf, and [gave way](merging-the-unreleased-work.md) to the store lease.
+
 The store lease has [taken its place](merging-the-servers.md#leaders-that-were-passed-over). The code is in 73338cdf.
 
 **The problem.** Servers that `override --stopped` named falsely stopped only when they read the store. Without it they went on, and both sides confirmed changes.

@@ -1,5 +1,7 @@
 # The store's trouble evicts nobody
 
+**This design is not in the product.** It is whole at 73338cdf, and [gave way](merging-the-unreleased-work.md) to the relay that the released line had built meanwhile.
+
 **The problem.** While a recall waited for an upload, the leader wrote test objects. If three overtook the upload, it took the holder for one that had lost the store, and evicted it.
 Four ordinary things made a healthy mount lose its work that way: a stalled store node, a rotated key, a wrong clock and a rate limit for each user. So did a slow link, and a slow and uneven store.
 Each had been met with one more rule of evidence (witnesses, an allowance, scouts, a discount for starvation), and each rule had cases on both sides.

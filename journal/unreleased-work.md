@@ -1,4 +1,6 @@
-# Work that is kept, and not released
+# Work that was kept, and not released
+
+It has since been [merged](merging-the-unreleased-work.md). This entry is from before that.
 
 Commit 73338cdf holds quotas, claims on jobs' trees, `add-shards`, a cache on disk and much work on speed. The commit after it restores the tree of 2a979389.
 
