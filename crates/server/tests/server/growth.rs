@@ -82,10 +82,11 @@ fn a_server_that_may_have_a_twin_founds_no_shard() {
 
 #[test]
 fn no_shard_is_founded_beside_an_old_copy_of_the_store() {
-    let cluster = TestCluster::start(3, 1);
-    work(&cluster);
+    let mut cluster = TestCluster::start(3, 1);
+    work_and_stop(&mut cluster);
     shell(&cluster, "until cp -aT store old; do :; done");
-    // A disk's next stamp may have been in the store already.
+    // A server falls back only to a stamp that it has written since its start.
+    ALL.into_iter().for_each(|id| cluster.restart(id));
     (0..2).for_each(|_| work(&cluster));
     shell(&cluster, "mv -T store right; mv -T old store");
     eventually("all object to it", || {
