@@ -199,4 +199,14 @@ mod tests {
         wb.cache.note_finished(DIR, wb.cache.name_writings());
         assert!(wb.cache.is_unfinished(DIR));
     }
+
+    /// The shard counts this client as a writer, also once the others have finished.
+    #[test]
+    fn a_directory_with_an_ignored_name_is_not_left_to_others_to_finish() {
+        let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &[]));
+        let wb = rig.writeback();
+        wb.cache.note_ignored_names(DIR, wb.rt.now());
+        wb.cache.leave_finishing_to_others(DIR);
+        assert!(wb.cache.is_unfinished(DIR));
+    }
 }

@@ -161,30 +161,40 @@ fn a_move_between_shards_happens_whole_or_not_at_all_when_everything_crashes() {
     }
 }
 
-/// Makes 4,000 job directories, each from the mount that `maker` picks, and has two workers put a file in each.
+/// Makes job directories, each from the mount that `maker` picks, and has two workers put a file in each.
+///
+/// One whose move takes half a second stays on its parent's shard, so that shard's share depends on the machine. The
+/// simulator judges it. This goes on until 3,000 have moved, and judges where they have gone.
 fn job_directories_spread(maker: impl Fn(u32) -> u32 + Sync) {
-    const JOBS: u32 = 4000;
+    const WAVE: u32 = 1000;
     const AT_ONCE: u32 = 16;
     let cluster = TestCluster::up("--mounts 3 --shards 8");
     fs::create_dir(cluster.mount(2).join("jobs")).unwrap();
-    thread::scope(|scope| {
-        for lane in 0..AT_ONCE {
-            let (cluster, maker, worker) = (&cluster, &maker, lane % 2);
-            scope.spawn(move || {
-                for job in (lane..JOBS).step_by(AT_ONCE as usize).map(|n| format!("jobs/job{n}")) {
-                    fs::create_dir(cluster.mount(maker(worker)).join(&job)).unwrap();
-                    fs::write(cluster.mount(worker).join(job).join("file"), "x").unwrap();
-                }
-            });
-        }
-    });
-    (0..2).for_each(|worker| syncfs(&cluster.mount(worker)).unwrap());
-
-    let status = cluster.status();
-    let files: Vec<_> =
-        status["shards"].as_array().unwrap().iter().map(|it| it["bytes"].as_u64().unwrap()).collect();
-    assert_eq!(files.iter().sum::<u64>(), u64::from(JOBS));
-    assert!(files.iter().all(|&count| count as f64 <= 1.3 * f64::from(JOBS) / 8.0), "{files:?}");
+    let files_after_wave = |wave: u32| {
+        thread::scope(|scope| {
+            for lane in 0..AT_ONCE {
+                let (cluster, maker, worker) = (&cluster, &maker, lane % 2);
+                scope.spawn(move || {
+                    for job in (lane..WAVE).step_by(AT_ONCE as usize).map(|n| format!("jobs/job{wave}-{n}")) {
+                        fs::create_dir(cluster.mount(maker(worker)).join(&job)).unwrap();
+                        fs::write(cluster.mount(worker).join(job).join("file"), "x").unwrap();
+                    }
+                });
+            }
+        });
+        (0..2).for_each(|worker| syncfs(&cluster.mount(worker)).unwrap());
+        let mut files = Vec::new();
+        eventually("the status has every file", || {
+            let shards = cluster.status()["shards"].as_array().unwrap().clone();
+            files = shards.iter().filter_map(|it| it["bytes"].as_u64()).collect();
+            files.iter().sum::<u64>() == u64::from(wave * WAVE)
+        });
+        files.sort();
+        files
+    };
+    let moved = |files: &[u64]| files[..7].iter().sum::<u64>();
+    let files = (1..=20).map(files_after_wave).find(|files| moved(files) >= 3000).expect("directories move");
+    assert!(files[6] as f64 <= 1.3 * moved(&files) as f64 / 7.0, "{files:?}");
 }
 
 #[test]

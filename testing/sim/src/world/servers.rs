@@ -166,6 +166,7 @@ impl World {
             part_bytes: self.settings.policy.part_bytes,
             unread_bytes: self.settings.policy.unread_bytes,
             crowd: self.settings.policy.crowd,
+            started: clock.wall(self.now()),
             ..policy
         };
         if self.settings.cramps_residents {

@@ -242,6 +242,31 @@ fn a_client_finds_the_leader_in_time_among_servers_that_hang() {
     }
 }
 
+/// Two workers put a file in each of 4,000 directories, which they make themselves or one scheduler does.
+#[test]
+fn no_shard_gets_much_more_than_its_share_of_job_directories() {
+    const JOBS: u64 = 4000;
+    const AT_ONCE: u64 = 16;
+    for has_scheduler in [false, true] {
+        let (mut world, scheduler, _) = cluster_with(sharded(8), |_| ());
+        let (workers, mut files) = ([world.add_client(), world.add_client()], [0; 8]);
+        let worker = |job: u64| workers[job as usize % 2];
+        for jobs in (0..JOBS).step_by(AT_ONCE as usize).map(|first| first..first + AT_ONCE) {
+            let make = |job| {
+                let maker = if has_scheduler { scheduler } else { worker(job) };
+                world.spawn(maker, async move |fs| fs.mkdir(&format!("d/job{job}")).await.unwrap())
+            };
+            Vec::from_iter(jobs.clone().map(make)).into_iter().for_each(|it| _ = world.join(it));
+            let fill =
+                |job| world.spawn(worker(job), async move |fs| fs.touch(&format!("d/job{job}/f")).await);
+            for task in Vec::from_iter(jobs.map(fill)) {
+                files[usize::from(world.join(task).unwrap().origin().0)] += 1;
+            }
+        }
+        assert!(files.iter().all(|&count| 10 * 8 * count <= 13 * JOBS), "{files:?}");
+    }
+}
+
 #[test]
 fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs() {
     let (mut world, a, b) = cluster_with(sharded(4), |_| ());

@@ -72,6 +72,39 @@ fn jobs_that_sync_together_on_a_slow_store_upload_each_chunk_once_and_wait_in_no
     assert!(probe::take_reached().contains_key("uploaded an advance"));
 }
 
+/// An era's name is a hash. It is in no order, and fills the high bits of the batches of each session that opens in it.
+#[test]
+fn jobs_upload_advances_after_each_of_many_cold_starts_and_nobody_is_evicted() {
+    let ((mut world, mut clients), mut names) = (farm(0, 1), Vec::new());
+    for start in 0..8 {
+        restart_servers(&mut world);
+        let newcomers = [world.add_client(), world.add_client()];
+        for client in newcomers {
+            must(&mut world, client, async move |fs| fs.mkdir(&format!("job{}", client.0)).await);
+        }
+        clients.extend(newcomers);
+        clients.iter().for_each(|&client| syncfs(&mut world, client).unwrap());
+        world.overload_store(tree_bytes() as u32);
+        probe::take_reached();
+        // All have the same new file, and one of their own.
+        let jobs = Vec::from_iter(newcomers.into_iter().chain([clients[0]]).map(|client| {
+            world.spawn(client, async move |fs| {
+                fs.put(&format!("job{}/same{start}", client.0), vec![start; 400_000]).await?;
+                let own = [start, client.0 as u8 + 100].repeat(50_000);
+                fs.put(&format!("job{}/own{start}", client.0), own).await.and(fs.syncfs().await)
+            })
+        }));
+        jobs.into_iter().for_each(|job| assert_eq!(world.join(job), Ok(())));
+        assert!(probe::take_reached().contains_key("uploaded an advance"), "start {start}");
+        let first = world.shard(ShardId(0));
+        names.push(first.name_of_era(first.era()));
+    }
+    assert!(!names.is_sorted() && names.iter().any(|name| name >> 58 > 0), "{names:?}");
+    assert_eq!(evictions(&mut world), 0);
+    assert!(clients.iter().all(|&client| world.counters(client).evictions == 0));
+    world.audit();
+}
+
 #[test]
 fn a_dead_or_stalled_uploader_holds_up_a_sync_for_no_longer_than_a_patience() {
     for (is_dead, notice) in
