@@ -44,9 +44,15 @@ pub(super) fn as_rename(call: &mut Call, tree: &Tree) {
     let dir = tree.dirs_naming(top).next().expect("it has a name");
     let name = tree.get(dir).and_then(|it| it.entries.iter().find(|(_, target)| target.ino == top));
     let from = Place { dir, name: name.expect("it is there").0.clone() };
-    let to =
-        Place { dir, name: Name::new(format!(".deputy-expired-{top}").as_bytes()).expect("it is short") };
-    *call = Call::Rename { from, to, victim: Victim::None };
+    *call = Call::Rename { from, to: aside(dir, top), victim: Victim::None };
+}
+
+fn aside(dir: Ino, top: Ino) -> Place {
+    Place { dir, name: Name::new(format!(".deputy-expired-{top}").as_bytes()).expect("it is short") }
+}
+
+fn has_expired(tree: &Tree, top: Ino) -> bool {
+    tree.dirs_naming(top).any(|dir| tree.entry(&aside(dir, top)).is_some_and(|it| it.ino == top))
 }
 
 impl Claim {
@@ -92,6 +98,9 @@ impl Oracle {
                 let sides =
                     pending.op.inos().into_iter().map(|ino| contains(self.history.current(), top, ino));
                 return BTreeSet::from_iter(sides).len() == 2;
+            }
+            Err(FsError::NotFound) if let Call::Claim { dir, .. } = pending.op.call => {
+                return self.history.since(pending.moment).any(|tree| has_expired(tree, dir));
             }
             Err(_) => return false,
         }

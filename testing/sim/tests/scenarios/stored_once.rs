@@ -136,10 +136,14 @@ fn the_servers_read_no_shared_pack_for_a_job_and_every_partitions_packs_go_with_
     let (mut world, clients) = farm(0, 6);
     for &client in &clients {
         must(&mut world, client, async move |fs| unpack(fs, client, 0..FILES).await);
-        world.rotate_leader(ShardId(client.0 as u16 % 3));
+        if client == clients[2] {
+            // A partition's new leader reads its pack once.
+            assert_eq!(world.checkups(), 0);
+            world.shards().for_each(|shard| world.rotate_leader(shard));
+        }
         world.run_for(secs(2));
     }
-    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 0));
+    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 3));
     assert!(world.shared_packs().iter().map(|pack| pack.partition().0).eq(0..3));
     world.run_for(secs(300));
     assert_is_whole(&mut world, clients[0], clients[5]);
