@@ -24,6 +24,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **The protocol**
 - [Only mappings use the page cache](only-mappings-use-pages.md)
 - [A job claims its directory](claims.md), so that its kernel can cache it
+- [Doubts in a claim](doubts-in-a-claim.md): killed calls, late reads, hidden appends, and the directories above it
 - [Quotas](quotas.md): shards count, and clients refuse
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)

@@ -62,7 +62,7 @@ fn a_call_in_a_claim_can_be_killed_after_its_change_and_its_kernel_has_that() {
         ("os.pwrite(file, os.urandom(3000), 3000)", 6000),
         ("os.pwritev(file, [os.urandom(500)], 0, os.RWF_APPEND | os.RWF_DSYNC)", 6500),
         ("os.posix_fallocate(file, 0, 7000)", 7000),
-        ("os.pwritev(file, [b'b'] * 600, 0, os.RWF_APPEND)", 7600),
+        ("os.writev(os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND), [b'b'] * 600)", 7600),
         ("os.ftruncate(file, 2)", 2),
     ];
     // Beside a reader, a writer uses the page cache.

@@ -47,7 +47,7 @@ for flags, flag in (os.O_APPEND, 0), (0, os.RWF_APPEND):
 
 /// Nothing tells it from a plain write at the end. A batch of over 1,024 entries hides its call as io_uring would.
 #[test]
-#[should_panic(expected = "a part of an append")]
+#[should_panic(expected = "known issue: a part of an append")]
 fn a_hidden_append_by_its_flag_alone_through_the_page_cache_is_seen_whole_from_outside_a_claimed_tree() {
     watch_appends("O_RDWR", "by_long_submit(log, line, os.RWF_APPEND)");
 }
@@ -94,7 +94,8 @@ assert set(open('log', 'rb')) == {{line}}"
     let mut sizes = BTreeSet::new();
     while sizes.len() < 200 {
         let size = log.metadata().unwrap().len();
-        assert_eq!(size % 3000, 0, "a part of an append");
+        let known = if calls.starts_with("by_long_submit") { "known issue: " } else { "" };
+        assert_eq!(size % 3000, 0, "{known}a part of an append");
         sizes.insert(size);
     }
     job.go_on();

@@ -147,8 +147,14 @@ impl Kernel for Daemon {
         .await;
     }
 
-    async fn drop_page(&self, node: NodeId, offset: u64, _: Arc<OnceLock<Tid>>) {
-        self.drop_pages(node, offset..offset + 1).await;
+    async fn drop_page(&self, node: NodeId, _: u64, dropper: Arc<OnceLock<Tid>>) {
+        self.in_kernel(async move |thread| {
+            dropper.get_or_init(|| thread.id);
+            if let Some(inode) = thread.machine.vfs.invalidate_attributes(node) {
+                thread.drop_page(&inode).await;
+            }
+        })
+        .await;
     }
 
     /// No read of the model's outlasts a drop.

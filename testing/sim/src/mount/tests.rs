@@ -13,7 +13,7 @@ use std::time::Duration;
 use deputy_client::{CallId, NewInode, SetAttr, op};
 use deputy_filesystem::{Errno, LookupReply, Opening, Result};
 use deputy_kernel_cache::Tid;
-use deputy_proto::{Ino, Name};
+use deputy_proto::{Ino, Name, probe};
 
 use super::machine::{Machine, Output, Request};
 use super::scheduler::Side;
@@ -948,5 +948,41 @@ fn the_kernel_shows_a_clone_and_a_removal_that_the_daemon_made_beside_another_cl
         };
         assert_eq!(race.world.run(race.other, watch).unwrap(), "data");
         assert_eq!(race.end(), (Ok(()), vec!["e".into()]));
+    }
+}
+
+/// As `rm -r` does, from io_uring: down by descriptors, and up again through each parent's.
+#[test]
+fn the_steps_that_a_mount_takes_for_a_deep_tree_grow_no_faster_than_its_depth() {
+    let steps = |depth: usize| {
+        let set_up = async move |fs: Fs| {
+            for level in 1..=depth {
+                fs.mkdir(&vec!["d"; level].join("/")).await?;
+            }
+            Ok(())
+        };
+        let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
+            thread.set(|status| status.hides_call = true);
+            let mut dirs = vec![root];
+            for level in 0..depth {
+                next_call(thread);
+                dirs.push(thread.resolve(&path(&dirs[level], "d")).await?);
+                thread.check_permission(dirs[level + 1].inode()).await?;
+            }
+            for dir in dirs[..depth].iter().rev() {
+                next_call(thread);
+                thread.check_permission(dirs[0].inode()).await?;
+                next_call(thread);
+                thread.remove(&path(dir, "d")).await?;
+            }
+            Ok(())
+        };
+        let race = Race::new(set_up, program);
+        probe::take_reached();
+        assert_eq!(race.end(), (Ok(()), vec![]));
+        probe::take_reached().get("mount: climbed from a directory to its parent").copied().unwrap_or(0)
+    };
+    for depth in [20, 80] {
+        assert!(steps(depth) <= 4 * depth as u64, "{} steps for {depth} levels", steps(depth));
     }
 }

@@ -149,8 +149,13 @@ impl Oracle {
         {
             broken!(Loud, "{client:?} answered {sighting:?} on a file that had lost changes");
         }
-        if matches!(sighting, Sighting::CachedSize(..)) && !self.health.hears_announcements(now, client) {
-            return;
+        if let Sighting::CachedSize(ino, _) = sighting {
+            let was_evicted = self.account(client).evicted.contains_key(&ino.origin());
+            if !self.health.hears_announcements(now, client)
+                || was_evicted && self.health.may_await_holders(now, client)
+            {
+                return;
+            }
         }
         if matches!(sighting, Sighting::Page(..)) && self.has_lost_rights_while_stopped(now, client) {
             return;
