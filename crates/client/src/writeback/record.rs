@@ -40,7 +40,6 @@ impl Writeback<'_> {
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
         self.cache.insert_new(self.rt.now(), target, &settings, &link, place.dir, (shard, seq, slot));
-        if kind == Kind::Dir {}
         self.cache.insert_entry(self.rt, place, target, time, seq);
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
