@@ -48,7 +48,7 @@ impl Repairs {
     pub(crate) fn suspect(&mut self, pack: PackId) {
         if let Some(damaged) = self.damaged.get_mut(&pack) {
             damaged.is_due = true;
-        } else if pack.is_shared() && self.under_way != Some(pack) && self.suspects.len() < MAX_SUSPECTS {
+        } else if pack.is_shared() && self.suspects.len() < MAX_SUSPECTS {
             self.suspects.insert(pack);
         }
     }
