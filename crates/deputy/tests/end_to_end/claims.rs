@@ -191,6 +191,20 @@ input()";
 }
 
 #[test]
+fn fsync_of_a_claimed_directory_saves_stores_through_a_mapping() {
+    const MAP: &str = "
+import mmap, os
+mapped = mmap.mmap(os.open('f', os.O_RDWR), 0); mapped[:3] = b'new'
+os.fsync(os.open('.', os.O_RDONLY))
+input('\\n')";
+    let cluster = cluster_with("mkdir job; echo old >job/f");
+    let mut job = Job::start(job(&cluster.mount(0).join("job"), r#"python3 -c "$MAP""#).env("MAP", MAP));
+    job.line();
+    kill_process(job.daemon(), Signal::KILL).unwrap();
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/f")).unwrap(), "new\n");
+}
+
+#[test]
 fn absolute_paths_into_a_claimed_tree_recall_nothing() {
     let cluster = cluster_with("true");
     let script =

@@ -147,6 +147,10 @@ impl<H: Host> Filesystem<H> {
 
     pub async fn fsyncdir(&self, origin: Origin, dir: NodeId, handle: Handle) -> Result<()> {
         Box::pin(self.follow_stores_in(origin, self.ino(dir))).await?;
+        // There the kernel opens directories by itself, so they have no handles.
+        if self.is_claimed() {
+            return self.call(origin, op::SyncAll {}).await;
+        }
         self.call(origin, op::Fsync { handle }).await
     }
 

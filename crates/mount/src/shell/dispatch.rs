@@ -921,9 +921,6 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (fs, origin) = self.begin(request);
-        if fs.is_claimed() {
-            return self.acknowledge(reply, fs.syncfs(origin));
-        }
         self.acknowledge(reply, fs.fsyncdir(origin, NodeId(dir.0), handle(file)));
     }
 
