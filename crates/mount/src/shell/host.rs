@@ -108,7 +108,7 @@ impl Linux {
             page_holder: PageHolder::start(move |node, asked| {
                 mount.wait().host().open_unless_leased(node, asked, &mut leases)
             })?,
-            allows_stores: allows_stores,
+            allows_stores,
             is_claimed,
             sibling: OnceLock::new(),
             caches_reads: AtomicBool::new(false),
