@@ -12,7 +12,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Verdicts on the admitted hangs, evictions and waits](wait-verdicts.md), and [what the judges see when a fix is taken out](fixes-taken-out.md)
 - Searches for new bugs: [the store and transactions](hunt-store.md), [limits, mappings and hung disks](hunt-limits.md), and [overrides and remounts](hunt-overrides-and-remounts.md)
 - [Telling a torn log from a damaged one](inspecting-the-log.md)
-- [Work that was kept, and not released](unreleased-work.md), and [its merge](merging-the-unreleased-work.md): [packs](merging-the-packs.md), [servers](merging-the-servers.md), [the mount and its jobs](merging-the-mount.md)
+- [Work that was kept, and not released](unreleased-work.md), and [its merge](merging-the-unreleased-work.md): [client](merging-the-client.md), [packs](merging-the-packs.md), [servers](merging-the-servers.md), [the mount and its jobs](merging-the-mount.md)
 - [Judging waits and evictions](judging-waits.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
 - [What made the code hard to read for the first time](first-reading.md)
