@@ -74,6 +74,11 @@ impl Admin {
         self.audit_with(&if reads_contents { Focus::PackContents } else { Focus::PackHeaders }, timeout)
     }
 
+    /// The same, but it reads no pack.
+    pub(crate) fn audit_tree(&mut self, timeout: Duration) -> Result<Findings, AdminError> {
+        self.audit_with(&Focus::Suspects(BTreeSet::new()), timeout)
+    }
+
     fn audit_with(&mut self, focus: &Focus, timeout: Duration) -> Result<Findings, AdminError> {
         let deadline = Instant::now() + timeout;
         let is_behind = |(_, why): &(_, AdminError)| matches!(why, AdminError::Declined { .. });

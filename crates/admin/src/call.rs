@@ -78,6 +78,8 @@ pub enum LeaderCall {
     Format,
     /// `bool`: whether the shard is in the format of this number. Every server must [require](Call::RequireFormat) that.
     Upgrade(u16),
+    /// `bool`: whether that has been applied. Puts in the log that what the override of this era has left is repaired.
+    Repaired { era: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ pub enum AdminError {
     NoSuchShard(ShardId),
     #[error("shard {0} has no leader; `deputy status` says why")]
     NoLeader(ShardId),
+    #[error("shard {0} has yet to finish what it had begun, or to hear from another shard")]
+    Unsettled(ShardId),
     #[error("{0}: no such file or directory has been saved")]
     NoSuchPath(String),
 }

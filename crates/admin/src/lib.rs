@@ -9,6 +9,7 @@ pub mod issued;
 mod lost_shards;
 mod membership;
 mod paths;
+mod setbacks;
 mod status;
 mod trees;
 

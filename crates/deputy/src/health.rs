@@ -231,6 +231,15 @@ impl Health {
             self.report("there is no leader".to_owned(), Some(id), advice);
         }
         self.available &= leader.is_none_or(|(_, it)| it.replica.waiting != Some(Waiting::StoreLease));
+        if leader.is_some_and(|(_, it)| it.core.is_some_and(|core| core.unrepaired.is_some())) {
+            self.available = false;
+            let what = "an override has given up saved changes, and the tree is not repaired yet".to_owned();
+            self.report(
+                what,
+                Some(id),
+                "Calls that need it wait. Once every shard has a leader: deputy fsck --repair",
+            );
+        }
         for replica in replicas.iter().filter(|replica| !replica.caught_up) {
             if let Some((what, advice)) = replica.trouble() {
                 self.report(format!("server {}: {what}", replica.server), Some(id), advice);

@@ -158,7 +158,8 @@ pub(crate) enum Command {
         session: SessionId,
         reason: EvictionReason,
     },
-    /// Evicts every session. Their leases have ended, since an override outwaits them.
+    /// Evicts every session. Their leases have ended, since an override outwaits them. Since format 10, a shard that has peers
+    /// then opens none until it is [`Repaired`](Command::Repaired).
     Setback,
     /// Moves the timers of the session's recalls on. Nobody waits for the `abandoned` ones any more.
     Extend {
@@ -222,6 +223,10 @@ pub(crate) enum Command {
     /// The session has missed a renewal. It gets no early grant from here until its next logged one.
     Away {
         session: SessionId,
+    },
+    /// A repair has dealt with the [`Setback`](Command::Setback) of this era.
+    Repaired {
+        era: u64,
     },
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]

@@ -581,6 +581,13 @@ impl Shard {
         }
     }
 
+    /// What the override of this `era` has left is repaired, so sessions may open again. Returns whether that has been applied.
+    pub fn on_repaired(&mut self, era: u64) -> bool {
+        let is_awaited = self.state.unrepaired() == Some(era);
+        self.leader.iter_mut().filter(|_| is_awaited).for_each(|leader| leader.on_repaired(era));
+        !is_awaited
+    }
+
     /// Whether this replica has passed the audit's first mark, and not yet its second.
     pub fn is_watching(&mut self, id: AuditId) -> bool {
         self.audits.is_watching(id)

@@ -110,6 +110,10 @@ pub(crate) struct State {
     /// What was kept of the sessions that overrides have ended. Those may be more at once than there are tombstones.
     #[serde(skip)]
     set_back: Arc<BTreeMap<SessionId, Seq>>,
+    /// The era of an override that may have left halves of changes across shards. To use one could free a file that has
+    /// another name, or commit a second move of a directory. So no session opens until they are repaired.
+    #[serde(skip)]
+    unrepaired: Option<u64>,
     /// Only stored.
     leaders_build: u64,
     limits: Limits,
@@ -205,6 +209,10 @@ impl State {
 
     pub(crate) fn era_names(&self) -> &EraNames {
         &self.era_names
+    }
+
+    pub(crate) fn unrepaired(&self) -> Option<u64> {
+        self.unrepaired
     }
 
     pub(crate) fn kept_through(&self) -> Option<SessionId> {
@@ -325,6 +333,7 @@ impl State {
             kept_batches: Arc::default(),
             foretold: None,
             set_back: Arc::default(),
+            unrepaired: None,
             leaders_build: 0,
             limits: Limits::default(),
             lease_bound: LeaseBound::default(),
@@ -451,7 +460,7 @@ impl State {
             }
             Command::Hello { conn, who, sent, resume, label, seen } => {
                 self.compare_pasts(conn, who, resume, seen, events);
-                let admitted = self.admit(who, resume, label);
+                let admitted = self.admit(who, resume, sent, label);
                 self.answer_hello(conn, sent, admitted, events);
             }
             Command::Open { conn, who, sent, opening, label, seen } => {
@@ -499,6 +508,9 @@ impl State {
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {
+                if self.format >= Format::V10 && self.shards > 1 {
+                    self.unrepaired = Some(self.era());
+                }
                 if self.format >= Format::V8 {
                     let set_back = Arc::make_mut(&mut self.set_back);
                     set_back.extend(self.sessions.iter().map(|(id, session)| (id, session.saved())));
@@ -533,6 +545,7 @@ impl State {
             Command::AddShards { first, placements } => self.add_shards(first, placements),
             Command::CountShards(count) => self.count_shards(count),
             Command::Repair(repair) => self.repair(repair),
+            Command::Repaired { era } => self.unrepaired = self.unrepaired.filter(|&it| it != era),
             #[cfg(feature = "next-format")]
             Command::Next => self.welcomes += 1,
             Command::Upgrade(format) => {
@@ -607,11 +620,15 @@ impl State {
         &mut self,
         who: Principal,
         resume: Option<SessionId>,
+        sent: Instant,
         label: String,
     ) -> Result<SessionId, Reply> {
         let Some(id) = resume else {
             if self.revoked.contains(&who) {
                 return Err(Reply::Refused(Refusal::Revoked));
+            }
+            if self.unrepaired.is_some() {
+                return Err(Reply::NotLeader { leader: None, hello: Some(sent) });
             }
             let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
             let id = self.sessions.open(who, label, &self.limits).ok_or_else(full)?;
@@ -637,7 +654,7 @@ impl State {
         match self.openings.get(key) {
             Some(id) if self.sessions.get(id).is_some_and(|it| !it.is_used()) => Ok(id),
             Some(_) => Err(Reply::NotLeader { leader: None, hello: Some(sent) }),
-            None => self.admit(key.0, None, label).inspect(|&id| self.openings.insert(key, id)),
+            None => self.admit(key.0, None, sent, label).inspect(|&id| self.openings.insert(key, id)),
         }
     }
 

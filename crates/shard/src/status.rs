@@ -35,6 +35,12 @@ pub struct Status {
     pub setbacks: u64,
     /// It keeps the packs that a disk may need which an override has passed over.
     pub keeps_packs: bool,
+    /// The era of an override that has given up saved changes. It opens no session until that is repaired.
+    pub unrepaired: Option<u64>,
+    /// This replica leads, and has applied the first entry of its era.
+    pub has_led: bool,
+    /// Batches that wait for their transactions' outcomes.
+    pub prepared: u64,
     pub sessions: u64,
     /// It has all that it may, or some certificate has.
     pub is_refusing_sessions: bool,
@@ -98,6 +104,9 @@ impl Status {
             dropped_since_audit: totals.dropped_since_audit,
             setbacks: totals.setbacks,
             keeps_packs: state.kept_through().is_some(),
+            unrepaired: state.unrepaired(),
+            has_led: leader.is_some_and(|it| it.era() <= state.era()),
+            prepared: state.txns().prepared_count() as u64,
             sessions: state.sessions().iter().len() as u64,
             shards: state.shard_count(),
             is_refusing_sessions: state.sessions().is_at_a_limit(state.limits()),

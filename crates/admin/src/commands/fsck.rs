@@ -8,7 +8,9 @@ use deputy_cluster::ClusterOption;
 use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
 use serde::Serialize;
 
-use crate::Admin;
+use crate::{Admin, Findings};
+
+const INCOMPLETE: &str = "the repair could not be completed";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,14 +53,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let audit = |admin: &mut Admin| {
         admin.audit(!args.quick, args.timeout).context("the check could not be completed")
     };
-    let (mut findings, mut repaired) = (audit(&mut admin)?, Vec::new());
-    if args.repair && !findings.suspects().is_empty() {
-        admin.repair(findings.suspects(), args.timeout).context("the repair could not be completed")?;
-        let before = std::mem::replace(&mut findings, audit(&mut admin)?).violations;
-        let left = findings.suspects();
-        let is_mended = |it: &&Violation| it.suspect().is_some_and(|ino| !left.contains(&ino));
-        repaired.extend(before.iter().filter(is_mended).map(|it| describe(&mut admin, it, &[])));
-    }
+    let (findings, repaired) = if args.repair {
+        let setbacks = admin.setbacks(args.timeout).context(INCOMPLETE)?;
+        let outcome = repair(&mut admin, audit, args.timeout)?;
+        // What it can't mend must not shut them for good. The operator is told of that.
+        admin.end_setbacks(&setbacks, args.timeout).context(INCOMPLETE)?;
+        outcome
+    } else {
+        (audit(&mut admin)?, Vec::new())
+    };
     let report = Report {
         repaired,
         inodes: findings.inodes,
@@ -88,6 +91,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     ensure!(count == 0, "violations found: {count}{more}{hint}");
     Ok(())
+}
+
+/// Returns what is left, and what has been mended.
+fn repair(
+    admin: &mut Admin,
+    audit: impl Fn(&mut Admin) -> anyhow::Result<Findings>,
+    timeout: Duration,
+) -> anyhow::Result<(Findings, Vec<String>)> {
+    let before = audit(admin)?;
+    if before.suspects().is_empty() {
+        return Ok((before, Vec::new()));
+    }
+    admin.repair(before.suspects(), timeout).context(INCOMPLETE)?;
+    let findings = audit(admin)?;
+    let left = findings.suspects();
+    let is_mended = |it: &&Violation| it.suspect().is_some_and(|ino| !left.contains(&ino));
+    Ok((findings, before.violations.iter().filter(is_mended).map(|it| describe(admin, it, &[])).collect()))
+}
+
+/// Repairs the tree if any shard waits for that, and returns whether one did. It reads no pack.
+pub(super) fn repair_setbacks(admin: &mut Admin, timeout: Duration) -> anyhow::Result<bool> {
+    let setbacks = admin.setbacks(timeout)?;
+    if setbacks.is_empty() {
+        return Ok(false);
+    }
+    println!("Saved changes have been given up, so the tree is repaired before those shards are used.");
+    let (findings, repaired) = repair(admin, |admin| Ok(admin.audit_tree(timeout)?), timeout)?;
+    repaired.iter().for_each(|violation| println!("Repaired: {violation}"));
+    ensure!(findings.suspects().is_empty(), INCOMPLETE);
+    admin.end_setbacks(&setbacks, timeout)?;
+    Ok(true)
 }
 
 /// With the path of the file that is hurt, if that can be told.

@@ -11,6 +11,7 @@ use deputy_replica::{
     Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting, outlasting,
 };
 
+use super::fsck::repair_setbacks;
 use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus, Twin};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
@@ -98,6 +99,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     ensure!(refusals.is_empty(), "nothing was done.\n{}", refusals.join("\n"));
+    // An earlier run may have got no further than this.
+    if waiting.is_empty() && args.accept_data_loss && repair(&mut admin)? {
+        println!("The shards serve.");
+        return Ok(());
+    }
     ensure!(!waiting.is_empty(), "no shard waits for anything that an override can end");
     ensure!(
         args.accept_data_loss,
@@ -140,11 +146,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             all_serve = await_leaders(&mut admin, shards.clone(), patience);
         }
     }
+    let statuses = admin.cluster_status();
+    if statuses.shards().all(|shard| statuses.leader(shard).is_some()) {
+        repair(&mut admin)?;
+    } else if !admin.setbacks(Duration::ZERO).is_ok_and(|it| it.is_empty()) {
+        println!(
+            "A shard that has lost saved changes lets no mount in until the tree is repaired. Once every shard has a leader, run `deputy fsck --repair`."
+        );
+        return Ok(());
+    }
     match all_serve {
         true => println!("The shards serve."),
         false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
+}
+
+fn repair(admin: &mut Admin) -> anyhow::Result<bool> {
+    let advice = "a shard that has lost saved changes lets no mount in until `deputy fsck --repair` has run";
+    repair_setbacks(admin, PATIENCE).context(advice)
 }
 
 /// The disks may be too old to know the last roster, and a server that returns with that would shut the present ones out.

@@ -532,14 +532,62 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     cluster.kill(&[Server(server), Mount(0), Mount(1)]);
     put_back(&cluster.layout.disk(server));
     assert!(fail(&mut cluster.up_command()).contains("was saved, but no voter holds it"));
-    succeed(&mut cluster.command("override --accept-data-loss"));
+    let report = succeed(&mut cluster.command("override --accept-data-loss"));
+    assert!(
+        report.contains(&format!("Repaired: /{kept}/twin")) && report.contains("which does not exist"),
+        "{report}"
+    );
     cluster.revive();
-    assert!(fail(&mut cluster.command("fsck")).contains("which does not exist"));
-
-    let report = succeed(&mut cluster.command("fsck --repair"));
-    assert!(report.contains(&format!("Repaired: /{kept}/twin")), "{report}");
     bash(&cluster.mount(0), &format!("ls -lR {kept}; rm -r {kept}; sync -f ."));
     assert!(!list(&cluster.mount(1)).contains(&kept));
+    succeed(&mut cluster.command("fsck"));
+}
+
+/// The override can't repair, since the other shard is down. The file then has its old name and its new one, and one link.
+#[test]
+fn no_name_that_an_override_has_left_can_be_removed_before_the_repair() {
+    let cluster = TestCluster::up("--servers 2 --replicas 1 --shards 2 --mounts 2 --store-lease 10s");
+    let (root, [old, new]) = (cluster.layout.root(), directories_on_two_shards(&cluster));
+    bash(
+        root,
+        &format!(
+            "echo precious >mnt1/{new}/file; mv mnt1/{new}/file mnt1/{old}; touch mnt1/{old}/early; sync -f mnt0 mnt1"
+        ),
+    );
+    let shard = deputy_proto::Ino(inode(&cluster.mount(1).join(&old).join("early"))).origin().0;
+    let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
+    let put_back = copy_disk(&cluster, server);
+    bash(&cluster.mount(1), &format!("mv {old}/file {new}; sync -f ."));
+    await_marks(&cluster, server, || drop(bash(&cluster.mount(1), &format!("touch {old}/early; sync -f ."))));
+    cluster.kill(&[Server(server), Mount(1)]);
+    put_back(&cluster.layout.disk(server));
+    assert!(fail(&mut cluster.up_command()).contains("was saved, but no voter holds it"));
+    let other = 1 - server;
+    cluster.kill(&[Server(other)]);
+    let said = succeed(
+        &mut cluster.command(&format!("override --shard {shard} --stopped {other} --accept-data-loss")),
+    );
+    assert!(said.contains("run `deputy fsck --repair`"), "{said}");
+
+    // That outlasts a restart.
+    cluster.kill(&[Server(server)]);
+    succeed(cluster.up_command().arg("--no-wait"));
+    eventually("only the repair is lacking", || {
+        let status = cluster.status();
+        assert_eq!(status["available"], false);
+        let problems = status["problems"].to_string();
+        problems.contains("is not repaired yet") && !problems.contains("no leader")
+    });
+    let script =
+        format!("until {DEPUTY} loss mnt0 --accept && rm mnt0/{old}/file; do sleep 0.1; done; sync -f mnt0");
+    let mut removal = Command::new("sh").args(["-c", &script]).current_dir(root).spawn().unwrap();
+    sleep(Duration::from_secs(3));
+    assert_eq!(removal.try_wait().unwrap(), None);
+    assert!(fail(&mut cluster.command("fsck --quick")).contains("Run with --repair"));
+
+    assert!(succeed(&mut cluster.command("fsck --repair")).contains("Repaired: "));
+    assert!(removal.wait().unwrap().success());
+    assert_eq!(bash(root, &format!("stat -c %h mnt0/{new}/file; cat mnt0/{new}/file")), "1\nprecious\n");
     succeed(&mut cluster.command("fsck"));
 }
 
@@ -559,13 +607,10 @@ fn an_override_that_gives_up_half_of_two_moves_leaves_no_cycle_of_parents() {
     cluster.kill(&[Server(server), Mount(0), Mount(1)]);
     put_back(&cluster.layout.disk(server));
     fail(&mut cluster.up_command());
-    succeed(&mut cluster.command("override --accept-data-loss"));
+    let said = succeed(&mut cluster.command("override --accept-data-loss"));
     cluster.revive();
-    // A shard that hears no client at all keeps the rights of the dead ones for long.
-    bash(&mount, "mkdir new; sync -f .");
-    let said = succeed(&mut cluster.command("fsck --repair"));
 
-    bash(&mount, "mv new inner; mv inner renamed; sync -f .");
+    bash(&mount, "mkdir new; mv new inner; mv inner renamed; sync -f .");
     assert_eq!(list(&cluster.mount(0).join("renamed")), ["early", "new", "twice"]);
     assert!(!list(&cluster.mount(0)).contains(&"twice".into()));
     assert!(said.contains("Repaired: /inner") && said.contains(": /twice"), "{said}");

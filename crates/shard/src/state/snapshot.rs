@@ -66,6 +66,7 @@ enum Item<'a> {
     Away(SessionId),
     Inodes(Rows<'a>),
     Births(u64, Cow<'a, BirthPage>),
+    Unrepaired(u64),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next(u64),
@@ -194,6 +195,7 @@ impl Snapshot {
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
+                    (Item::Unrepaired(era), Some(state)) => state.unrepaired = Some(era),
                     (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
                     (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
                     (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
@@ -232,6 +234,7 @@ impl Snapshot {
             .chain(self.0.kept_through.map(Item::KeptThrough))
             .chain(self.0.kept_through.map(|_| Item::KeptBatches(self.0.kept_batches.clone())))
             .chain(self.0.foretold.map(Item::Foretold))
+            .chain(self.0.unrepaired.map(Item::Unrepaired))
             .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
             .chain(tree.rows().map(Item::Inodes))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))

@@ -83,6 +83,33 @@ fn is_revived(is_loss_known: bool) -> bool {
 }
 
 #[test]
+fn no_session_opens_after_a_setback_until_that_very_one_is_repaired() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    let mut opens_after = |step: &dyn Fn(&mut Shard)| {
+        step(&mut rig.shard);
+        rig.commit();
+        let (sent, label, in_touch_for, seen) = Default::default();
+        rig.send(client, Request::Hello { sent, resume: None, opening: None, label, in_touch_for, seen });
+        !rig.shard.sessions().is_empty()
+    };
+    let restart = |shard: &mut Shard, era| {
+        let snapshot = deputy_shard::Snapshot::from_chunks(shard.snapshot().chunks()).unwrap();
+        *shard = Shard::restore(config(5 * SECOND), snapshot);
+        shard.lead(Instant::default(), era);
+    };
+    for era in [64, 128] {
+        assert!(!opens_after(&|shard| {
+            restart(shard, era);
+            shard.on_setback();
+        }));
+    }
+    assert!(!opens_after(&|shard| restart(shard, 129)));
+    assert!(!opens_after(&|shard| _ = shard.on_repaired(64)));
+    assert!(opens_after(&|shard| _ = shard.on_repaired(128)));
+}
+
+#[test]
 fn no_session_outlives_entries_that_were_given_up() {
     assert!(!is_revived(true));
 }
