@@ -21,8 +21,8 @@ use deputy_shard::Snapshot;
 pub use inspection::Inspection;
 pub use join::{Findings, join};
 pub use repairs::{Plan, plan};
-pub use summary::{MAX_VIOLATIONS, Summary};
-pub use violation::{Entry, Violation};
+pub use summary::Summary;
+pub use violation::{Entry, MAX_VIOLATIONS, Violation};
 
 /// Checks one snapshot of each shard, all of the state committed at the same moment.
 pub fn check(snapshots: &[Snapshot]) -> Vec<Violation> {

@@ -10,10 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ancestry::Ancestry;
 use crate::quotas::{Charges, recount};
 use crate::tally::Tally;
-use crate::{Entry, Violation};
-
-/// A shard reports no more than this many.
-pub const MAX_VIOLATIONS: usize = 1000;
+use crate::{Entry, MAX_VIOLATIONS, Violation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {

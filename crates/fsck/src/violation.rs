@@ -6,6 +6,9 @@ use deputy_namespace::Dir;
 use deputy_proto::{Amount, Extent, Ino, Kind, Name, ServerId, ShardId, Target};
 use serde::{Deserialize, Serialize};
 
+/// A shard reports no more than this many.
+pub const MAX_VIOLATIONS: usize = 1000;
+
 /// A name in a directory, and the inode that it points to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
