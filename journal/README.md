@@ -474,6 +474,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`syncfs` took minutes beside many open files](bug-syncfs-visits-every-open-file.md)
 - [Tests stalled each other's disk](bug-tests-stall-each-others-disk.md)
 - [Tests took a create to be lost with its write](bug-tests-took-a-create-to-be-lost-with-its-write.md)
+- [Three failures that were seen once](three-untraced-failures.md)
 - [A thawed server voted without what its stand-in had saved (L12)](bug-thawed-server-votes.md)
 - [The test of sudden distance fails now and then on a starved machine](bug-the-check-fails-on-a-starved-machine.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)
