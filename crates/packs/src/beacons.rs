@@ -1,5 +1,8 @@
 //! Beacons: empty objects beside the marks, whose names say where a server runs.
 
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, ServerId, SessionId};
 
@@ -48,8 +51,10 @@ impl Store {
     }
 
     pub fn add_beacon(&self, server: ServerId, site: Site) -> Result<(), StoreError> {
-        let batch =
-            Seq(((nonce() << 16 | u64::from(site.lease_seconds)) % NUMBERS) << 32 | u64::from(server.0));
+        // A name has only 14 bits for this, so two that were drawn at random would be the same too often.
+        static NEXT: LazyLock<AtomicU64> = LazyLock::new(|| nonce().into());
+        let batch = Seq(((NEXT.fetch_add(1, Relaxed) << 16 | u64::from(site.lease_seconds)) % NUMBERS) << 32
+            | u64::from(server.0));
         let session = SessionId(u32::from(site.machine) << 16 | u32::from(site.boot));
         let pack = PackId { shard: MARKS, session, batch }.remainder();
         let put = self.objects.put(NewKey::first(pack), vec![Bytes::new()]);

@@ -241,6 +241,13 @@ mod tests {
     }
 
     #[test]
+    fn no_two_beacons_of_a_process_have_one_name() {
+        let (_dir, store) = store();
+        (0..500).for_each(|_| store.add_beacon(ServerId(0), boot(1)).unwrap());
+        assert_eq!(store.beacons(&[ServerId(0)]).unwrap().len(), 500);
+    }
+
+    #[test]
     fn a_failed_look_stops_the_wait_for_a_twin_but_does_not_start_it_again() {
         let (dir, store) = store();
         store.add_beacon(ServerId(0), boot(1)).unwrap();
