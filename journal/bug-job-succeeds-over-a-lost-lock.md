@@ -10,6 +10,9 @@
 
 **Fix.** Every lock leaves a second kind of note, which asks for no save. The mount remembers with it how many locks it had lost by then. At the job's end it waits until it is sure of its locks (`ConfirmLocks`), and marks the note if that count has grown. A mount that has died can't answer, which fails the job too. To leave the note after the grant would spare a job that is refused, but miss a loss that comes in between.
 
+A tester of this fix got 0 from `flock FILE deputy run …`, whose lock is taken before the job exists. So a `close` of a descriptor that has asked for a lock leaves the note too, and the job's daemon closes each inherited one as it starts. The supervisor could not do that, since it would end its own `fcntl` locks.
+To check every inherited file at the end would fail a job whose input is on a mount that has been restarted. An inherited lock still fails no job if it was lost before the start, or if no note can be left. Only its descriptor reports that.
+
 Where no note can be left, a change is saved at once. A lock has no such way out, so it gets `ENOLCK`. That also goes for a caller whose ancestors can't be found.
 
 | Considered | Why not |

@@ -818,6 +818,23 @@ fn a_job_fails_if_another_mount_loses_its_shared_lock() {
     assert_eq!(status_of_a_locker(&cluster, "-s", || cluster.kill(&other)), LOST);
 }
 
+/// As under `flock FILE deputy run`.
+#[test]
+fn a_job_fails_if_a_lock_that_it_has_inherited_is_lost_but_not_for_a_file_without_one() {
+    let cluster = cluster_with("touch lock plain");
+    let mut jobs = [("lock", "flock 9"), ("plain", "true")].map(|(name, lock)| {
+        let script = format!(
+            r#"exec 9<mnt1/{name}; {lock}; exec "$0" run mnt0/{name}-job -- sh -c 'echo; read line'"#
+        );
+        let mut job =
+            Job::start(Command::new("sh").args(["-ec", &script, DEPUTY]).current_dir(cluster.layout.root()));
+        job.line();
+        job
+    });
+    lose_the_other_mounts_locks(&cluster);
+    assert_eq!(jobs.each_mut().map(|job| (job.go_on(), job.end().0).1), [LOST, Some(0)]);
+}
+
 #[test]
 fn a_job_with_a_lock_on_another_mount_waits_for_no_strangers_work() {
     let cluster = cluster_with("touch lock; mkdir job");

@@ -860,9 +860,12 @@ impl Filesystem for Adapter {
         }
         let (fs, origin) = self.begin(request);
         let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
+        let visit = self.visit(request, Some(Stake::Locks));
         self.acknowledge(reply, async move {
             closing.await;
             if fs.host().read_ahead.may_lock(handle(file)) {
+                // A job may have inherited the lock. Its daemon closes all that it has inherited, before the command starts.
+                visit.await;
                 // A process that is being killed loses its locks all the same.
                 let _ = fs.follow_write_backs(origin).await;
             }
