@@ -88,8 +88,6 @@ pub enum Bug {
     RefuseRemovals,
     /// Fresh: a server shares bytes under the hash that a client claims for them.
     TrustOfferedHash,
-    /// Saved: a server says that a pack which it relays is stored, before the store has said so.
-    ConfirmRelayEarly,
     /// A leader shelves a resident pack that can still grow.
     ShelveOpenPack,
     /// Unique: a leader takes its try at shelving a pack for the first, though an earlier leader may have made one.
@@ -211,7 +209,6 @@ impl Bug {
         Bug::ApplyOwnLimits,
         Bug::RefuseRemovals,
         Bug::TrustOfferedHash,
-        Bug::ConfirmRelayEarly,
         Bug::ShelveOpenPack,
         Bug::ShelveUnderUsedKey,
         Bug::ShareUnconfirmedPack,

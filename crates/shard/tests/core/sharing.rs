@@ -366,6 +366,14 @@ fn a_report_of_damage_changes_nothing_unless_a_server_finds_it_too() {
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
 }
 
+/// The first checkup may have read its bytes before the damage.
+#[test]
+fn a_pack_that_is_reported_during_its_checkup_is_checked_again() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    (0..2).for_each(|_| _ = rig.send(0, Request::Damaged { pack }));
+    assert_eq!([(); 3].map(|()| end_checkups(&mut rig, || Health::Sound)), [1, 1, 0]);
+}
+
 #[test]
 fn a_damaged_pack_is_retired_at_once_and_checked_again_when_its_bytes_have_been_uploaded() {
     let (mut rig, pack) = rig_with_shared_pack();
