@@ -730,7 +730,8 @@ impl Filesystem for Adapter {
         if !call.fills_pages {
             return self.answer(reply, fs.read(origin, Ino(ino.0), call), send_pieces);
         }
-        fs.host().mappable_files.filling(NodeId(ino.0), fs.host().own_calls().device_number());
+        let host = fs.host();
+        host.mappable_files.filling(NodeId(ino.0), host.own_calls().device_number(), &host.placement);
         let id = CallId(request.request_id().0);
         let key = (call.handle, Tid(request.pid()), id);
         let reserves = flags.0 & libc::O_ACCMODE == libc::O_RDWR;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::kernel::{DeviceNumber, DirtyLimit};
+use crate::placement::Placement;
 use crate::task::Task;
 
 /// The limit begins above so many files with pages, and ends at half as many.
@@ -47,10 +48,12 @@ impl MappableFiles {
     }
 
     /// Call before a read for pages is answered.
-    pub(super) fn filling(&self, node: NodeId, mount: DeviceNumber) {
+    pub(super) fn filling(&self, node: NodeId, mount: DeviceNumber, placement: &Placement) {
         let state = &mut *self.0.lock();
         state.filled.extend(state.files.contains_key(&node).then_some(node));
         if state.filled.len() > MANY_FILES && state.dirty_limit.is_none() {
+            // This starts a thread, and waits for it.
+            placement.stop_following();
             state.dirty_limit = Some(DirtyLimit::set(mount, MAX_DIRTY_PAGES).inspect_err(|error| {
                 tracing::warn!(%error, "cannot limit dirty pages in /sys/class/bdi; each mapped file may take a thread");
             }));
