@@ -43,4 +43,14 @@ It followed a moved directory before a rename took its locks, and for that compa
 
 Its [wait for announced sizes](bug-old-size-after-a-write.md) was taken, and hung five of the simulator's seeds: the round withholds the size at which a write that is being served ends. Such a write needs no wait, and now makes none.
 
-Seed 151 showed an old size on a mount that was back from an eviction. It hears of sizes only once it has the file's right again, and a silent holder kept that from it. Any `stat` waits then, but `FIONREAD` sends no request. That is now a stated limit, which the oracle allows for.
+## An old size after an eviction
+
+Seed 151 showed an old size on a mount that was back from an eviction. It hears of sizes only once it has the file's right again, and a silent writer kept that from it. Any `stat` waits then, but `FIONREAD` sends no request. The code for that is as it was in ab3137f8.
+
+| Option | Verdict |
+|---|---|
+| Watch again without a right, and take the saved size | It helps only if all is saved. A write that nobody watched returns unsaved, and then only the silent writer knows the size |
+| Keep an evicted session's watches, so that writers go on saving first | Every later write of that file would wait for the store, for a mount that may never come back |
+| Hold the call up | The kernel does not ask |
+
+So it is a known issue. The oracle lets it pass only for a client that was evicted, while the file's last resizer is unwell, and for one recall timeout.

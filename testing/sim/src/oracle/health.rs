@@ -141,12 +141,10 @@ impl Health {
         self.is_serving(now, client, || false)
     }
 
-    /// Whether `client` may still be waiting out others who have been unwell since its own trouble ended. Until it has a file's right
-    /// again, a client that had lost its rights hears none of that file's sizes.
-    pub(crate) fn may_await_holders(&self, now: Time, client: ClientId) -> bool {
-        let others = || self.unwell.0.iter().filter(|(it, _)| **it != client).flat_map(|(_, spells)| spells);
+    /// Whether `client` may still be waiting out a `holder` that has been unwell since its own trouble ended.
+    pub(crate) fn may_await(&self, now: Time, client: ClientId, holder: ClientId) -> bool {
         self.own_trouble(client).is_some_and(|end| {
-            now < end + (RECALL_TIMEOUT + secs(1)) * others().filter(|it| it.end > end).count() as u32
+            self.unwell.last_end(holder) > Some(end) && now < end + RECALL_TIMEOUT + secs(1)
         })
     }
 

@@ -149,13 +149,10 @@ impl Oracle {
         {
             broken!(Loud, "{client:?} answered {sighting:?} on a file that had lost changes");
         }
-        if let Sighting::CachedSize(ino, _) = sighting {
-            let was_evicted = self.account(client).evicted.contains_key(&ino.origin());
-            if !self.health.hears_announcements(now, client)
-                || was_evicted && self.health.may_await_holders(now, client)
-            {
-                return;
-            }
+        if let Sighting::CachedSize(ino, _) = sighting
+            && (!self.health.hears_announcements(now, client) || self.may_await_last_size(now, client, ino))
+        {
+            return;
         }
         if matches!(sighting, Sighting::Page(..)) && self.has_lost_rights_while_stopped(now, client) {
             return;
@@ -166,6 +163,13 @@ impl Oracle {
         if let Sighting::Entry(place, Some(ino)) = sighting {
             self.system_calls.0.entry((client, thread)).and_modify(|it| it.found.push((place, ino)));
         }
+    }
+
+    /// The known issue of `a_mount_that_is_back_from_an_eviction_has_the_size_that_a_silent_writer_has_left`.
+    fn may_await_last_size(&mut self, now: Time, client: ClientId, ino: Ino) -> bool {
+        let writer = self.sizes.last_changer(ino).filter(|&it| it != client);
+        self.account(client).evicted.contains_key(&ino.origin())
+            && writer.is_some_and(|it| self.health.may_await(now, client, it))
     }
 
     /// Only its daemon can drop a mount's pages.

@@ -39,6 +39,10 @@ impl Sizes {
         self.0.get(&ino).is_some_and(|all| all.iter().any(|it| it.call == call))
     }
 
+    pub(super) fn last_changer(&self, ino: Ino) -> Option<ClientId> {
+        Some(self.0.get(&ino)?.last()?.client)
+    }
+
     pub(super) fn note_success(&mut self, call: CallId, ino: Ino) {
         let made = self.0.get_mut(&ino).into_iter().flatten().rfind(|it| it.call == call);
         made.into_iter().for_each(|it| it.has_returned = true);

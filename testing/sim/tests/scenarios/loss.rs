@@ -210,6 +210,27 @@ fn a_refused_write_back_stops_everybody_if_root_could_have_stored() {
     assert_eq!(outcomes, [[false; 3]; 4]);
 }
 
+#[test]
+fn a_refused_write_back_in_a_claim_stops_a_write_to_a_file_that_nobody_can_map() {
+    let (mut world, a, b) = cluster();
+    let stale = map_stale_page(&mut world, (a, b));
+    let log = must(&mut world, a, async |fs| {
+        let claim = deputy_client::op::Claim {
+            dir: fs.stat("d").await?.ino,
+            token: 1 << 32,
+            label: "job".into(),
+            expiry: None,
+        };
+        assert_eq!(fs.call(claim).await?, None);
+        fs.put("d/log", "begun").await?;
+        Ok(fs.open_in(OpenMode::WRITE, fs.stat("d/log").await?.ino).await?.0)
+    });
+    assert_eq!(run_as(&mut world, (a, 0), async move |fs| store(&fs, stale).await), Err(FsError::StalePage));
+    assert_eq!(run_as(&mut world, (a, 1000), async move |fs| fs.append(log, "done").await), LOST);
+    must(&mut world, a, async |fs| fs.accept_loss().await);
+    world.audit();
+}
+
 /// A write-back comes in root's name.
 #[test]
 fn a_users_loss_refuses_its_own_stores_to_other_files_and_nobody_elses() {

@@ -347,3 +347,28 @@ fn the_oracle_sees_a_wrong_page_on_a_mount_that_was_once_stopped_and_evicted() {
     assert_eq!(race.world.counters(race.mount).evictions, 1);
     assert_eq!(race.end().0, Ok(()));
 }
+
+/// The append has returned unsaved, since nobody watched the file then. So only its writer knows the size, and that has stopped.
+#[test]
+#[should_panic(expected = "known issue: a silent writer keeps a new size from a mount that was evicted")]
+fn a_mount_that_is_back_from_an_eviction_has_the_size_that_a_silent_writer_has_left() {
+    let mut race = with_a_page(async |thread: &mut Thread, _: &File| {
+        thread.asleep(thread.machine.scheduler.sleep(secs(40))).await;
+    });
+    race.world.pause(race.mount);
+    race.world.evict(race.mount, ShardId(0));
+    race.world.run_for(secs(8));
+    let append = async |fs: Fs| fs.append(fs.open(fs.stat("f").await?.ino).await?, "new").await;
+    race.world.run(race.other, append).unwrap();
+    race.world.pause(race.other);
+    race.world.resume(race.mount);
+    race.world.run_for(secs(3));
+    assert_eq!(race.world.counters(race.mount).evictions, 1);
+    let vfs = &race.machine.vfs;
+    let inode = Rc::clone(vfs.dentry(&vfs.root.child_key(&name("f"))).unwrap().inode());
+    let early = inode.attr().size;
+    race.world.resume(race.other);
+    race.world.run_for(secs(3));
+    assert_eq!(inode.attr().size, 6, "it has the size once the writer answers");
+    assert_eq!(early, 6, "known issue: a silent writer keeps a new size from a mount that was evicted");
+}
