@@ -926,21 +926,26 @@ finally:
     syncfs(&cluster.mount(0)).unwrap();
 }
 
+/// Before Linux 6.16 no page can be held, which is a known issue. A byte that is not saved there must be as it was.
+fn assert_read_outlasts(meanwhile: impl FnOnce(&TestCluster, &File)) {
+    let [saved, source] = after_a_read(1, &format!("assert {READ} == 2500000; pages.flush()"), meanwhile);
+    let may_be_lost = is_old_kernel();
+    let is_right = |(saved, read): (&u8, &u8)| saved == read || may_be_lost && *saved == 0;
+    assert!(saved[100..2_500_100].iter().zip(&source).all(is_right));
+}
+
 #[test]
 fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_write_to_its_page_and_a_truncation() {
-    assert!(keeps_a_read(1, READ, |_, file| file
-        .write_all_at(b"progress", 0)
-        .and(file.set_len(2_600_000))
-        .unwrap()));
+    assert_read_outlasts(|_, file| file.write_all_at(b"progress", 0).and(file.set_len(2_600_000)).unwrap());
 }
 
 #[test]
 fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_sync_and_then_a_purge() {
-    assert!(keeps_a_read(1, READ, |cluster, file| {
+    assert_read_outlasts(|cluster, file| {
         let _reader = File::open(cluster.mount(0).join("out/f")).unwrap();
         file.sync_all().unwrap();
         bash(&cluster.mount(1), "chmod 600 out/f");
-    }));
+    });
 }
 
 #[test]

@@ -362,7 +362,7 @@ fn a_mount_that_is_back_from_an_eviction_has_the_size_that_a_silent_writer_has_l
     race.world.run(race.other, append).unwrap();
     race.world.pause(race.other);
     race.world.resume(race.mount);
-    race.world.run_for(secs(3));
+    race.world.run_for(millis(1500));
     assert_eq!(race.world.counters(race.mount).evictions, 1);
     let vfs = &race.machine.vfs;
     let inode = Rc::clone(vfs.dentry(&vfs.root.child_key(&name("f"))).unwrap().inode());
