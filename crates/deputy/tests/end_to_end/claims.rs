@@ -267,6 +267,26 @@ fn a_saved_file_outlives_a_loss_while_the_commands_for_trees_move_it_across_the_
     lose_during_move(r#""$0" clone $from/f $to/f; "$0" remove $from/f"#);
 }
 
+#[test]
+fn a_removal_on_one_side_of_a_claims_edge_saves_stores_through_a_mapping_on_the_other() {
+    const MOVE: &str = "
+import mmap, os, sys
+source, target = sys.argv[1] + '/f', sys.argv[2] + '/copy'
+mapped = mmap.mmap(os.open(target, os.O_RDWR), 0); mapped[:] = open(source, 'rb').read()
+os.unlink(source); input('\\n')";
+    // Linux 6.1 has no shared mappings outside a claim.
+    let sides = if bash("/".as_ref(), "uname -r").starts_with("6.1.") { 1 } else { 2 };
+    for (from, to) in [("..", "."), (".", "..")].into_iter().take(sides) {
+        let cluster =
+            cluster_with(&format!("mkdir job; cd job; echo saved >{from}/f; echo blank >{to}/copy"));
+        let script = format!(r#"python3 -c "$MOVE" {from} {to}"#);
+        let mut job = Job::start(job(&cluster.mount(0).join("job"), &script).env("MOVE", MOVE));
+        job.line();
+        kill_process(job.daemon(), Signal::KILL).unwrap();
+        assert_eq!(bash(&cluster.mount(1).join("job"), &format!("cat {to}/copy")), "saved\n");
+    }
+}
+
 fn lose_during_move(commands: &str) {
     for (from, to) in [("..", "."), (".", "..")] {
         let cluster = cluster_with(&format!("mkdir job; cd job; echo saved >{from}/f"));

@@ -194,8 +194,7 @@ fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
     other.go_on();
     assert_eq!(other.end().0, Some(0));
     succeed(&mut loss(&cluster.mount(0)));
-    // Its name needs no store, and is saved if the shell is slow to write.
-    succeed(&mut job(&dir, "[[ ! -s part ]]; touch again"));
+    succeed(&mut job(&dir, "[[ ! -e part ]]; touch again"));
 }
 
 #[test]

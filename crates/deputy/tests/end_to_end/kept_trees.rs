@@ -161,13 +161,18 @@ fn the_removal_of_a_kept_tree_stops_when_that_is_renamed() {
     let cluster = cluster_with("true");
     let respite = NoRemovals::begin(&cluster);
     on_another_machine(&cluster, r#""$0" run mnt0/job --keep 0s -- mkdir d"#);
-    without_store(&cluster, || {
-        // The removal has to wait for this.
-        bash(&cluster.mount(1), "head -c 1M /dev/urandom >job/d/unsaved");
+    let mut writer = without_store(&cluster, || {
+        // The removal has to wait for this, as does the writer on a mount that is synchronous.
+        let mut shell = Command::new("sh");
+        let writer =
+            shell.args(["-c", "echo data >job/d/unsaved"]).current_dir(cluster.mount(1)).spawn().unwrap();
+        eventually("it is written", || cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes") > 0.0);
         drop(respite);
         eventually("the removal has begun", || !cluster.mount(0).join("job").exists());
         bash(&cluster.mount(0), "mv .deputy-expired-* rescued");
+        writer
     });
+    writer.wait().unwrap();
     await_removals(&cluster);
     assert_eq!(list(&cluster.mount(0)), ["rescued"]);
     assert_eq!(list(&cluster.mount(0).join("rescued")), ["d"]);

@@ -276,12 +276,7 @@ impl Adapter {
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
         let (own, sibling, thread) = (self.begin(request), self.sibling(request), Tid(request.pid()));
-        let save = move |(fs, origin): (&'static Mount, Origin)| async move {
-            fs.host().write_stores_back(thread).await?;
-            // A drop does not wait for the write-backs that had begun.
-            fs.follow_write_backs(origin).await?;
-            fs.syncfs(origin).await
-        };
+        let save = move |(fs, origin): (&'static Mount, Origin)| fs.host().save_all(origin, thread);
         let saves = Vec::from_iter([own].into_iter().chain(sibling).map(save));
         join_all(saves).map(|outcomes| outcomes.into_iter().collect())
     }
@@ -609,8 +604,9 @@ impl Filesystem for Adapter {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
         let sibling = self.sibling(request);
+        let thread = Tid(request.pid());
         let unlink = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling).await?;
+            edge::before_removal((fs, origin), &dentry, sibling, thread).await?;
             fs.unlink(origin, dentry).await
         };
         self.answer_cacheable(reply, self.change(request, origin, unlink), |reply, ()| reply.ok());
@@ -619,8 +615,9 @@ impl Filesystem for Adapter {
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let ((fs, origin), sibling) = (self.begin(request), self.sibling(request));
+        let thread = Tid(request.pid());
         let rmdir = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling).await?;
+            edge::before_removal((fs, origin), &dentry, sibling, thread).await?;
             fs.rmdir(origin, dentry).await
         };
         self.acknowledge(reply, self.change(request, origin, rmdir).map(keeping_dentries));

@@ -16,11 +16,12 @@ pub(super) async fn before_removal(
     (mount, origin): Side<'_>,
     name: &Dentry,
     other: Option<Side<'_>>,
+    remover: Tid,
 ) -> Result<()> {
     if let Some((other, its_origin)) = other.filter(|(it, _)| has_unsaved_work(it))
         && !Box::pin(mount.is_unsaved(origin, name)).await?
     {
-        Box::pin(other.syncfs(its_origin)).await?;
+        Box::pin(other.host().save_all(its_origin, remover)).await?;
     }
     Ok(())
 }
@@ -34,10 +35,10 @@ pub(crate) async fn before_removal_of_tree(mount: &Mount, remover: Tid) -> Resul
 /// For any command, on a thread of its own.
 pub(crate) async fn save_for_command(mount: &Mount, process: Tid) -> Result<()> {
     let id = CallId(1 << 60 | u64::from(this_thread().0));
-    mount.syncfs(mount.origin(id, [0, 0], process)).await
+    mount.host().save_all(mount.origin(id, [0, 0], process), process).await
 }
 
 fn has_unsaved_work(mount: &Mount) -> bool {
     let stakes = mount.host().driver.stakes();
-    stakes.has_unsaved_changes || stakes.has_loss
+    stakes.has_unsaved_changes || stakes.has_loss || !mount.host().files_with_stores().is_empty()
 }

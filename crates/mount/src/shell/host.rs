@@ -16,7 +16,7 @@ use std::{io, thread};
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, Purge, Resize};
 use deputy_driver::Driver;
 use deputy_filesystem::{
-    Cached, ClientCore, Errno, Filesystem, Job, Kernel, Mounted, PageHold, Progress, Result, Runtime,
+    Cached, ClientCore, Errno, Filesystem, Job, Kernel, Mounted, Origin, PageHold, Progress, Result, Runtime,
 };
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
 use deputy_proto::{Ino, Instant, LockCheck, Name};
@@ -182,8 +182,17 @@ impl Linux {
             .map(drop)
     }
 
+    /// What a `syncfs` by `thread` does for this connection.
+    pub(super) async fn save_all(&self, origin: Origin, thread: Tid) -> Result<()> {
+        let fs = self.mount.wait();
+        self.write_stores_back(thread).await?;
+        // A drop does not wait for the write-backs that had begun.
+        fs.follow_write_backs(origin).await?;
+        fs.syncfs(origin).await
+    }
+
     /// Those that may have some.
-    fn files_with_stores(&self) -> FxHashSet<NodeId> {
+    pub(super) fn files_with_stores(&self) -> FxHashSet<NodeId> {
         let mut nodes = self.mappable_files.nodes();
         let fs = self.mount.wait();
         nodes.retain(|&node| fs.may_hide_data(fs.inspect_cache(|cache| cache.ino(node))));
