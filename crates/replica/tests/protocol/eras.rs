@@ -379,9 +379,15 @@ fn most_servers_confirm_nothing_when_they_thaw_if_a_few_have_passed_them_over_me
 }
 
 #[test]
-fn a_leader_needs_no_store_while_most_servers_are_up() {
+fn a_leader_needs_no_store_within_its_lease_while_most_servers_are_up() {
     for (servers, down) in [(3, &[0][..]), (3, &[2]), (5, &[0, 4]), (7, &[1, 5, 6])] {
-        let mut cluster = Cluster::of(servers);
+        let mut cluster = Cluster::seeded(servers, 0);
+        // A reading may be a quarter of that old.
+        cluster.limits.store_lease = Duration::from_secs(100);
+        (0..servers).for_each(|number| cluster.start(number));
+        cluster.settle();
+        cluster.write_marks();
+        cluster.run_ms(30_000);
         cluster.store = None;
         down.iter().for_each(|&number| cluster.crash(number));
         for _ in 0..60 {
