@@ -18,6 +18,7 @@ That code drops pages without the inode's lock, which a claim never did: a page 
 
 A cached write has filled its pages before it is sent. If it fails for any reason, they are now dropped; the failure of its first `GetAttr` used to skip that.
 One that is killed while its request is still in the kernel's queue is never heard of. So a `close` by a dying process drops the pages of a descriptor that writes through the cache. That costs a read of `/proc` at each such `close`, and no request.
+Both come from reading the code. Their two tests pass at 73338cdf too on Linux 7.3, so nothing shows yet that this kernel needs them.
 
 ## Privileges
 

@@ -94,6 +94,8 @@ fn a_write_in_a_claim_that_is_killed_before_the_daemon_has_read_it_leaves_nothin
     // The first write spares the second all other requests.
     let mut writer =
         start_python(&claim.dir.join("f"), "os.pwrite(file, b'o', 0)", "os.pwrite(file, b'new', 0)");
+    let mapping = Mapping::view(&File::open(claim.dir.join("f")).unwrap());
+    assert_eq!(mapping.load(0), b'o');
     stop(&[claim.daemon]);
     drop(writer.stdin.take());
     eventually("its write waits", || has_thread_in(writer.id(), &["fuse_", "write_iter"]));
@@ -101,6 +103,9 @@ fn a_write_in_a_claim_that_is_killed_before_the_daemon_has_read_it_leaves_nothin
     eventually("it closes the file", || has_thread_in(writer.id(), &["fuse_flush"]));
     claim.resume();
     writer.wait().unwrap();
+    // An `open` waits for the drop.
+    File::open(claim.dir.join("f")).unwrap();
+    assert_eq!(mapping.load(0), b'o');
     let paths = [claim.dir.join("f"), cluster.mount(1).join("job/f")];
     assert_eq!(paths.map(|it| fs::read_to_string(it).unwrap()), ["old\n"; 2]);
 }

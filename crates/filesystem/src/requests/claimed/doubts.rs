@@ -1,6 +1,6 @@
 //! Dropping pages that may differ from the file. Nothing else would, since a claim's kernel keeps them for good.
 //!
-//! A cached write fills its pages before it is sent, and Linux 7.3 keeps those if it fails, or is killed before the daemon has read it.
+//! A cached write fills its pages before it is sent, and the kernel may keep those if it fails, or is killed before the daemon has read it.
 //! And a page that is dropped during such a write can be filled again without its bytes. So a write that may have met a drop makes another.
 
 use std::ops::Range;
