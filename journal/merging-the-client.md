@@ -24,3 +24,7 @@ a mount that never met that shard is not disowned by it.
 - **The simulator had never named an era,** since its servers had no start date. So it could not have seen the clash between names and advances. They have one now.
 - **The spread of job directories** was judged on real processes, though a move gives way after half a second. Now the simulator judges the parent's shard,
   and real processes only where the moved ones went.
+- **A handover for a holder that had already arrived** (seed 2038). A holder whose round trips took 3.5 s greeted a new leader 3.7 s after it was asked.
+  Its earlier complaints came later still, so the leader handed over for its sake, just before its time was up, and the successor gave it more.
+  Now a leader stays for a patience and a half after such a hello. One patience was too short: the verdict needs a witness too.
+  The reader still waits 6 s there, which is the known miss of a far holder and an election.

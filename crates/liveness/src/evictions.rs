@@ -46,6 +46,11 @@ impl Liveness {
     /// a silent one gets in all. So its recall timeout starts again, but not after the first has ended.
     pub(crate) fn on_holder_back(&mut self, holder: SessionId, shard: &impl ShardView) {
         self.restart_timeout(holder, self.config.recall_timeout, shard);
+        let now = self.clock.now();
+        let long_search = self.config.patience()..self.config.recall_timeout;
+        if shard.first_asked(holder).is_some_and(|asked| long_search.contains(&now.since(asked))) {
+            self.timers.start(Timer::Arriving, now);
+        }
     }
 
     /// It starts no later than `latest` after the holder was first asked.

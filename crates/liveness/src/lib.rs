@@ -292,8 +292,11 @@ impl Liveness {
 
     /// Whether `successor`, where so many clients are `stranded`, would serve more of them than this server does.
     /// It finds out while this keeps being called.
+    ///
+    /// A far holder's complaints arrive after its hello, and a handover for their sake would make it search again.
     pub fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
-        self.call_roll(now)
+        !self.timers.is_running(Timer::Arriving, self.clock.now())
+            && self.call_roll(now)
             && self.audience.is_outdone_by(now, successor, stranded, &mut self.timers, &mut self.outputs)
     }
 

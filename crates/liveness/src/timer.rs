@@ -44,6 +44,8 @@ pub(crate) enum Timer {
     Storm,
     /// The pause before the log is told again that holders have used no patience in it.
     StormPause,
+    /// A holder has just found this leader after a long search. By then it has answered, or been evicted.
+    Arriving,
     /// The holder's latest report protects it.
     Reprieve(SessionId),
     /// The holder is not blamed for a slow upload, since this leader has lately been relaying its packs.
@@ -107,6 +109,7 @@ impl Timer {
             Timer::NewsPause(_) => (Lease, millis(100)),
             Timer::RollCall => (Real, millis(250)),
             Timer::Regrouping(_) | Timer::Reprieve(_) => (Lease, config.patience()),
+            Timer::Arriving => (Lease, config.patience() * 3 / 2),
             Timer::Relaying(_) => (Lease, config.patience() / 2),
             Timer::AllRegrouping => (Lease, FINDING_A_LEADER + config.patience()),
             Timer::Relieved => (Lease, config.longest_silence()),
