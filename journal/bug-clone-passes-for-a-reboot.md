@@ -25,4 +25,16 @@ An old beacon's hash reads as another lease, but for one time in 65,536. The has
 **Tests.** `backups::a_cold_start_in_a_new_boot_…` binds a new boot id over the kernel's. Also `twins::tests::`. The other tests' clusters keep five minutes, so that a slow machine can't stretch their outages past the lease.
 
 **What is left.** A snapshot that is resumed with its memory makes no start. A server that raises its lease while the store takes no beacon is outwaited by the old one.
-A [disk with no stamps](bug-disk-without-a-stamp-undoes-a-restore.md) still passes for one of format 7. To refuse it once the store has its server's signed marks would also refuse a formed disk that has not run, a copy from `passed-over/`, and a good backup from before the upgrade, which catches up by itself today.
+
+## A disk without stamps
+
+One with [neither file](bug-disk-without-a-stamp-undoes-a-restore.md) passed for a disk of format 7, and so could be from a time that a restore had given up.
+
+**Fix.** If it holds entries, and the store has signed marks of its server, it counts as having damaged stamps. Until that is settled its server hears nobody, and asks nobody to vouch for it. If it passes, it gets its empty stamps before any marks are written, so a crash during an upgrade does not turn it away.
+A blank or newly formed disk gets them at once.
+
+**Cost.** A good backup of one disk from before the upgrade no longer catches up by itself: it needs an empty disk in its place. A copy from `passed-over/` needs the `stamp` of the disk that it was on. A server's first start after the upgrade needs the store.
+
+**Tests.** `restores::a_disk_that_a_restore_missed_takes_no_part_though_…`, `an_empty_disk_without_stamps_…`, and `formats::a_disk_of_format_7_takes_no_part_…`.
+
+**What is left.** While the store has no signed marks of that server, as between a restore of format 7 and its upgrade, nothing tells such a disk from the right one.

@@ -224,6 +224,18 @@ impl Store {
         }))?
     }
 
+    /// Whether `server` has written any in format 8 or later.
+    pub fn has_signed_marks(&self, server: ServerId) -> Result<bool, StoreError> {
+        for (name, _) in self.marks(server)?.into_iter().filter(|(name, _)| name.server == server) {
+            match self.runtime().block_on(self.objects.in_time(self.objects.lineage_in(name)))? {
+                Ok(Some(lineage)) if lineage != Lineage::unsigned() => return Ok(true),
+                Err(Failure::Store(error)) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
     pub fn delete_marks(&self, names: impl IntoIterator<Item = MarksName>) -> Result<(), StoreError> {
         let names = names.into_iter().map(|it| pack_name(it.pack())).collect();
         self.runtime().block_on(self.objects.delete_marks(names))

@@ -460,6 +460,15 @@ impl Marks {
         let loaded = shards().map(|(shard, replica)| (shard, replica.status()));
         let loaded = loaded.filter(|(_, status)| status.role != Role::Loading);
         let known = Vec::from_iter(loaded);
+        if self.stamps.is_unstamped() {
+            if known.len() < replicas.len() {
+                return Ok(());
+            }
+            let is_empty = known.iter().all(|(_, status)| status.last_index <= 1);
+            let may_do_without =
+                is_empty || !self.read_failure.note(self.store.has_signed_marks(self.server))?;
+            self.stamps.settle_unstamped(may_do_without);
+        }
         self.rewrite_if_lost(known.iter().map(|(_, status)| status.last_upload).collect())?;
         let eras = Vec::from_iter(known.iter().filter_map(|(shard, it)| Some((*shard, it.unrecorded_era?))));
         if !eras.is_empty() {

@@ -8,6 +8,8 @@
 //!
 //! A server that finds only its own stamp has been writing to a copy. If it has left nothing but marks there, it *disowns* those.
 //!
+//! A disk that holds entries and has no stamps is from before format 8, or has lost them. It will do only until the store shows that its server has left that format.
+//!
 //! A disk goes on though its server writes no marks, as when the store is away for it. So it *borrows* every new stamp of a peer until it
 //! has written, or has missed that one in a good store. Its next start looks for those too.
 
@@ -16,7 +18,7 @@ pub(crate) mod files;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -30,6 +32,7 @@ use self::files::Stored;
 
 /// What a disk borrows whose stamps are lost. It may be from any time, and no store has this.
 const UNKNOWN: Stamp = Stamp::Spent(u64::MAX);
+pub(crate) const LOST_STAMPS_ADVICE: &str = "it may be from another history; if the other servers serve without it, give it an empty disk, or else run `deputy accept-store`";
 const MAX_BORROWED: usize = 8;
 /// Peers repeat theirs many times within this.
 const PEER_SILENCE: Duration = Duration::from_secs(1);
@@ -62,6 +65,8 @@ struct State {
     /// What it had at the start, of its own and borrowed.
     inherited: Option<Stamp>,
     inherited_loans: Vec<Stamp>,
+    /// The disk, if it had no stamps and it is yet to be seen whether it may do without.
+    unstamped: Option<PathBuf>,
     has_written: bool,
     /// Since when a peer has had a stamp that has not been looked for.
     unchecked_since: Option<Instant>,
@@ -103,13 +108,44 @@ impl Stamps {
     pub(crate) fn load(&self, disk: &Path) -> io::Result<()> {
         let (stored, mut state) = (files::load(disk), self.state.lock().unwrap());
         (state.own, state.inherited_loans) = stored.as_ref().map_or((None, vec![UNKNOWN]), Clone::clone);
+        if !files::exist(disk) {
+            (state.unstamped, state.inherited_loans) = (Some(disk.to_owned()), vec![UNKNOWN]);
+        }
         state.inherited = state.own;
         self.store.expect_stamp(state.own);
         stored.map(drop)
     }
 
+    /// Gives a disk that holds nothing yet its empty stamps.
+    pub(crate) fn begin(disk: &Path) {
+        if !files::exist(disk) {
+            // Otherwise it has to show that it holds nothing.
+            _ = files::save(disk, &Stored::default(), true);
+        }
+    }
+
+    /// Until that is [settled](Self::settle_unstamped), its server must not go by the store, or ask its peers to vouch for it.
+    pub(crate) fn is_unstamped(&self) -> bool {
+        self.state.lock().unwrap().unstamped.is_some()
+    }
+
+    /// Unless it `may_do_without` stamps, it counts as having damaged ones. This blocks.
+    pub(crate) fn settle_unstamped(&self, may_do_without: bool) {
+        let Some(disk) = self.state.lock().unwrap().unstamped.clone() else { return };
+        if may_do_without {
+            Stamps::begin(&disk);
+            self.state.lock().unwrap().inherited_loans.clear();
+        } else {
+            warn!("this disk has no stamps, though the store has its server's; {LOST_STAMPS_ADVICE}");
+        }
+        self.state.lock().unwrap().unstamped = None;
+    }
+
     pub(crate) fn save(&self, disk: &Path) -> io::Result<()> {
         let mut state = self.state.lock().unwrap();
+        if state.unstamped.is_some() {
+            return Ok(());
+        }
         let (stamps, saved) = (state.to_save(), state.saved.take());
         drop(state);
         if saved.as_ref() != Some(&stamps) {
@@ -335,6 +371,7 @@ mod tests {
         };
         open("right").create().unwrap();
         std::fs::create_dir(dir.path().join("log")).unwrap();
+        Stamps::begin(dir.path());
         run("right").unwrap().save(dir.path()).unwrap();
         assert!(
             Command::new("cp").args(["-a", "right", "copy"]).current_dir(&dir).status().unwrap().success()
@@ -357,6 +394,7 @@ mod tests {
     fn a_disk_has_all_its_peers_stamps_without_any_word_from_the_store() {
         let dir = tempfile::tempdir().unwrap();
         std::fs::create_dir(dir.path().join("log")).unwrap();
+        Stamps::begin(dir.path());
         let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
         store.create().unwrap();
         let (old, lost) = (write_marks(&store, 1), Stamp::Spent(7));

@@ -41,8 +41,11 @@ pub(crate) fn forget_unproven_eras(shared: &Shared) {
     }
 }
 
-/// `None` until every replica has replayed its log.
+/// `None` until every replica has replayed its log, and the disk's stamps are known.
 fn own_claims(shared: &Shared) -> Option<Claims> {
+    if shared.marks.stamps().is_unstamped() {
+        return None;
+    }
     let claim = |replica: &mut Replica<Shard>| {
         let (status, era) = (replica.status(), replica.machine().era());
         let claim = Claim { term: status.term, era, name: replica.machine().name_of_era(era) };

@@ -308,6 +308,25 @@ fn a_copy_of_the_store_from_before_the_upgrade_gives_its_shared_files_once_it_is
     bash(&cluster.mount(0), "for tree in in-*/tree*; do cat $tree/* >/dev/null; done");
 }
 
+/// Nothing on it shows which time it is from.
+#[test]
+fn a_disk_of_format_7_takes_no_part_once_the_store_shows_that_its_server_has_been_upgraded() {
+    let cluster = recorded("7.tar.xz");
+    let root = cluster.layout.root();
+    bash(root, "cp -a server-2 old");
+    start(&cluster);
+    crate::backups::await_new_stamps(&cluster);
+    cluster.kill(&[Node::Server(2)]);
+    bash(root, "rm -r server-2; mv old server-2");
+    succeed(cluster.up_command().arg("--no-wait"));
+    eventually("it objects", || cluster.status()["problems"].to_string().contains("server 2 has gone back"));
+    assert!(cluster.log(Node::Server(2)).contains("this disk has no stamps"));
+
+    cluster.kill(&[Node::Server(2)]);
+    bash(root, "rm -r server-2");
+    start(&cluster);
+}
+
 /// An empty cluster, one of whose disks has been given a recorded checkpoint. That names no cluster, and is ahead of every log.
 fn with_a_checkpoint_from(archive: &str, has_a_log_aside: bool) -> TestCluster {
     let (cluster, other) = (TestCluster::up("--servers 3 --shards 2 --mounts 0"), recorded(archive));

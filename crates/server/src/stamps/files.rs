@@ -18,6 +18,10 @@ const FILE_BYTES: usize = 512;
 /// This server's own, and those that it has borrowed.
 pub(super) type Stored = (Option<Stamp>, Vec<Stamp>);
 
+pub(super) fn exist(disk: &Path) -> bool {
+    NAMES.iter().any(|name| disk.join(name).try_exists().unwrap_or(true))
+}
+
 /// A disk that is blank, or of format 6 or 7, has none. It fails if there is a copy, but no sound one.
 pub(super) fn load(disk: &Path) -> io::Result<Stored> {
     let mut outcome = Ok(Stored::default());

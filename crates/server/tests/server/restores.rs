@@ -259,6 +259,7 @@ fn a_disk_that_a_restore_missed_takes_no_part_though_its_stamps_are_damaged_or_o
         "echo rot >log/stamp",
         "rm stamp; echo rot >log/stamp",
         "echo rot | tee stamp >log/stamp",
+        "rm stamp log/stamp",
     ] {
         let mut cluster = after_a_restore_from_snapshots_that_missed_a_disk();
         shell(&cluster, &format!("cd server-2; {harm}"));
@@ -269,6 +270,19 @@ fn a_disk_that_a_restore_missed_takes_no_part_though_its_stamps_are_damaged_or_o
         });
         assert_the_others_go_on(&mut cluster);
     }
+}
+
+/// As after a crash in the first moments on a new disk.
+#[test]
+fn an_empty_disk_without_stamps_catches_up() {
+    let mut cluster = TestCluster::start(3, 1);
+    work_and_stop(&mut cluster);
+    shell(&cluster, "rm -r server-2");
+    cluster.restart(LAST);
+    cluster.stop(LAST);
+    shell(&cluster, "cd server-2; rm stamp log/stamp");
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    await_all(&cluster);
 }
 
 #[test]
