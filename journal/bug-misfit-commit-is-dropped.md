@@ -23,7 +23,7 @@
 
 The one known way to a misfit was to go on after a lossy override with no `fsck --repair`. The same way let an `rm` of a leftover name free a file that had another. The guide warned of both, and nothing enforced it.
 
-**The rule.** A shard that logs a setback, and has peers, opens no session until it has logged `Repaired` for that era. The setback has ended all its sessions, so nobody can see or change anything there. A mount still hears that its old session has ended, and what it has lost.
+**The rule.** A shard that logs a setback opens no session until it has logged `Repaired` for that era. The setback has ended all its sessions, so nobody can see or change anything there. A mount still hears that its old session has ended, and what it has lost.
 That is enough, since a leftover name, a second copy of a directory and a forgotten move are all used through the shard that went back. The other shards serve on.
 
 `deputy override` then repairs by itself, and reads no pack for that. It ends the wait only if nothing is left to repair. If a shard has no leader yet, it leaves that to `fsck --repair`, which ends the wait in any case: a violation that it can't mend must not shut a shard for good.
@@ -38,6 +38,7 @@ That is enough, since a leftover name, a second copy of a directory and a forgot
 
 - The repair waits until that shard has no batch in doubt. An audit passes over those, and an abort may leave one more half.
 - A shard that hears no client gives no holder up, and now clients may all be waiting for the repair. So a repair evicts a holder that is not connected, and has been silent for a recall timeout.
+- It holds for a shard that knows of no other too. At first it did not, but the lost entries may be the ones that added those.
 - The rule is one of format 10, with a command and a checkpoint item. A setback in an older log replays as it ran.
 
 **Cost.** After a lossy override the shard waits for an audit of the tree, and for every other shard to have a leader. Names whose inodes are lost become empty files without being asked for.

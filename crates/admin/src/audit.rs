@@ -85,6 +85,8 @@ impl Admin {
         loop {
             let result = self.audit_once(focus);
             let may_improve = match &result {
+                // A repair goes only by the leaders.
+                Ok(_) if matches!(focus, Focus::Suspects(_)) => false,
                 Ok(findings) => findings.violations.is_empty() && findings.absent.iter().any(is_behind),
                 Err(error) => error.is_transient(),
             };

@@ -158,8 +158,8 @@ pub(crate) enum Command {
         session: SessionId,
         reason: EvictionReason,
     },
-    /// Evicts every session. Their leases have ended, since an override outwaits them. Since format 10, a shard that has peers
-    /// then opens none until it is [`Repaired`](Command::Repaired).
+    /// Evicts every session. Their leases have ended, since an override outwaits them. Since format 10, none opens
+    /// until it is [`Repaired`](Command::Repaired).
     Setback,
     /// Moves the timers of the session's recalls on. Nobody waits for the `abandoned` ones any more.
     Extend {

@@ -508,7 +508,7 @@ impl State {
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {
-                if self.format >= Format::V10 && self.shards > 1 {
+                if self.format >= Format::V10 {
                     self.unrepaired = Some(self.era());
                 }
                 if self.format >= Format::V8 {
