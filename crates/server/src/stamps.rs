@@ -165,7 +165,7 @@ impl Stamps {
         let of_disk = state.of_disk();
         drop(state);
         let all = [&of_peers[..], &of_disk].concat();
-        let found = self.store.has_stamps(&all)?;
+        let (began, found) = (Instant::now(), self.store.has_stamps(&all)?);
 
         let mut state = self.state.lock().unwrap();
         let missing =
@@ -190,7 +190,7 @@ impl Stamps {
         }
         if proof.is_none() {
             state.borrowed.retain(|_, it| !missing.contains(it));
-            state.fallback.on_found(Instant::now());
+            state.fallback.on_found(began);
         }
         state.has_gone_back = proof.is_some();
         state.is_disk_vetted |= !lacks_own;

@@ -39,7 +39,7 @@ impl Fallback {
         self.written.push_back((stamp, now));
     }
 
-    /// The store has all of them.
+    /// A look that began `now` has found all of them.
     pub(super) fn on_found(&mut self, now: Instant) {
         while self.written.get(1).is_some_and(|&(_, at)| now.duration_since(at) > UNSYNCED_FOR) {
             self.written.pop_front();
