@@ -33,4 +33,4 @@ It may be a copy after all, and the right store may exist. Then it is one that h
 **What is left.** A server that restarts before it has fallen back needs `accept-store`. So does a store that may have lost packs, which a busy one nearly always has.
 A batch whose pack was lost, and that is applied over 2 s after the loss was seen, gives its readers `EIO`. So it does if no marks were lost.
 
-**Tests.** `backups::a_store_that_has_lost_only_the_last_marks_…`, `a_store_that_has_lost_a_pack_with_the_last_marks_…`, and `stamps::fallback::tests::`.
+**Tests.** `backups::a_store_that_has_lost_only_the_last_marks_…`, `a_store_that_has_lost_a_pack_with_the_last_marks_…`, and `stamps::fallback::tests::`. The first two stretch the 5 s to an hour, so that they need not hurry.

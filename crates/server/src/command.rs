@@ -70,6 +70,10 @@ pub struct Args {
     // in a test. See journal/balancing.md.
     #[arg(long, hide = true, env = "DEPUTY_TEST_EAGER_BALANCER")]
     test_eager_balancer: bool,
+    // Gains tests of a store's lost marks that need not hurry. Off since an old copy could then pass. Turn it on only in a
+    // test. See journal/bug-store-loses-its-last-marks.md.
+    #[arg(long, hide = true, env = "DEPUTY_TEST_SLOW_STORE_SYNC")]
+    test_slow_store_sync: bool,
 }
 
 impl Args {
@@ -107,6 +111,9 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     settings.replace_after =
         args.replace_after.map_or(settings.replace_after, std::time::Duration::from_secs);
     settings.busy_queries = if args.test_eager_balancer { 1 } else { settings.busy_queries };
+    if args.test_slow_store_sync {
+        settings.store_unsynced_for = std::time::Duration::from_secs(3600);
+    }
     settings.release_free_memory = release_free_memory;
     if args.form {
         Server::form(&cluster, &settings)?;

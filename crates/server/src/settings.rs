@@ -28,6 +28,8 @@ pub struct Settings {
     pub compare_interval: Duration,
     /// How long a stop waits for the store to take the last marks.
     pub stop_patience: Duration,
+    /// A store that lacks marks which it has had for longer is an old copy, even if it lacks nothing else.
+    pub store_unsynced_for: Duration,
     /// While it runs the balancer: for how long another server may be silent before its replicas are replaced.
     pub replace_after: Duration,
     /// And how many queries a second make a shard busy.
@@ -50,6 +52,7 @@ impl Settings {
             busy_queries: deputy_balance::Config::BUSY_QUERIES,
             replace_after: deputy_balance::Config::REPLACE_AFTER,
             compare_interval: Duration::from_secs(600),
+            store_unsynced_for: crate::stamps::UNSYNCED_FOR,
             stop_patience: Duration::from_secs(3),
         }
     }

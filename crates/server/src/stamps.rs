@@ -27,7 +27,7 @@ use deputy_proto::{ServerId, Stamp};
 use tracing::{error, warn};
 
 use self::fallback::Fallback;
-pub(crate) use self::fallback::Needs;
+pub(crate) use self::fallback::{Needs, UNSYNCED_FOR};
 use self::files::Stored;
 
 /// What a disk borrows whose stamps are lost. It may be from any time, and no store has this.
@@ -50,6 +50,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 pub(crate) struct Stamps {
     store: Store,
     tell_clients: Box<dyn Fn(Stamp) + Send + Sync>,
+    pub(crate) unsynced_for: Duration,
     state: Mutex<State>,
 }
 
@@ -101,7 +102,12 @@ impl State {
 
 impl Stamps {
     pub(crate) fn new(store: Store, tell_clients: impl Fn(Stamp) + Send + Sync + 'static) -> Stamps {
-        Stamps { store, tell_clients: Box::new(tell_clients), state: Mutex::default() }
+        Stamps {
+            store,
+            tell_clients: Box::new(tell_clients),
+            unsynced_for: UNSYNCED_FOR,
+            state: Mutex::default(),
+        }
     }
 
     /// After an error, every store has gone back for this disk.
@@ -190,7 +196,7 @@ impl Stamps {
         }
         if proof.is_none() {
             state.borrowed.retain(|_, it| !missing.contains(it));
-            state.fallback.on_found(began);
+            state.fallback.on_found(began, self.unsynced_for);
         }
         state.has_gone_back = proof.is_some();
         state.is_disk_vetted |= !lacks_own;

@@ -1,6 +1,5 @@
 //! Copies of disks and of the store, used on purpose or by mistake.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command};
@@ -194,27 +193,19 @@ fn servers_that_start_beside_an_old_copy_of_the_store_wait_until_it_is_accepted(
     assert!(fail(&mut cluster.command("fsck")).contains("/late"));
 }
 
-/// As a power cut would, takes back what the store has had for a few seconds: a save of so many `bytes`, and each server's marks of that.
+/// As a power cut would, takes back the last that the store has got: a save of so many `bytes`, and each server's marks of that.
 fn after_the_store_has_lost_a_save_of(bytes: u32) -> TestCluster {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 --no-start {NO_TIMEOUTS}"));
+    cluster.set_environment_of_servers("DEPUTY_TEST_SLOW_STORE_SYNC=true");
+    cluster.revive();
     let (root, servers) = (cluster.layout.root(), cluster.servers());
-    let store = Store::open(&cluster.description()).unwrap();
-    let newest = || {
-        BTreeMap::from_iter(store.marks(ServerId(u32::MAX)).unwrap().iter().map(|it| (it.0.server(), it.0)))
-    };
     await_new_stamps(&cluster);
-    eventually("the servers are held within five seconds of the copy", || {
-        cluster.pause(&servers);
-        bash(root, "rm -rf copy; until cp -aT store copy; do :; done");
-        let (copied, began) = (newest(), Instant::now());
-        cluster.resume(&servers);
-        bash(root, &format!("head -c {bytes} /dev/urandom >data; cp data mnt0/late; sync mnt0/late"));
-        while newest().iter().any(|(server, name)| copied[server] == *name) {
-            bash(&cluster.mount(0), "touch prod; sync -f .; sleep 0.1");
-        }
-        cluster.pause(&servers);
-        began.elapsed() < Duration::from_secs(5)
-    });
+    cluster.pause(&servers);
+    bash(root, "until cp -aT store copy; do :; done");
+    cluster.resume(&servers);
+    bash(root, &format!("head -c {bytes} /dev/urandom >data; cp data mnt0/late; sync mnt0/late"));
+    await_new_stamps(&cluster);
+    cluster.pause(&servers);
     bash(root, "mv store lost; mv copy store");
     cluster.resume(&servers);
     cluster

@@ -10,7 +10,7 @@ use deputy_packs::Stage;
 use deputy_proto::{Moment, Stamp};
 
 /// A power cut takes back nothing that the store has had for longer. One that lacks that is an old copy.
-const UNSYNCED_FOR: Duration = Duration::from_secs(5);
+pub(crate) const UNSYNCED_FOR: Duration = Duration::from_secs(5);
 
 /// This changes whenever files come to need another object.
 #[derive(PartialEq)]
@@ -40,8 +40,8 @@ impl Fallback {
     }
 
     /// A look that began `now` has found all of them.
-    pub(super) fn on_found(&mut self, now: Instant) {
-        while self.written.get(1).is_some_and(|&(_, at)| now.duration_since(at) > UNSYNCED_FOR) {
+    pub(super) fn on_found(&mut self, now: Instant, unsynced_for: Duration) {
+        while self.written.get(1).is_some_and(|&(_, at)| now.duration_since(at) > unsynced_for) {
             self.written.pop_front();
         }
     }
@@ -81,7 +81,7 @@ mod tests {
         let at = |second| began + Duration::from_secs(second);
         (0..4).for_each(|second| fallback.on_written(Stamp::Spent(second), at(second)));
         for (second, oldest) in [(6, 0), (7, 1), (8, 2), (3600, 3)] {
-            fallback.on_found(at(second));
+            fallback.on_found(at(second), UNSYNCED_FOR);
             assert_eq!(fallback.stamp(), Some(Stamp::Spent(oldest)));
         }
     }
