@@ -23,6 +23,7 @@ A loss has a set of users, or is everybody's (`client/src/loss`). Both cases now
 - A descriptor can change hands. So a user who has a page filled through one with `O_RDWR` counts too, and if root has opened such a descriptor the loss is everybody's.
   Root's faults don't count: the mount makes some when it reads a caller's memory, and a user could have it do so.
 - A write-back is refused if one of those who could have made its stores is stopped. To take root's descriptor for anybody's there too would have let one user's loss spread to all, at root's next store.
+- Root is not stopped for a descriptor that only reads, though that fails. At first it was, and a tester showed that a user could so stop root during a backup, and at root's next store everybody.
 - The store that overtook a read is no longer saved. It may be the header which says that the read is there.
 - Root's `syncfs` fails for any user's loss. The end of a mount and of a job rest on it.
 
@@ -33,11 +34,11 @@ That was found by reading. Its test stages it on the table of held pages, not on
 
 ## Tests
 
-`open_files::a_users_lost_store_keeps_no_other_user…`, `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_a_loss…`, `threads::a_mount_whose_sys_is_read_only…`, and three scenarios in the simulator's `loss`.
+`open_files::a_users_lost_store_keeps_no_other_user…`, `late_reads::a_store_to_a_page_that_was_filled_during_a_read_is_a_loss…`, `threads::a_mount_whose_sys_is_read_only…`, and the scenarios in the simulator's `loss`.
 Its oracle works out for itself whom a refused write-back must stop, and its clients have three users each.
 
 ## What is left
 
-- A user can stop another who has the first one's file open, even only to read.
+- A user can stop another, but for root, who has the first one's file open, even only to read.
 - A program that has another user's descriptor and makes no fault is not stopped, unless the opener is root. Nor is a setuid helper that publishes for a stopped user.
 - The next mount in that place inherits the loss for everybody.

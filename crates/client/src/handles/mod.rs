@@ -185,8 +185,9 @@ impl Handles {
     }
 
     /// Those, and all who may have seen such stores. `None` if root may have stored, whose programs can go on as any user.
+    /// Root is left out where it only reads, or any user could stop it, and at its next store everybody.
     pub(crate) fn users(&self, ino: Ino) -> Option<BTreeSet<u32>> {
-        let openers = self.descriptors_of(ino).map(|it| it.opener);
+        let openers = self.descriptors_of(ino).map(|it| it.opener).filter(|&uid| uid != 0);
         self.storers(ino).all(|uid| uid != 0).then(|| self.storers(ino).chain(openers).collect())
     }
 

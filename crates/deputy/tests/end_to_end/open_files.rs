@@ -746,6 +746,7 @@ fn a_users_lost_store_keeps_no_other_user_from_writing() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let paths = shared_file(&cluster);
     bash(cluster.layout.root(), "chmod 755 .; chmod 777 mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
+    let _backups = paths.each_ref().map(|it| File::open(it).unwrap());
     let outcomes = as_user(|| store_to_pages_of_readers(&paths));
     let loser = (0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0;
     let mount = cluster.mount(loser);

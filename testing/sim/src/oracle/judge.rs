@@ -422,7 +422,8 @@ impl Oracle {
         if is_write_back(&op.call) && error != FsError::Interrupted {
             let (stamp, account) = (self.next_stamp(), self.account(*client));
             let open = account.descriptors.values().filter(|open| Some(open.ino) == op.open);
-            let users = (!account.authors(op).contains(&0)).then(|| open.map(|it| it.opener).collect());
+            let openers = open.map(|it| it.opener).filter(|&uid| uid != 0);
+            let users = (!account.authors(op).contains(&0)).then(|| openers.collect());
             account.losses.refuse_write_back(stamp, op, users);
             for open in account.descriptors.values_mut().filter(|open| Some(open.ino) == op.open) {
                 open.doomed.get_or_insert(stamp);

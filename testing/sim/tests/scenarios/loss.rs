@@ -203,6 +203,14 @@ fn a_refused_write_back_stops_only_the_users_who_have_its_file_open() {
 }
 
 #[test]
+fn a_refused_write_back_does_not_stop_root_for_reading_its_file() {
+    let outcomes = after_a_refused_store(|world, a| {
+        run_as(world, (a, 0), async |fs| open_old_in(&fs, OpenMode::MAP_READ).await).unwrap();
+    });
+    assert_eq!(outcomes, [[false; 3], [true; 3], [true; 3], [true, true, false]]);
+}
+
+#[test]
 fn a_refused_write_back_stops_everybody_if_root_could_have_stored() {
     let outcomes = after_a_refused_store(|world, a| {
         run_as(world, (a, 0), async |fs| open_old_in(&fs, OpenMode::MAP_WRITE).await).unwrap();
