@@ -133,7 +133,10 @@ fn unfinished_frames_cannot_outgrow_the_budget() {
 
 #[test]
 fn a_client_that_asks_and_never_reads_is_dropped() {
-    let cluster = TestCluster::start_with(1, 1, |settings| settings.max_buffered_bytes = Some(BUDGET));
+    let mut cluster = TestCluster::described(1, 1, |settings| settings.max_buffered_bytes = Some(BUDGET));
+    // After about a recall timeout, all but a few queries are sent back as stalled, and those can't fill the buffers.
+    cluster.description.recall_timeout = 2 * PATIENCE;
+    cluster.found(FIRST);
     let mut writer = Writer::open(&cluster);
     let names: Vec<_> = (0..4000).map(|n| format!("{n:0250}")).collect();
     let batch = writer.batch(Ino::ROOT, &names);
