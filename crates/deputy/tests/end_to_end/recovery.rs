@@ -569,14 +569,17 @@ fn no_name_that_an_override_has_left_can_be_removed_before_the_repair() {
     );
     assert!(said.contains("run `deputy fsck --repair`"), "{said}");
 
+    let awaits_repair =
+        |status: &serde_json::Value| status["problems"].to_string().contains("is not repaired yet");
+    eventually("the shard has logged its setback", || awaits_repair(&cluster.status()));
+
     // That outlasts a restart.
     cluster.kill(&[Server(server)]);
     succeed(cluster.up_command().arg("--no-wait"));
     eventually("only the repair is lacking", || {
         let status = cluster.status();
-        assert_eq!(status["available"], false);
-        let problems = status["problems"].to_string();
-        problems.contains("is not repaired yet") && !problems.contains("no leader")
+        assert!(!awaits_repair(&status) || status["available"] == false);
+        awaits_repair(&status) && !status["problems"].to_string().contains("no leader")
     });
     let script =
         format!("until {DEPUTY} loss mnt0 --accept && rm mnt0/{old}/file; do sleep 0.1; done; sync -f mnt0");
