@@ -6,4 +6,6 @@ Found by a tester of the store, with no fault: a job logged a line after each ou
 
 **The fix.** Such a piece is copied, as longer ones were. That costs a copy of at most 4 KiB.
 
-**The test.** `a_short_piece_does_not_keep_its_segment_in_memory`.
+The disk cache brought it back, since its pieces were slices of a whole file. They are copied too.
+
+**The tests.** `a_short_piece_does_not_keep_its_segment_in_memory` and `a_short_piece_from_the_disk_does_not_keep_its_segment_in_memory`.

@@ -49,6 +49,7 @@ pub(crate) fn assemble(segments: &[Arc<Segment>], offset: u32, len: u32) -> Resu
     join(blocks.flat_map(bytes_of), (offset % BLOCK_BYTES) as usize, len as usize).ok_or(ReadError::Gone)
 }
 
+/// It is a copy, since a slice would keep a whole segment in memory.
 pub(crate) fn assemble_held(segments: &[Held], offset: u32, len: u32) -> Result<Bytes, ReadError> {
     let mut pieces = Vec::new();
     for (index, held) in (offset / SEGMENT_BYTES..).zip(segments) {
@@ -60,7 +61,7 @@ pub(crate) fn assemble_held(segments: &[Held], offset: u32, len: u32) -> Result<
             Held::Loaded(runs) => pieces.extend(runs.slices(part).ok_or(ReadError::Gone)?),
         }
     }
-    Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    Ok(if let [Held::Fetched(_)] = segments { pieces.remove(0) } else { pieces.concat().into() })
 }
 
 /// The bytes of a read that are in that segment, unless it goes beyond the longest pack.

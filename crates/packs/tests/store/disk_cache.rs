@@ -92,6 +92,18 @@ fn kept_parts_of_a_pack_are_read_at_once_and_only_the_rest_is_fetched() {
 }
 
 #[test]
+fn a_short_piece_from_the_disk_does_not_keep_its_segment_in_memory() {
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    let fetches = worker.fetches(|packs| {
+        let (done, piece) = channel();
+        packs.read(pack(2), 100, 50, move |it| done.send(it).unwrap());
+        assert!(wait(piece).unwrap().try_into_mut().is_ok_and(|own| own.capacity() < 4096));
+    });
+    assert_eq!(fetches, 0);
+}
+
+#[test]
 fn a_damaged_cut_or_missing_cache_costs_one_fetch() {
     let harms: [fn(&mut Vec<u8>); 4] =
         [|file| file[99] ^= 1, |file| file[5] ^= 1, |file| file.truncate(999), |file| file.fill(0)];
