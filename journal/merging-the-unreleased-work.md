@@ -38,3 +38,8 @@ An earlier state of the merge, 5b53697a, ran in turn with 73338cdf on a 32-core 
 | Processor time that the host withheld, s | 21; 123; 42 | 16; 41; 118 |
 
 The slowest run of each is the one from which the host withheld most. The requests to the store have doubled. We expect that the [reads of shared packs](sharing-window.md) are most of that, but have not counted them apart.
+
+**The merge is whole at 5eb830df.** There the farm is level with 73338cdf, and the Linux job takes 11% longer by the medians, where we allowed a tenth. Its `tar` and `rm` are slower, and the host withheld more from the newer build.
+That is not traced. Our first suspect is the lookup that tells whether a change is a job's work on another mount, which each change in a claim now makes.
+
+The scripts of old bugs found one more lost fix. A read from the disk cache kept a whole megabyte alive for a few bytes, so a scattered file took gigabytes again. No test in the repository had seen that, since its clusters had no disk cache.
