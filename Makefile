@@ -77,6 +77,7 @@ lint:
 	scripts/check-dependencies
 	scripts/check-module-cycles
 	scripts/check-known-issues
+	scripts/check-links
 	scripts/check-python
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep -E '^[^/]*deputy-proto .*\) .*(probes|next-format)' \

@@ -32,12 +32,12 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(0..=1024))]
     mounts: Option<u16>,
     // Gains a real network's delay on one machine, and no speed. Off since it only slows. Turn it on to measure; the
-    // farm has 500. See journal/connections.md.
+    // farm has 500. See journal/decisions/shards/connections.md.
     /// Microseconds to add to every round trip between a client and a server [default: 0]
     #[arg(long, value_name = "U")]
     rtt_us: Option<u32>,
     // Gains that no answered change is lost. Off for its price: one job took 132 to 154 s against 4.3 to 4.8
-    // (journal/figures-of-earlier-builds.md). Turn it on to see what delegation is worth. See journal/core-placement.md.
+    // (journal/measurements/figures-of-earlier-builds.md). Turn it on to see what delegation is worth. See journal/decisions/kernel/core-placement.md.
     /// Turn delegation off: a mount answers no change until it is saved
     #[arg(long)]
     sync: bool,
@@ -47,12 +47,12 @@ pub(crate) struct Args {
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = crate::parse_timeout)]
     timeout: Duration,
     // Gains a prompt return; the time was not measured. Off since the cluster may not serve yet. Turn it on to restart
-    // nodes while a shard is meant to wait. See journal/local-cluster.md for `up`.
+    // nodes while a shard is meant to wait. See journal/decisions/operating/local-cluster.md for `up`.
     /// Start the nodes, but don't wait for them to serve
     #[arg(long)]
     no_wait: bool,
     // Gains a cluster's files with no processes; nothing to measure. Off since most want it running. Turn it on to
-    // start the nodes yourself, as on disks of their own. See journal/local-cluster.md for `up`.
+    // start the nodes yourself, as on disks of their own. See journal/decisions/operating/local-cluster.md for `up`.
     /// Make the cluster, but start nothing
     #[arg(long, conflicts_with = "no_wait")]
     no_start: bool,

@@ -21,25 +21,25 @@ pub(crate) struct Options {
     #[arg(long, value_name = "FILE")]
     pub(crate) credentials: Option<PathBuf>,
     // Gains that a crash or an eviction loses no answered change. Off for its price: one job took 132 to 154 s against
-    // 4.3 to 4.8 (journal/figures-of-earlier-builds.md). Turn it on for programs that never sync, and can't be run again. See
-    // journal/core-placement.md.
+    // 4.3 to 4.8 (journal/measurements/figures-of-earlier-builds.md). Turn it on for programs that never sync, and can't be run again. See
+    // journal/decisions/kernel/core-placement.md.
     /// Answer no change until it is saved
     #[arg(long)]
     pub(crate) sync: bool,
     // Gains no speed, only a large backlog to time a recall against. Off since changes then stay unsaved for up to a
-    // minute. Turn it on for `bench fights --only unsent_creates`. See journal/fights.md.
+    // minute. Turn it on for `bench fights --only unsent_creates`. See journal/decisions/rights/fights.md.
     /// For benchmarks: send no change until there are this many, or something waits for them
     #[arg(long, env = "DEPUTY_HOLD_RECORDS", hide = true)]
     pub(crate) hold_records: Option<u16>,
     // Gains attributes in `user`, `trusted` and `security`. Off since the kernel then asks for capabilities before each
     // file's first write: tar made 6.5% more requests, and the time was not measured. Turn it on if jobs use setcap,
-    // `rsync -X` or `tar --xattrs`. See journal/xattrs.md.
+    // `rsync -X` or `tar --xattrs`. See journal/decisions/kernel/xattrs.md.
     /// Allow extended attributes other than POSIX ACLs, which every mount has
     #[arg(long, env = "DEPUTY_XATTRS")]
     pub(crate) xattrs: bool,
     // Gains a serving thread at ordinary priority, and no speed that was measured: at a load of 150 tar took 1.09 s
     // against 1.12. Off since on a quiet machine, over a core in memory, tar took 6.6 to 7.0 s against 1.3. Turn it on
-    // if the thread's priority and cores must be left alone. See journal/core-placement.md.
+    // if the thread's priority and cores must be left alone. See journal/decisions/kernel/core-placement.md.
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
     #[arg(long)]
     pub(crate) no_follow: bool,

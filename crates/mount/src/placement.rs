@@ -8,7 +8,7 @@
 //! Any other work on that core starves the reader, perhaps while it holds a lock. So a guard, at ordinary
 //! priority and with no lock, ends the following when an alarm goes off that the reader keeps putting back. It waits
 //! longer and longer before the next try if it didn't pay. It must not wake to look, since its core would then fall idle again.
-//! See journal/core-placement.md.
+//! See journal/decisions/kernel/core-placement.md.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};

@@ -1,7 +1,7 @@
 //! The versions of what is stored and sent: log entries, checkpoints, messages, and the rules by which entries apply.
 //!
 //! Every build opens every format that has been released, and works beside builds of the one before its own.
-//! Encodings are positional, so ARCHITECTURE.md has rules for each change, under "Formats".
+//! Encodings are positional, so docs/design/formats.md has rules for each change.
 
 use std::fmt;
 

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     // Gains a cluster from blank disks; nothing to measure. Off since a blank disk may be a lost one, and must then
-    // wait for the others. Turn it on for the very first start alone. See journal/bug-formed-twice.md.
+    // wait for the others. Turn it on for the very first start alone. See journal/bugs/operating/formed-twice.md.
     /// Form a new cluster. Give this to each of the first servers on its first start, and never again
     #[arg(long)]
     form: bool,
@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(value_parser = size_in(64 << 20..=u64::MAX))]
     memory_bytes: Option<u64>,
     // Gains tests that fill a server's memory sooner. Off since a burst of writes then gives a needless ENOSPC. Turn it
-    // on only in a test. See journal/bug-idle-threads-keep-memory.md.
+    // on only in a test. See journal/bugs/operating/idle-threads-keep-memory.md.
     #[arg(long, hide = true, env = "DEPUTY_TEST_SMALL_MEMORY")]
     test_small_memory: bool,
     /// The disk space for its logs and checkpoints; creates fail before that is full [default: what they take, and its share of the disk's free space]
@@ -67,11 +67,11 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "DEPUTY_REPLACE_AFTER", value_parser = clap::value_parser!(u64).range(20..))]
     replace_after: Option<u64>,
     // Gains tests in which a light load moves directories and leaders. Off since such moves gain nothing. Turn it on only
-    // in a test. See journal/balancing.md.
+    // in a test. See journal/decisions/shards/balancing.md.
     #[arg(long, hide = true, env = "DEPUTY_TEST_EAGER_BALANCER")]
     test_eager_balancer: bool,
     // Gains tests of a store's lost marks that need not hurry. Off since an old copy could then pass. Turn it on only in a
-    // test. See journal/bug-store-loses-its-last-marks.md.
+    // test. See journal/bugs/restores/store-loses-its-last-marks.md.
     #[arg(long, hide = true, env = "DEPUTY_TEST_SLOW_STORE_SYNC")]
     test_slow_store_sync: bool,
 }

@@ -50,7 +50,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
     dead_percent: u8,
     // Gains a test of a replay that is itself cut short: 9.5 million changes took 3.0 s, with 5% of the clients dead.
-    // Off since the usual figure is for one crash. Turn it on after a change to recovery. See journal/farm-speed.md.
+    // Off since the usual figure is for one crash. Turn it on after a change to recovery. See journal/measurements/farm-speed.md.
     /// Crash again when a third of the sessions have been saved
     #[arg(long)]
     second_crash: bool,

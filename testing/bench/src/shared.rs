@@ -39,7 +39,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
     seconds: Duration,
     // Gains the figure for names that no prefix covers: 128,000 changes a second. Off since it leaves rights to
-    // prefixes untried. Turn it on to measure early grants. See journal/early-grants.md.
+    // prefixes untried. Turn it on to measure early grants. See journal/decisions/rights/early-grants.md.
     /// Give all writers random names
     #[arg(long)]
     random: bool,

@@ -26,12 +26,12 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     // Gains a baseline without delegation, and no speed; we have no figure for it with these sessions. Off since the
-    // farm delegates. Turn it on to compare. See journal/load-generator.md for the benchmarks.
+    // farm delegates. Turn it on to compare. See journal/decisions/testing/load-generator.md for the benchmarks.
     /// Answer no change until it is saved, as `deputy mount --sync` does
     #[arg(long)]
     sync: bool,
     // Gains the time of removing them, which was not measured. Off since they would weigh on the next run. Turn it on
-    // to look at them, or if the cluster is thrown away. See journal/load-generator.md for the benchmarks.
+    // to look at them, or if the cluster is thrown away. See journal/decisions/testing/load-generator.md for the benchmarks.
     /// Leave the files behind
     #[arg(long)]
     pub(crate) keep: bool,

@@ -48,7 +48,7 @@ pub(crate) struct RunArgs {
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     storms: Vec<StormKind>,
     // Gains every violation of a run; nothing to measure. Off since the first is easiest to trace while the logs end
-    // there. Turn it on for long soaks. See journal/check.md.
+    // there. Turn it on for long soaks. See journal/decisions/testing/check.md.
     /// Run to the end after a violation
     #[arg(long)]
     keep_going: bool,

@@ -22,7 +22,7 @@ struct Args {
     #[arg(long, default_value_t = 1)]
     count: u64,
     // Gains more runs through the kernel's model in the same time; how many was not measured. Off since the other seeds
-    // test more of the cores. Turn it on after a change to the mount's caches. See journal/kernel-model.md.
+    // test more of the cores. Turn it on after a change to the mount's caches. See journal/decisions/testing/kernel-model.md.
     /// Count only the seeds whose programs go through the model of the kernel.
     #[arg(long)]
     mounts: bool,

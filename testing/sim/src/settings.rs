@@ -26,7 +26,7 @@ pub struct Settings {
     pub quota_margin: Option<Amount>,
     // This and the other switches here gain faults or leniency for tests, and nothing to measure. They are off so that
     // a scenario meets only what it asks for, and is judged strictly. Seeds turn them on, and so does a scenario that
-    // is about one. See journal/simulator.md.
+    // is about one. See journal/decisions/testing/simulator.md.
     /// Shards have little room for resident bytes, or close their packs soon. So batches bounce.
     pub cramps_residents: bool,
     /// Of each hundred questions to the index, how many come just after a lie about their hashes.

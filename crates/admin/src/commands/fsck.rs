@@ -17,12 +17,12 @@ pub struct Args {
     #[command(flatten)]
     pub cluster: ClusterOption,
     // Gains time on a large store; how much was not measured. Off since a check that passes over a corrupt pack
-    // surprises more than a slow one. Turn it on for frequent checks between full ones. See journal/fsck.md.
+    // surprises more than a slow one. Turn it on for frequent checks between full ones. See journal/decisions/operating/fsck.md.
     /// Read only the header of each pack. That finds missing and truncated packs, but not corrupt bytes
     #[arg(long)]
     pub quick: bool,
     // Gains a tree that is safe to use; nothing to measure. Off since an empty file then stands where a lost one gave an
-    // error. Turn it on after an override. See journal/bug-dangling-names-after-an-override.md.
+    // error. Turn it on after an override. See journal/bugs/restores/dangling-names-after-an-override.md.
     /// Mend what an override has left of changes across shards. A name whose inode is lost gets an empty one, with no permissions
     #[arg(long)]
     pub repair: bool,

@@ -36,7 +36,7 @@ pub struct Args {
     pub stopped: Vec<u32>,
     // Gains a shard that serves again though later work may exist; nothing to measure. Off since that work is then lost
     // for good. Turn it on only when the disks that `status` waits for will never return. See
-    // journal/bug-restored-disks-go-back-in-time.md.
+    // journal/bugs/restores/restored-disks-go-back-in-time.md.
     /// Go ahead. If a disk of the servers that answer is empty or an old copy, saved changes may be lost
     #[arg(long)]
     pub accept_data_loss: bool,

@@ -41,7 +41,7 @@ pub struct RemoveArgs {
 #[derive(Default, clap::Args)]
 pub struct Consent {
     // Gains a cluster on fewer servers; nothing to measure. Off since an old cluster.toml would erase replicas. Turn it
-    // on after lowering `replicas` on purpose. See journal/bug-old-description-erases-replicas.md.
+    // on after lowering `replicas` on purpose. See journal/bugs/operating/old-description-erases-replicas.md.
     /// Erase replicas, if cluster.toml asks for fewer than the shards have
     #[arg(long)]
     pub drop_replicas: bool,

@@ -18,7 +18,7 @@ pub struct AcceptArgs {
     #[command(flatten)]
     pub cluster: ClusterOption,
     // Gains a cluster that saves again; nothing to measure. Off since the right store may only be unmounted. Turn it on
-    // when that is gone for good. See journal/bug-old-copy-of-the-store.md.
+    // when that is gone for good. See journal/bugs/restores/old-copy-of-the-store.md.
     /// Go ahead. Files whose contents this store lacks will give EIO
     #[arg(long)]
     pub accept_data_loss: bool,

@@ -21,16 +21,16 @@ pub struct Config {
     /// Differs from that of every other client, past or present, with the same label and certificate. The driver draws it.
     pub instance: u64,
     // Gains that an eviction loses no answered change. Off for its price: one job took 132 to 154 s against 4.3 to 4.8
-    // (journal/figures-of-earlier-builds.md). A mount turns it on for `--sync`, and where it can't be sure to fail a syncfs. See
-    // journal/bug-syncfs-succeeds-after-a-kill.md.
+    // (journal/measurements/figures-of-earlier-builds.md). A mount turns it on for `--sync`, and where it can't be sure to fail a syncfs. See
+    // journal/bugs/kernel/syncfs-succeeds-after-a-kill.md.
     /// Answer no change until it is saved.
     pub synchronous: bool,
     // Gains right answers through a kernel's caches, and no speed. Off since a core with no kernel would wait for
-    // purges in vain. Every mount turns it on. See journal/kernel-caches.md.
+    // purges in vain. Every mount turns it on. See journal/decisions/kernel/kernel-caches.md.
     /// Whether a kernel is in front of the core. If so, a removed inode is kept until it is forgotten, and open files are purged.
     pub has_kernel: bool,
     // Gains that no lock refuses anybody after its last `close`, and no speed. Off since somebody must then answer
-    // `Event::CheckLock`. A real mount turns it on. See journal/bug-lock-refused-after-its-close.md.
+    // `Event::CheckLock`. A real mount turns it on. See journal/bugs/rights/lock-refused-after-its-close.md.
     /// Whether a program's `close` can return before the core has heard of it.
     pub closes_late: bool,
     /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,

@@ -1,4 +1,4 @@
-//! A short run of the black-box checker. `journal/check.md` has the long ones.
+//! A short run of the black-box checker. `journal/decisions/testing/check.md` has the long ones.
 
 use std::process::Command;
 

@@ -19,7 +19,7 @@ pub struct Args {
     /// Where the file system is mounted
     mountpoint: PathBuf,
     // Gains a writable mount again; nothing to measure. Off since a job that still runs would then sync with success
-    // over its lost work. Turn it on once those jobs have ended. See journal/loss.md.
+    // over its lost work. Turn it on once those jobs have ended. See journal/decisions/rights/loss.md.
     /// Let changes and syncs succeed again, without what is shown as lost; for root
     #[arg(long)]
     accept: bool,

@@ -34,13 +34,13 @@ pub(crate) enum Transport {
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub(crate) struct Restrictions {
     // Gains a mount on which programs can change nothing; no speed was measured. Off since jobs write. Turn it on for
-    // machines that only read, rather than remount them so later. See journal/bug-read-only-remount.md.
+    // machines that only read, rather than remount them so later. See journal/bugs/kernel/read-only-remount.md.
     /// Refuse all changes
     #[arg(long)]
     pub(crate) read_only: bool,
     // Gains setuid programs and file capabilities; nothing to measure. Off since any client can make a file setuid
     // root. Turn it on only if all who have a client's certificate may be root here. No journal entry decides it;
-    // journal/bug-former-owner-changes-a-file.md shows what is at stake.
+    // journal/bugs/kernel/former-owner-changes-a-file.md shows what is at stake.
     /// Honour the setuid and setgid bits of programs
     #[arg(long)]
     allow_setuid: bool,

@@ -22,7 +22,7 @@ const GENERATION: Generation = Generation(0);
 /// Ten years. The kernel counts in ticks, which must not overflow.
 const ENDLESS: Duration = Duration::from_secs(10 * 365 * 86_400);
 
-/// Outside a claim the kernel asks about every name and attribute: see "The kernel's caches" in `ARCHITECTURE.md`.
+/// Outside a claim the kernel asks about every name and attribute: see docs/design/kernel.md.
 fn timeout(is_lasting: bool) -> &'static Duration {
     if is_lasting { &ENDLESS } else { &Duration::ZERO }
 }

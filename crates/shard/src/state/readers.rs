@@ -2,7 +2,7 @@
 //!
 //! Thousands of sessions read the same toolchain, and its files were made together, so their numbers lie side by side.
 //! The table therefore goes by pages of 64 numbers, and a session that reads all that anybody reads in a page costs
-//! four bytes there. See `journal/many-readers.md`.
+//! four bytes there. See `journal/decisions/rights/many-readers.md`.
 
 use deputy_namespace::CowMap;
 use deputy_proto::{Ino, SessionId};

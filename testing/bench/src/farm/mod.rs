@@ -53,18 +53,18 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     files: u32,
     // Gains a figure for names alone: 1.2 million changes a second against 450,000. Off since the farm's job has
-    // contents. Turn it on to measure the shards without the store. See journal/cost-of-the-fixes.md.
+    // contents. Turn it on to measure the shards without the store. See journal/measurements/cost-of-the-fixes.md.
     /// Leave every file empty
     #[arg(long)]
     empty: bool,
-    // Gains the worst case for storing contents once: 89,000 to 94,000 changes a second (journal/figures-of-earlier-builds.md). Off
-    // since the farm's jobs share their sources. Turn it on to measure uploads. See journal/farm-contents.md.
+    // Gains the worst case for storing contents once: 89,000 to 94,000 changes a second (journal/measurements/figures-of-earlier-builds.md). Off
+    // since the farm's jobs share their sources. Turn it on to measure uploads. See journal/decisions/testing/farm-contents.md.
     /// Give every job sources that no other job has
     #[arg(long, conflicts_with = "empty")]
     no_repeats: bool,
-    // Gains a test of spreading, and no speed: 729,000 changes a second with empty files (journal/figures-of-earlier-builds.md). Off
+    // Gains a test of spreading, and no speed: 729,000 changes a second with empty files (journal/measurements/figures-of-earlier-builds.md). Off
     // since the farm's workers make their own directories. Turn it on after a change to placement. See
-    // journal/spreading-over-shards.md.
+    // journal/decisions/shards/spreading-over-shards.md.
     /// Have one session make every job's directory
     #[arg(long)]
     scheduler: bool,

@@ -4,7 +4,7 @@
 //! stored, and the oracle judges whatever a system call has relied on. Each thread in the kernel is a task, and so is
 //! each request that the daemon serves. At every `await`, anything else may happen.
 //!
-//! `journal/kernel-model.md` lists what the model takes from Linux, and what it leaves out.
+//! `journal/decisions/testing/kernel-model.md` lists what the model takes from Linux, and what it leaves out.
 
 mod attributes;
 mod files;

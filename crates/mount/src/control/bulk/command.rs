@@ -26,7 +26,7 @@ pub struct RemoveArgs {
     /// A file or directory on a mount
     path: PathBuf,
     // Gains the room of a job that will never end its claim; nothing to measure. Off since a job that still runs loses its
-    // work. Turn it on for a dead worker's tree. See journal/whole-trees.md.
+    // work. Turn it on for a dead worker's tree. See journal/decisions/jobs/whole-trees.md.
     /// End the claims in the tree, which fails their jobs; for root
     #[arg(long)]
     force: bool,

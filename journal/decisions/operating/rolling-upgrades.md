@@ -1,0 +1,26 @@
+# Rolling upgrades
+
+**Problem.** A greeting had to name exactly the server's version, a server marked its disk as it started, and its first leader logged the new format. So each upgrade stopped the cluster, with no way back.
+
+Only the chosen options were built. The others fell by argument.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What two builds speak | A version agreed for each connection needs two encoders. A self-describing encoding costs bytes and time for each record | One encoding that only grows, as [on disk](stored-formats.md). A greeting has a range of formats |
+| Who knows a mount's version | In the log, it would be a new command, and would miss those who ask the index with no session | Each server, by connection. Leaders add the sessions that have lost touch |
+| When a disk refuses the old build | At the logged entry, a server with no replica of that shard would never hear | Before any shard logs it. A server that was absent follows its replicas |
+| A blank disk's format | With the newest, a server that is replaced during an upgrade could not go back, and would refuse the others | The older, unless it forms a new cluster |
+| A mount that is out of touch | A dead one's session lasts an hour, and a large farm always has one | It holds `--finish` up for a minute |
+
+**The doubt between builds had to go.** A replica of another build than the last leader's would not lead if the log ended in a batch that was not saved, and a prepared one counts. That [had stopped 4 of 14 clusters](../../bugs/replication/lone-refusal-becomes-the-standard.md#the-doubt-barred-an-upgrade) at the step from format 6,
+and would stop a shard whenever its last old server went under load. It guarded against leaders that confirm a batch before their verdict is logged, and no build does that any more.
+A build that differs from a logged verdict still stops, and one that alone has refused a batch still does not lead. The hash of the sources, the reason to wait and its override went too.
+
+**The proof** is `make test-upgrade`: two optimised builds, three servers, two mounts that save and move files, and a farm of four sessions. It passed four runs of four, with 291 to 625 saved files each.
+The second build takes 13 minutes of processor time even when its dependencies are built, so it is no part of `make test`.
+An earlier run found a bug that had nothing to do with upgrades. A client with no session yet knew of no added shard, so `deputy run` and the expiry of trees got `ESTALE` there.
+
+**Cost.** About 20 bytes in a greeting, and a lock for each connection and hello. While an upgrade is unfinished, a server asks its replicas for their format four times a second.
+From now on a field can't be added to a message, not even to the status: it takes a new variant.
+
+**What is not enforced.** A recorded cluster pins what format 7 stores, but no test pins its messages. `scripts/test-upgrade` finds a changed shape only if its load sends that.
