@@ -173,7 +173,7 @@ pub(crate) fn prepare(cluster: &mut Cluster) -> Result<()> {
         }
         cluster.save_store_keys(&StoreKeys { access_key_id, secret_access_key, session_token })?;
     }
-    deputy_packs::Store::open(cluster)?.create()?;
+    deputy_store::Store::open(cluster)?.create()?;
 
     let authority = Authority::generate()?;
     authority.save(&cluster.authority_file())?;

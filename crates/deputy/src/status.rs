@@ -93,7 +93,7 @@ fn print_largest_trees(health: &Health, out: &mut impl Write) -> io::Result<()> 
 fn probe_store(cluster: &Cluster, timeout: Duration) -> Result<()> {
     let (cluster, (sender, result)) = (cluster.clone(), mpsc::sync_channel(1));
     thread::Builder::new()
-        .spawn(move || sender.send(deputy_packs::Store::open(&cluster).and_then(|it| it.probe())))?;
+        .spawn(move || sender.send(deputy_store::Store::open(&cluster).and_then(|it| it.probe())))?;
     let result = result.recv_timeout(timeout);
     Ok(result.map_err(|_| anyhow::anyhow!("the object store has not answered in {timeout:?}"))??)
 }

@@ -139,7 +139,7 @@ fn allow_store_beside_the_disks(layout: &Layout, cluster: &Cluster) -> Result<()
     let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
     if device(&path.join(cluster.id.to_string())) == device(layout.root()) {
         // The servers say what is wrong with a store.
-        _ = deputy_packs::Store::open(cluster)?.allow_file_system();
+        _ = deputy_store::Store::open(cluster)?.allow_file_system();
     }
     Ok(())
 }

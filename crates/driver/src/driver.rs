@@ -12,8 +12,9 @@ use deputy_client::{
     Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, Purge, Resize, Stakes,
 };
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
-use deputy_packs::{Lookers, Packs, Store};
+use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant, LockCheck, Reply, Request, ServerId, ShardId};
+use deputy_store::{Lookers, Store};
 use rustc_hash::FxHashMap;
 
 use crate::agent::{Agent, CallResult, Notice, Output};

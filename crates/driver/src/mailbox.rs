@@ -7,8 +7,9 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use bytes::Bytes;
 use deputy_client::{CallId, Hashed};
 use deputy_net::{ClientKey, Waker};
-use deputy_packs::{Lookers, ReadError};
+use deputy_packs::ReadError;
 use deputy_proto::{PackId, RelayPart};
+use deputy_store::Lookers;
 
 use crate::read::Attempt;
 

@@ -11,8 +11,9 @@ use deputy_client::Config;
 use deputy_cluster::Cluster;
 use deputy_driver::{Driver, Notice};
 use deputy_net::{Credentials, Dialer, Role};
-use deputy_packs::{Packs, Store};
+use deputy_packs::Packs;
 use deputy_proto::cut_label;
+use deputy_store::Store;
 use tracing::{error, warn};
 
 use crate::control::{self, Profile};

@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq};
+use deputy_store::fetch::{Segment, SegmentId};
+use deputy_store::format::Block;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
 use crate::disk_cache::Runs;
-use crate::fetch::{Segment, SegmentId};
-use crate::format::Block;
 
 /// The most segments that are fetched ahead of one reader.
 const MAX_WINDOW: u32 = 16;

@@ -16,6 +16,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use deputy_proto::PackId;
+use deputy_store::fetch::{Segment, SegmentId};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -23,8 +24,6 @@ use tokio::sync::Semaphore;
 
 use files::Files;
 pub(crate) use runs::{Runs, SEGMENT_BYTES};
-
-use crate::fetch::{Segment, SegmentId};
 
 /// What comes while so much waits to be written is not kept.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
@@ -84,7 +83,7 @@ impl Gain {
 }
 
 /// An override can give the end of a resident pack other bytes. A shared pack with no signature may have been read before it was
-/// [endorsed](crate::endorsements), while a client had changed it.
+/// [endorsed](deputy_store::endorsements), while a client had changed it.
 fn may_keep(pack: PackId) -> bool {
     !pack.is_resident() && (pack.is_signed() || !pack.is_shared())
 }

@@ -1,9 +1,8 @@
 //! Where a reader last found those packs that are signed, or are not whole in their first tries.
 
 use deputy_proto::PackId;
+use deputy_store::fetch::Place;
 use lru::LruCache;
-
-use crate::fetch::Place;
 
 const MAX_PLACES: usize = 1024;
 /// The headers of 2 GiB of signed packs.

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use bytes::Buf;
 use deputy_proto::{PackId, RELAY_PART_BYTES, RelayPart, Resident, ShardId};
+use deputy_store::parts::Parts;
 use futures_util::future::select;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-
-use crate::parts::Parts;
 
 /// Beside one for each shard, whose leader spares the client only while parts arrive. A renewal may be behind one part of each.
 const MAX_PACKS: usize = 3;

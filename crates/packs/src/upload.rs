@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deputy_store::StoreError;
+use deputy_store::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
+use deputy_store::format::Layout;
+use deputy_store::key::{Key, NewKey};
+use deputy_store::parts::Parts;
+use deputy_store::store::Objects;
+use deputy_store::tokens::Tokens;
 use futures_util::TryFutureExt;
-
-use crate::StoreError;
-use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
-use crate::format::Layout;
-use crate::key::{Key, NewKey};
-use crate::parts::Parts;
-use crate::store::Objects;
-use crate::tokens::Tokens;
 
 /// A whole pack, as it is stored under one key.
 pub(crate) struct Encoded {

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
 use deputy_namespace::{Dir, Inode};
 use deputy_net::{BlockingLink, Credentials, Link, LinkError, Roster};
-use deputy_packs::StoreTester;
 use deputy_proto::{Ino, Name, ServerId, ShardId};
 use deputy_replica::{PlaceError, Replica, Role};
 use deputy_shard::Shard;
+use deputy_store::StoreTester;
 use serde::Serialize;
 use tracing::{debug, info, warn};
 

@@ -6,11 +6,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{Audit, Declined, Examination, Focus, ReplicaReport, ServerReport};
+use deputy_collector::{Depth, scrub};
 use deputy_fsck::{Inspection, MAX_VIOLATIONS, Summary, Violation, names_of};
-use deputy_packs::{Depth, StoreError};
 use deputy_proto::ShardId;
 use deputy_replica::Role;
 use deputy_shard::{AuditId, Capture, Mark, Shard, Snapshot};
+use deputy_store::StoreError;
 
 use crate::shared::Shared;
 
@@ -62,7 +63,7 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     packs.retain(|&pack| !capture.snapshot.keeps(pack));
     drop(capture.snapshot);
     let failed = |error: StoreError| Declined::Failed(error.to_string());
-    let conditions = shared.store.scrub(packs, depth).map_err(failed)?;
+    let conditions = scrub(&shared.store, packs, depth).map_err(failed)?;
     let suspects = conditions.iter().filter(|(pack, condition)| pack.is_shared() && !condition.is_sound());
     let suspects = Vec::from_iter(suspects.map(|(&pack, _)| pack));
     shared.on_replica(summary.shard, move |replica| {

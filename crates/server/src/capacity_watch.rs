@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use deputy_net::StoreNews;
-use deputy_packs::Stage;
 use deputy_replica::{Role, Status};
+use deputy_store::Stage;
 use tracing::warn;
 
 use crate::capacity::{Report, Trimmer};

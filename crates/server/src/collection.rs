@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use deputy_admin::Twin;
-use deputy_packs::{Collector, ShardSnapshot, Source, Sweeper};
+use deputy_collector::{Collector, ShardSnapshot, Source, Sweeper};
 use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use deputy_packs::{Stage, Store};
+use deputy_store::{Stage, Store};
 
 const FILE_NAME: &str = "endorsed";
 /// It is written in place, so both have one length.

@@ -12,11 +12,11 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
 use deputy_proto::{MAX_SHARDS, Moment, ServerId, ShardId, decode, encode};
 use deputy_replica::{Limits, Mark, Position, Replica, Role};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
+use deputy_store::{MarksName, MarksWriter, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 

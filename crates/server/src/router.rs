@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Sharer, Store, StoreTester};
+use deputy_collector::Sharer;
 use deputy_proto::{Checkup, Note, ServerId, ShardId};
 use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{IndexJob, Output, Shard};
+use deputy_store::{Store, StoreTester};
 use tracing::{debug, error, warn};
 
 use crate::mailboxes::{Mailboxes, Replies};

@@ -7,12 +7,13 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
+use deputy_collector::{DamagedPacks, Noticeboard};
 use deputy_net::{Credentials, Roster};
-use deputy_packs::{DamagedPacks, Noticeboard, Store};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
+use deputy_store::Store;
 
 use crate::budget::Budget;
 use crate::capacity::Capacity;

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use deputy_packs::Site;
 use deputy_proto::{encode, stable_hash};
+use deputy_store::Site;
 use serde::Serialize;
 
 /// No two processes have the same machine and boot at once, since only one can listen at an `address` of a network namespace.

@@ -22,8 +22,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Store, StoreError};
 use deputy_proto::{ServerId, Stamp};
+use deputy_store::{Store, StoreError};
 use tracing::{error, warn};
 
 use self::fallback::Fallback;
@@ -354,8 +354,8 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use deputy_cluster::Cluster;
-    use deputy_packs::MarksWriter;
     use deputy_proto::{PackId, Resident, Seq, SessionId, ShardId};
+    use deputy_store::MarksWriter;
 
     use super::*;
 

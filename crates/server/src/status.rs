@@ -63,7 +63,7 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         refusals: counters.refusals.load(Relaxed),
         client_traffic: counters.client_traffic.get(),
         peer_traffic: counters.peer_traffic.get(),
-        store_requests: deputy_packs::requests_made(),
+        store_requests: deputy_store::requests_made(),
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
         store_failure: shared.marks.failure(),
         has_store_gone_back: shared.marks.stamps().has_gone_back(),

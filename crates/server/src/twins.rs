@@ -13,11 +13,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use deputy_admin::Twin;
-use deputy_packs::{Beacon, Site, Store, StoreError};
 use deputy_proto::ServerId;
 use deputy_replica::{Mark, Role, outlasting};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
+use deputy_store::{Beacon, Site, Store, StoreError};
 use tracing::{debug, error};
 
 use crate::replicas::Replicas;

@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 use deputy_net::{
     LinkError, Roster, RouteWatch, Scratch, Sighting, StoreNews, TickSchedule, ToClient, Traffic,
 };
-use deputy_packs::{Stage, TokenFinder};
 use deputy_proto::{Refusal, Reply, ShardId};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
+use deputy_store::{Stage, TokenFinder};
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use tracing::{debug, warn};

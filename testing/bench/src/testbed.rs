@@ -8,8 +8,9 @@ use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Pool, now};
 use deputy_net::{Credentials, Dialer};
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::{Ino, Name};
+use deputy_store::Store;
 use rustix::process::{Resource, getrlimit};
 
 use crate::executor::{Executor, Worker, name};

@@ -2,9 +2,9 @@
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use deputy_packs::format::{BLOCK_BYTES, Block, ChecksumSeed, Layout, Salvage};
-use deputy_packs::{BlockSet, Key};
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
+use deputy_store::format::{BLOCK_BYTES, Block, ChecksumSeed, Layout, Salvage};
+use deputy_store::{BlockSet, Key};
 
 const MAX_BLOCKS: u32 = 6;
 /// No two blocks of it are alike.

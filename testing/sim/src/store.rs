@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::Piece;
-use deputy_packs::format::BLOCK_BYTES;
-use deputy_packs::{BlockSet, Census, Key, TryId, shared};
+use deputy_collector::Census;
 use deputy_proto::{
     Checkup, Chunk, Extents, Health, PackId, PackStamp, RELAY_PART_BYTES, Record, RelayPart, Resident,
     SHARING_WINDOW, Seq, SessionId, ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
+use deputy_store::format::BLOCK_BYTES;
+use deputy_store::{BlockSet, Key, TryId, shared};
 
 use crate::network::ClientId;
 use crate::oracle::broken;
@@ -335,7 +336,7 @@ impl Store {
         self.objects.get(&Key::first(id)).map(|object| PackStamp(object.version))
     }
 
-    /// What `deputy_packs::Sharer::check` does.
+    /// What `deputy_collector::Sharer::check` does.
     pub(crate) fn check(&mut self, Checkup { pack, list, spares, .. }: Checkup) -> Health {
         self.checkups += 1;
         let list = if list.is_empty() { self.list(pack).unwrap_or_default() } else { list };
@@ -397,7 +398,7 @@ impl Store {
         self.tries(id).fold(Object::default(), |all, (_, it)| all.merged(it))
     }
 
-    /// What `deputy_packs::rewrite` sends, if that would free anything, and the tries that it then replaces.
+    /// What `deputy_collector::rewrite` sends, if that would free anything, and the tries that it then replaces.
     pub(crate) fn rewrite(&mut self, id: PackId, live: &BlockSet) -> Option<(Write, Vec<Key>)> {
         let (old, mut object) = (self.keys(id), self.merged(id));
         let mut frees = old.len() > 1;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use deputy_cluster::Cluster;
 use deputy_local::Node::{Mount, Server};
 use deputy_local::reserve_ports;
-use deputy_packs::Store;
 use deputy_proto::{ServerId, Stamp, decode_next};
+use deputy_store::Store;
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, loss, succeed, syncfs};
 use crate::overrides::{admit, start};

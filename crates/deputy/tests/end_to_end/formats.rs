@@ -7,11 +7,11 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-use deputy_packs::Key;
-use deputy_packs::format::{ChecksumSeed, Layout};
 use deputy_proto::{Claim, Format, Ino, Name, PackId, ServerId};
 use deputy_replica::{Role, checkpoint};
 use deputy_shard::{Shard, Snapshot};
+use deputy_store::Key;
+use deputy_store::format::{ChecksumSeed, Layout};
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
 use crate::revocation::assert_cannot_mount;

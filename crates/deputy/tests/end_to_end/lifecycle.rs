@@ -301,7 +301,7 @@ fn a_client_has_shut_down_only_when_its_last_notice_is_handled() {
         deputy_net::Credentials::load(&description.client_credentials(), description.identity()).unwrap();
     let addresses = description.servers.iter().map(|it| (it.id, it.address.to_string()));
     let dialer = deputy_net::Dialer::new(&credentials, addresses.collect(), Duration::ZERO).unwrap();
-    let packs = deputy_packs::Packs::new(deputy_packs::Store::open(&description).unwrap(), 0);
+    let packs = deputy_packs::Packs::new(deputy_store::Store::open(&description).unwrap(), 0);
     let config = deputy_client::Config::new(1, Vec::from_iter(description.server_ids()), "leaver".into());
     let (sender, handled) = mpsc::channel();
     let slowly = move |_| {

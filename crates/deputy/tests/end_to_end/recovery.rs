@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use deputy_local::Condition;
 use deputy_local::Node::{Mount, Server};
-use deputy_packs::Store;
 use deputy_proto::ServerId;
+use deputy_store::Store;
 
 use crate::harness::{
     Cover, DEPUTY, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs,

@@ -13,8 +13,8 @@ use deputy_check::Disk;
 use deputy_garage::{ACCESS_KEY_ID, BUCKET, Garage, REGION, SECRET_ACCESS_KEY};
 use deputy_local::Node;
 use deputy_net::{StoreNews, ToClient, ToServer};
-use deputy_packs::Store;
 use deputy_proto::{PackId, Request, ServerId, ShardId};
+use deputy_store::Store;
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, succeed, syncfs};
 use crate::jobs::{Job, job_arguments};

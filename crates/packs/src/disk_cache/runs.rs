@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use deputy_store::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
+use deputy_store::format::{BLOCK_BYTES, Block};
 use rangemap::RangeSet;
 use xxhash_rust::xxh3::Xxh3;
-
-use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
-use crate::format::{BLOCK_BYTES, Block};
 
 pub(crate) const SEGMENT_BYTES: u32 = SEGMENT_BLOCKS * BLOCK_BYTES;
 pub(super) const HEADER_BYTES: usize = 16;

@@ -3,8 +3,9 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use deputy_packs::{MarksWriter, Packs};
+use deputy_packs::Packs;
 use deputy_proto::ServerId;
+use deputy_store::MarksWriter;
 
 use crate::gateway::{behind, behind_one_that_reads_headers, reply};
 use crate::site::{Site, eventually, pack, start_upload};

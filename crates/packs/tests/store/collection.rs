@@ -4,10 +4,10 @@ use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deputy_cluster::{Cluster, ClusterId};
-use deputy_packs::{
-    Collector, Depth, Fault, Packs, Reach, ReadError, Round, ShardSnapshot, Source, Store, Sweeper,
-};
+use deputy_collector::{Collector, Depth, Fault, Reach, Round, ShardSnapshot, Source, Sweeper, scrub};
+use deputy_packs::{Packs, ReadError};
 use deputy_proto::{PackId, PackRange, Reference, Retired, ShardId, Stock};
+use deputy_store::Store;
 
 use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read};
 
@@ -65,7 +65,7 @@ fn only_packs_that_nothing_can_need_are_deleted(site: Site) {
     let reader = site.client();
     assert_eq!(read(&reader, dead, 0, 1), Err(ReadError::Gone));
     [used, unclaimed, elsewhere].into_iter().for_each(|pack| read(&reader, pack, 0, 10_000).unwrap());
-    assert_eq!(site.store().scrub([dead], Depth::Headers).unwrap()[&dead].fault(0, 1), Some(Fault::NoPack));
+    assert_eq!(scrub(&site.store(), [dead], Depth::Headers).unwrap()[&dead].fault(0, 1), Some(Fault::NoPack));
 }
 
 fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
@@ -80,7 +80,7 @@ fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
         let after = sweep(&mut sweeper, &shard);
         let live_bytes: u32 = live.iter().map(|file| file.2 + 2 * 4104).sum();
         assert!(after.compacted + after.deferred == 0 && after.stored_bytes < live_bytes.into(), "{after:?}");
-        let condition = &site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)];
+        let condition = &scrub(&site.store(), [pack(1)], Depth::Contents).unwrap()[&pack(1)];
         for file @ (_, offset, len) in files {
             let is_live = live.contains(&file);
             let expected = if is_live { Ok(()) } else { Err(ReadError::Gone) };

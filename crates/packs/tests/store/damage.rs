@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deputy_packs::{DamagedPacks, Sweeper};
+use deputy_collector::{DamagedPacks, Sweeper};
 
 use crate::site::{SHARD, Shard, Site, pack};
 

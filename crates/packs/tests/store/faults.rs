@@ -3,9 +3,11 @@
 use std::os::unix::fs::MetadataExt;
 
 use deputy_cluster::{Cluster, ClusterId};
-use deputy_packs::format::{Damage, SLOT_BYTES};
-use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, Sweeper};
+use deputy_collector::{Depth, Fault, Sweeper, scrub};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError};
 use deputy_proto::{PackId, ServerId, ShardId};
+use deputy_store::Store;
+use deputy_store::format::{Damage, SLOT_BYTES};
 
 use crate::site::{
     MIB, SHARD, Shard, Site, eventually, pack, read, start_read, start_upload, upload_again, wait,
@@ -24,7 +26,7 @@ crate::on_each_store!(
 
 fn tickets_are_counted_apart_from_marks_and_packs_and_not_in_an_outage(mut site: Site) {
     let (store, server) = (site.store(), ServerId(1));
-    deputy_packs::MarksWriter::new(store.clone(), server).write("far".into()).unwrap();
+    deputy_store::MarksWriter::new(store.clone(), server).write("far".into()).unwrap();
     assert_eq!(store.tickets(), Ok(0..0));
     (0..12).chain(0..3).for_each(|number| store.add_ticket(number).unwrap());
     // Servers that start together delete the same one.
@@ -72,7 +74,7 @@ fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
     eventually(|| writer.counters().retries >= 3 && reader.counters().retries >= 3);
     assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
     assert!(Sweeper::new(store.clone(), SHARD).sweep(&mut Shard::new(9, &[])).is_err());
-    assert!(store.scrub([pack(1)], Depth::Headers).is_err());
+    assert!(scrub(&store, [pack(1)], Depth::Headers).is_err());
 
     site.bring_back();
     wait(upload);
@@ -133,7 +135,7 @@ fn a_flipped_bit_spoils_one_block_until_it_is_repaired(site: Site) {
     assert_eq!(read(&reader, pack(1), 300 * 4096 - 1, 2), Err(ReadError::Damaged));
     assert_eq!(read(&reader, pack(1), 0, 300 * 4096), Ok(()));
     assert_eq!(read(&reader, pack(1), 301 * 4096, 4096), Ok(()));
-    let condition = &site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)];
+    let condition = &scrub(&site.store(), [pack(1)], Depth::Contents).unwrap()[&pack(1)];
     assert_eq!(condition.fault(0, 300 * 4096), None);
     assert_eq!(condition.fault(0, 2 * MIB), Some(Fault::Damaged(Damage::Block(300))));
 
@@ -148,7 +150,7 @@ fn a_pack_cut_short_is_damaged_and_not_gone(site: Site) {
     for len in [boundary(300) + 8, boundary(300), boundary(256), boundary(10) + 100, 20, 0] {
         site.tamper(pack(1), |object| object.truncate(len));
         assert_eq!(read(&site.client(), pack(1), 400 * 4096, 1), Err(ReadError::Damaged), "cut to {len}");
-        let condition = &site.store().scrub([pack(1)], Depth::Headers).unwrap()[&pack(1)];
+        let condition = &scrub(&site.store(), [pack(1)], Depth::Headers).unwrap()[&pack(1)];
         assert!(matches!(condition.fault(400 * 4096, 1), Some(Fault::Damaged(_))), "cut to {len}");
     }
 }
@@ -210,7 +212,7 @@ fn other_users_can_read_nothing_in_a_directory_store() {
 #[test]
 fn a_test_of_the_store_takes_as_much_room_as_a_pack() {
     let site = Site::directory();
-    let tester = deputy_packs::StoreTester::new(site.store(), crate::site::SHARD, deputy_proto::ServerId(1));
+    let tester = deputy_store::StoreTester::new(site.store(), crate::site::SHARD, deputy_proto::ServerId(1));
     let name = deputy_proto::PackId { session: deputy_proto::SessionId(0), ..pack(1) };
     let path = site.root().join(site.name(name) + ".tries");
     let [first, second] = [(); 2].map(|()| {

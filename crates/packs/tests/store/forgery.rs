@@ -3,10 +3,12 @@
 use std::fs;
 use std::sync::mpsc::{Receiver, channel};
 
+use deputy_collector::{Depth, Fault, Sharer, Sweeper, scrub};
 use deputy_net::{Authority, Role, StoreNews};
-use deputy_packs::format::{ChecksumSeed, Damage, Layout};
-use deputy_packs::{Depth, Fault, Key, MarksWriter, Packs, ReadError, Sharer, Stage, Store, Sweeper};
+use deputy_packs::{Packs, ReadError};
 use deputy_proto::{Chunk, ChunkHash, Extent, PackId, Retired, ServerId, ShardId};
+use deputy_store::format::{ChecksumSeed, Damage, Layout};
+use deputy_store::{Key, MarksWriter, Stage, Store};
 
 use crate::sharing::chunk;
 use crate::site::{SERVER, Shard, Site, eventually, pack, wait};
@@ -149,7 +151,7 @@ fn a_reader_waits_and_nothing_counts_as_damaged_until_an_accepted_copy_of_the_st
     [endorsement(), roll()].into_iter().for_each(|object| drop_all_tries(&site, object));
     store.renew_endorsements();
     let (_reader, outcome) = start_a_read_that_must_wait(&site, list[1]);
-    assert!(store.scrub([of_format_7()], Depth::Contents).is_err());
+    assert!(scrub(&store, [of_format_7()], Depth::Contents).is_err());
     endorse(&store);
     assert!(wait(outcome));
 }
@@ -186,7 +188,7 @@ fn scrubbing_finds_that_an_endorsement_is_lost_and_an_accepted_copy_of_the_store
     let site = Site::directory();
     let (list, store) = share_and_endorse(&site);
     let fault =
-        |depth| store.scrub([of_format_7()], depth).unwrap()[&of_format_7()].fault(list[1].offset, 10);
+        |depth| scrub(&store, [of_format_7()], depth).unwrap()[&of_format_7()].fault(list[1].offset, 10);
     assert_eq!(fault(Depth::Contents), None);
     drop_all_tries(&site, endorsement());
     assert_eq!([Depth::Headers, Depth::Contents].map(fault), [Some(Fault::Damaged(Damage::Unsigned)); 2]);
@@ -220,7 +222,7 @@ fn no_new_file_is_pointed_into_a_shared_pack_of_format_7() {
 
 fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
     let list = share_and_change(&site, of_format_7());
-    let condition = &site.store().scrub([of_format_7()], Depth::Contents).unwrap()[&of_format_7()];
+    let condition = &scrub(&site.store(), [of_format_7()], Depth::Contents).unwrap()[&of_format_7()];
     let faults = Vec::from_iter(list.iter().map(|it| condition.fault(it.offset, it.len)));
     assert_eq!(faults, [None, Some(Fault::WrongHash)]);
 }

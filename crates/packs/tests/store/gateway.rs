@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
 
-use deputy_packs::{DEFAULT_CACHE_BYTES, MarksWriter, Packs, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::ServerId;
+use deputy_store::{MarksWriter, Store};
 
 use crate::site::{SERVER, Site, pack, read, start_upload, wait};
 

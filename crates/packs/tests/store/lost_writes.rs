@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sharer, Store, StoreTester, Sweeper};
+use deputy_collector::{Sharer, Sweeper};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, Resident, ServerId};
+use deputy_store::{Store, StoreTester};
 use parking_lot::Mutex;
 
 use crate::gateway::{behind, reply};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Sweeper};
+use deputy_collector::Sweeper;
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use parking_lot::Mutex;
 
 use crate::gateway::behind;

@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc::channel;
 
-use deputy_packs::{
-    Census, Depth, Fault, Key, Listing, Reach, ReadError, Round, Sharer, Shelves, Sweeper, Tally, TempFile,
-    delete_dead_packs,
+use deputy_collector::{
+    Census, Depth, Fault, Reach, Round, Sharer, Shelves, Sweeper, Tally, delete_dead_packs, scrub,
 };
+use deputy_packs::ReadError;
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, PackId, PackStamp, Retired, ShardId};
+use deputy_store::{Key, Listing, TempFile};
 
 use crate::gateway::{behind, reply};
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
@@ -274,7 +275,7 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     assert_eq!(checkup(&failing), Health::Unknown);
     let [unconfirmed] = &site.tries(shared())[..] else { panic!("it should be visible") };
     let fault = |Sharer(store): &Sharer| {
-        store.scrub([shared()], Depth::Confirmed).unwrap()[&shared()].fault(list[0].offset, 9000)
+        scrub(store, [shared()], Depth::Confirmed).unwrap()[&shared()].fault(list[0].offset, 9000)
     };
     assert_eq!(fault(&failing), Some(Fault::Unconfirmed));
 

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
+use deputy_collector::{ShardSnapshot, Source};
 use deputy_garage::Garage;
 use deputy_net::{Authority, Role};
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError};
 use deputy_proto::{Extent, PackId, Reference, Retired, Seq, ServerId, SessionId, ShardId, Stock};
+use deputy_store::Store;
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_net::Role;
-use deputy_packs::{MarksWriter, Store};
 use deputy_proto::{ServerId, Stamp};
+use deputy_store::{MarksWriter, Store};
 
 use crate::site::{SERVER, Site};
 

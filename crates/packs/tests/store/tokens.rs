@@ -7,8 +7,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::SystemTime;
 
 use deputy_net::StoreNews;
-use deputy_packs::{Lookers, Packs, TokenFinder};
+use deputy_packs::Packs;
 use deputy_proto::TokenVerdict;
+use deputy_store::{Lookers, TokenFinder};
 
 use crate::gateway::{behind, reply};
 use crate::site::{Site, eventually, pack, start_upload, wait};

@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
-use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Packs, Store, Sweeper};
+use deputy_collector::{Depth, Sweeper, scrub};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::Resident;
+use deputy_store::Store;
 
 use crate::gateway::{behind, reply};
 use crate::site::{
@@ -85,7 +87,7 @@ fn a_reader_whose_try_has_gone_finds_another(site: Site) {
         site.drop_object(name);
     }
     assert_eq!(read(&reader, pack(1), 0, LEN), Ok(()));
-    assert!(site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)].is_sound());
+    assert!(scrub(&site.store(), [pack(1)], Depth::Contents).unwrap()[&pack(1)].is_sound());
 }
 
 fn tries_that_are_damaged_in_different_places_make_one_that_is_whole(site: Site) {
@@ -110,7 +112,7 @@ fn the_blocks_of_every_shelving_survive_a_rewrite(site: Site) {
     let shard = Shard::new(u64::MAX, &parts.map(|(offset, len)| (pack.batch.0, offset, len)));
     for tries in [2, 1] {
         assert_eq!(site.tries(pack).len(), tries);
-        let condition = &site.store().scrub([pack], Depth::Contents).unwrap()[&pack];
+        let condition = &scrub(&site.store(), [pack], Depth::Contents).unwrap()[&pack];
         for (offset, len) in parts {
             assert_eq!(
                 (read(&site.client(), pack, offset, len), condition.fault(offset, len)),

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::channel;
 
-use deputy_packs::{Depth, Fault, MarksWriter, Packs, ReadError, Sharer, Store, Sweeper};
+use deputy_collector::{Depth, Fault, Sharer, Sweeper, scrub};
+use deputy_packs::{Packs, ReadError};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, ServerId};
+use deputy_store::{MarksWriter, Store};
 
 use crate::gateway::{behind, reply};
 use crate::site::{SHARD, Shard, Site, contents, eventually, pack, read, start_read, wait};
@@ -29,7 +31,7 @@ fn a_pack_that_a_working_store_cannot_read_is_damaged_until_it_can_and_is_not_de
     (1..=2).for_each(|batch| site.write(pack(batch), LEN));
     let (name, is_still_bad) = (site.name(pack(1)) + " ", is_bad.clone());
     let store = breaking_off(&site, move |request| request.contains(&name) && is_still_bad.load(SeqCst));
-    let conditions = store.scrub([1, 2].map(pack), Depth::Contents).unwrap();
+    let conditions = scrub(&store, [1, 2].map(pack), Depth::Contents).unwrap();
     assert!(matches!(conditions[&pack(1)].fault(0, 1), Some(Fault::Damaged(_))));
     assert!(conditions[&pack(2)].is_sound());
     let reader = Packs::new(store.clone(), 0);
@@ -57,7 +59,7 @@ fn neither_throttling_nor_a_service_without_its_disks_is_damage_though_the_marke
     });
     for store in refusing.into_iter().chain([breaking_off(&site, |_| true)]) {
         assert_eq!(store.probe(), Ok(()));
-        assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+        assert!(scrub(&store, [pack(1)], Depth::Contents).is_err());
     }
 }
 
@@ -71,7 +73,7 @@ fn a_short_read_that_fails_is_no_damage_while_the_store_serves_only_small_object
         true => service().into_iter().take(10_000).collect(),
         false => service(),
     });
-    assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+    assert!(scrub(&store, [pack(1)], Depth::Contents).is_err());
 }
 
 /// As SeaweedFS does while the node with that object is away.
@@ -87,7 +89,7 @@ fn a_read_that_takes_seconds_to_fail_is_no_damage() {
         std::thread::sleep(std::time::Duration::from_secs(2));
         reply("500 Internal Error", "")
     });
-    assert!(store.scrub([pack(1)], Depth::Contents).is_err());
+    assert!(scrub(&store, [pack(1)], Depth::Contents).is_err());
 }
 
 #[test]
@@ -161,7 +163,7 @@ fn verdict_without_writes(packs: u64, status: &'static str) -> Result<bool, Stri
         _ if request.contains(&name) => reply("500 Internal Error", ""),
         _ => service(),
     });
-    store.scrub([pack(1)], Depth::Contents).map(|it| it[&pack(1)].is_sound()).map_err(|it| it.to_string())
+    scrub(&store, [pack(1)], Depth::Contents).map(|it| it[&pack(1)].is_sound()).map_err(|it| it.to_string())
 }
 
 #[test]
@@ -202,7 +204,7 @@ fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let store = breaking_off(&site, move |request| request.contains(&name));
     Sharer(store.clone()).check(checkup, move |health| done.send(health).unwrap());
     assert_eq!(wait(health), Health::Sound);
-    assert!(store.scrub([shared], Depth::Contents).unwrap()[&shared].is_sound());
+    assert!(scrub(&store, [shared], Depth::Contents).unwrap()[&shared].is_sound());
 }
 
 #[test]

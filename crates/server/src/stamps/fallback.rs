@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use deputy_packs::Stage;
 use deputy_proto::{Moment, Stamp};
+use deputy_store::Stage;
 
 /// A power cut takes back nothing that the store has had for longer. One that lacks that is an old copy.
 pub(crate) const UNSYNCED_FOR: Duration = Duration::from_secs(5);

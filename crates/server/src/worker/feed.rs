@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
-use deputy_packs::DamagedPacks;
+use deputy_collector::DamagedPacks;
 use deputy_proto::Request;
 use deputy_replica::ShardInput;
 use deputy_replica_host::Handle;

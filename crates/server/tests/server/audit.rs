@@ -7,11 +7,12 @@ use deputy_admin::Findings;
 use deputy_admin::commands::fsck;
 use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
-use deputy_packs::{Packs, Store};
+use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant, PackId, Seq, ServerId, SessionId};
 use deputy_replica::Waiting;
 use deputy_server::Server;
 use deputy_shard::{Config, Shard};
+use deputy_store::Store;
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::Writer;

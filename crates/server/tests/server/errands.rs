@@ -6,8 +6,9 @@ use std::time::Duration;
 use deputy_client::{CallId, Caller, Config, op};
 use deputy_driver::Driver;
 use deputy_net::Dialer;
-use deputy_packs::{Packs, Store};
+use deputy_packs::Packs;
 use deputy_proto::{Ino, Stamp};
+use deputy_store::Store;
 
 use crate::harness::{FIRST, PATIENCE, TestCluster, eventually};
 

@@ -50,7 +50,7 @@ impl TestCluster {
         let option = ClusterOption { path: dir.path().join(deputy_cluster::FILE_NAME) };
         description.save(&option.path).unwrap();
 
-        deputy_packs::Store::open(&description).unwrap().create().unwrap();
+        deputy_store::Store::open(&description).unwrap().create().unwrap();
         fs::create_dir(description.credentials_dir()).unwrap();
         let authority = Authority::generate().unwrap();
         authority.save(&description.authority_file()).unwrap();

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use deputy_admin::commands::overrule;
 use deputy_net::Credentials;
-use deputy_packs::{MarksWriter, Store};
 use deputy_proto::{Ino, ServerId, ShardId, encode};
 use deputy_replica::{Mark, Position, Role, Waiting};
 use deputy_server::Server;
+use deputy_store::{MarksWriter, Store};
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::Writer;

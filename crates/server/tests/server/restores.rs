@@ -332,7 +332,7 @@ fn a_disk_whose_server_could_only_read_the_store_takes_no_part_after_a_restore_h
     cluster.running.insert(LAST, Server::start(&description, cluster.settings(LAST)).unwrap());
     await_all(&cluster);
     let restored = Cluster { store: Store::Directory { path: "restored".into() }, ..description };
-    let old_store = deputy_packs::Store::open(&restored).unwrap();
+    let old_store = deputy_store::Store::open(&restored).unwrap();
     eventually("it has borrowed a stamp of the lost time", || {
         cluster.admin().audit(false, PATIENCE).unwrap();
         old_store.has_stamps(&stamps_on_disk(&cluster, LAST).1).unwrap().contains(&false).then_some(())

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use deputy_admin::commands::overrule;
-use deputy_packs::Store;
 use deputy_proto::ServerId;
 use deputy_server::Server;
+use deputy_store::Store;
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
 

@@ -98,7 +98,7 @@ impl Measurement {
         let Counters { uploads, uploaded_bytes, fetched_bytes, .. } = packs;
         let status = Process::myself().and_then(|process| process.status());
         let resident_bytes = status.ok().and_then(|status| status.vmhwm).unwrap_or(0) * 1024;
-        let rest = Measurement { store_requests: deputy_packs::requests_made(), ..Measurement::default() };
+        let rest = Measurement { store_requests: deputy_store::requests_made(), ..Measurement::default() };
         Measurement {
             sessions,
             elapsed,

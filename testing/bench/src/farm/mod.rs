@@ -17,8 +17,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use async_channel::{Receiver, Sender};
 use deputy_driver::now;
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::{Ino, Instant, Name};
+use deputy_store::Store;
 
 use self::inspect::Sample;
 use self::job::Builder;

@@ -1,7 +1,8 @@
 //! One worker has a machine's caches to itself. It shows what the others would fetch if they shared none.
 
 use anyhow::Context;
-use deputy_packs::{DEFAULT_CACHE_BYTES, DiskCacheSettings, Packs, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, DiskCacheSettings, Packs};
+use deputy_store::Store;
 use tempfile::TempDir;
 
 /// As a mount has by default.

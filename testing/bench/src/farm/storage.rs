@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use deputy_cluster::Cluster;
 use deputy_driver::now;
-use deputy_packs::{Store, StoreSize};
 use deputy_proto::Instant;
+use deputy_store::{Store, StoreSize};
 use serde::{Deserialize, Serialize};
 
 use crate::rounding::seconds;

@@ -81,7 +81,7 @@ enum ClientEvent {
     Hashed(Hashed),
     Purged(Purge),
     Resized(Box<Resize>),
-    Uploaded(deputy_packs::Key),
+    Uploaded(deputy_store::Key),
 }
 
 enum ReplicaEvent {

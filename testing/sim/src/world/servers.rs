@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_packs::Tally;
+use deputy_collector::Tally;
 use deputy_proto::{
     Handback, Health, Instant, Note, Principal, Record, Refusal, Reply, Request, ServerId, ShardId,
     Whereabouts, decode, encode, probe,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use deputy_packs::{BlockSet, Census, Key};
+use deputy_collector::Census;
 use deputy_proto::{
     Chunk, ChunkHash, PackId, Principal, Request, Resident, ServerId, ShardId, partition_of, probe,
 };
 use deputy_shard::{ConnId, IndexJob};
+use deputy_store::{BlockSet, Key};
 
 use super::{Event, World, trace};
 use crate::store::Write;

@@ -3,12 +3,11 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 
-use deputy_packs::{
-    Census, Key, Listing, Reach, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs,
-};
+use deputy_collector::{Census, Reach, Round, ShardSnapshot, Shelves, Source, delete_dead_packs};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{PackId, Reference, Retired, ServerId, ShardId, Stock};
 use deputy_shard::Survey;
+use deputy_store::{Key, Listing, TempFile};
 
 use super::World;
 use super::sharing::Step;

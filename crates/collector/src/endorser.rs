@@ -1,20 +1,20 @@
-//! Writing the [endorsements](crate::endorsements) and their roll, which the collector of the index's shard does once.
+//! Writing the [endorsements](deputy_store::endorsements) and their roll, which the collector of the index's shard does once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_proto::{Chunk, ChunkHash, PackId, encode};
+use deputy_store::backend::{ROLL, endorsement_of};
+use deputy_store::format::Damage;
+use deputy_store::store::Objects;
+use deputy_store::tries::Failure;
+use deputy_store::verdicts::{Endorsement, Stage};
+use deputy_store::whole::{self, Contents};
+use deputy_store::{Store, StoreError, shared};
 use futures_util::{StreamExt, stream};
 
-use crate::backend::{ROLL, endorsement_of};
-use crate::format::Damage;
 use crate::sharer::list_in;
-use crate::store::Objects;
-use crate::tries::Failure;
-use crate::verdicts::{Endorsement, Stage};
-use crate::whole::{self, Contents};
-use crate::{Store, StoreError, shared};
 
 const CONCURRENT_PACKS: usize = 2;
 /// None starts later in a round than this, so that deleting never falls far behind.

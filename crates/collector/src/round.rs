@@ -7,7 +7,7 @@
 //! part of it that files use can only shrink. So *any* snapshot of committed state will do, however old, and
 //! collectors need not exclude each other: a deposed leader's, paused for an hour, still deletes only what is
 //! dead and keeps everything that is live. At worst it brings garbage back for the next round. So does a
-//! [try](crate::Key) that was given up, if it lands after a round.
+//! [try](deputy_store::Key) that was given up, if it lands after a round.
 //!
 //! Shared packs need a [`Census`] of every shard, and the collectors exchange those through the store, unless it is full.
 //! The collector of the first shard lists the shared packs, and its census tells the others which to count and which to retire.
@@ -17,10 +17,11 @@
 use std::time::{Duration, Instant};
 
 use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
+use deputy_store::listing::{Listing, Stored, TempFile};
+use deputy_store::{BlockSet, Key};
 use rustc_hash::FxHashMap;
 
-use crate::listing::{Listing, Stored, TempFile};
-use crate::{BlockSet, Census, Key, Tally, Usage};
+use crate::{Census, Tally, Usage};
 
 /// What a round needs of the object store. The simulator has one of its own.
 pub trait Shelves {

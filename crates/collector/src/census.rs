@@ -10,9 +10,10 @@ use std::ops::Range;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{PackId, Retired};
+use deputy_store::{BlockSet, shared};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockSet, Tally, shared};
+use crate::Tally;
 
 /// What one snapshot of a shard says of some shared packs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

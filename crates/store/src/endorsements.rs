@@ -43,7 +43,7 @@ impl Objects {
     }
 
     /// From the store. It is empty if the pack needs none.
-    pub(crate) async fn fetch_endorsement(&self, key: Key) -> Result<Arc<Endorsement>, Failure> {
+    pub async fn fetch_endorsement(&self, key: Key) -> Result<Arc<Endorsement>, Failure> {
         let is_required = *self.verdicts.stage.lock() != Stage::Open;
         let Some(name) = endorsement_of(key.pack).filter(|_| is_required) else { return Ok(Arc::default()) };
         let found = Arc::new(self.find_endorsement(key, name).await?);
@@ -96,7 +96,7 @@ impl Store {
     }
 
     /// Ends a renewal if the store has a roll. Blocks.
-    pub(crate) fn look_for_roll(&self) {
+    pub fn look_for_roll(&self) {
         if let Ok(Ok(Some(_))) = self.runtime().block_on(self.objects.in_time(self.objects.roll())) {
             *self.objects.verdicts.stage.lock() = Stage::Required;
         }

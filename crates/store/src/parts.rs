@@ -3,13 +3,13 @@
 use bytes::{Buf, Bytes};
 use deputy_proto::BLOCK_BYTES;
 
-pub(crate) struct Parts {
+pub struct Parts {
     /// Each with the offset at which it ends. None is empty.
     parts: Vec<(usize, Bytes)>,
 }
 
 impl Parts {
-    pub(crate) fn new(parts: Vec<Bytes>) -> Parts {
+    pub fn new(parts: Vec<Bytes>) -> Parts {
         let ends = parts.into_iter().filter(|part| !part.is_empty()).scan(0, |end, part| {
             *end += part.len();
             Some((*end, part))
@@ -17,11 +17,15 @@ impl Parts {
         Parts { parts: ends.collect() }
     }
 
-    pub(crate) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.parts.last().map_or(0, |(end, _)| *end)
     }
 
-    pub(crate) fn reader(&self) -> impl Buf + Send {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn reader(&self) -> impl Buf + Send {
         Reader { parts: &self.parts, at: 0, len: self.len() }
     }
 }
@@ -29,11 +33,7 @@ impl Parts {
 /// `len` bytes of `pieces`, from `skip` bytes into the first. It is a copy, since a slice would keep a whole segment in memory.
 ///
 /// They are blocks. A short one is where some try ends, so no other may follow it.
-pub(crate) fn join<'a>(
-    mut pieces: impl Iterator<Item = &'a Bytes>,
-    skip: usize,
-    len: usize,
-) -> Option<Bytes> {
+pub fn join<'a>(mut pieces: impl Iterator<Item = &'a Bytes>, skip: usize, len: usize) -> Option<Bytes> {
     if len == 0 {
         return Some(Bytes::new());
     }

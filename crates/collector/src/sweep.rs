@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_proto::{CENSUS_SHARD, PackId, ShardId};
+use deputy_store::backend::endorsement_of;
+use deputy_store::listing::{Listing, TempFile};
+use deputy_store::tries::Failure;
+use deputy_store::{Key, Stage, Store, StoreError};
 use futures_util::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::backend::endorsement_of;
 use crate::endorser::Endorser;
-use crate::listing::{Listing, TempFile};
 use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
 use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
-use crate::tries::Failure;
-use crate::{Census, DamagedPacks, Key, Noticeboard, Stage, Store, StoreError, Tally};
+use crate::{Census, DamagedPacks, Noticeboard, Tally, exchange};
 
 const CONCURRENT_REWRITES: usize = 4;
 /// No rewrite starts later in a round than this, so that deleting never falls far behind.
@@ -160,8 +161,7 @@ impl Shelves for StoreAndBoard<'_> {
 
     fn list(&mut self, dir: ShardId) -> Result<Listing, StoreError> {
         if dir == PackId::SHARED {
-            self.store
-                .list_shared()
+            exchange::list_shared(self.store)
                 .inspect(|it| self.endorser.on_listed(it.objects.iter().map(|it| it.0.pack)))
         } else {
             self.store.runtime().block_on(self.store.objects.list(dir))
@@ -173,15 +173,17 @@ impl Shelves for StoreAndBoard<'_> {
         self.store.runtime().block_on(self.store.objects.delete(dir, names.collect()))?;
         let mut endorsements =
             keys.iter().filter(|it| it.is_first()).filter_map(|it| endorsement_of(it.pack));
-        endorsements.try_for_each(|name| self.store.post(name, None::<&()>))
+        endorsements.try_for_each(|name| exchange::post(self.store, name, None::<&()>))
     }
 
     fn census(&mut self, shard: ShardId) -> Result<Option<Census>, StoreError> {
-        self.board.census(shard).map_or_else(|| self.store.census(shard), |posted| Ok(Some(posted)))
+        self.board
+            .census(shard)
+            .map_or_else(|| exchange::census(self.store, shard), |posted| Ok(Some(posted)))
     }
 
     fn replace_census(&mut self, shard: ShardId, new: Option<&Census>) -> Result<(), StoreError> {
-        match (self.store.replace_census(shard, new), new) {
+        match (exchange::replace_census(self.store, shard, new), new) {
             (Err(error), Some(new)) => {
                 tracing::warn!(%shard, %error, "cannot write a census, so it goes to the other servers instead");
                 self.board.post(shard, new);

@@ -80,7 +80,7 @@ impl Objects {
     }
 
     /// Fails for some minutes if the store can't read other old objects either, so that the verdict on `pack` may be a node's absence.
-    pub(crate) async fn check_nodes(self: &Arc<Objects>, pack: PackId) -> Result<(), StoreError> {
+    pub async fn check_nodes(self: &Arc<Objects>, pack: PackId) -> Result<(), StoreError> {
         let mut latest = self.verdicts.sample.lock().await;
         let judged_at =
             self.verdicts.reached.lock().iter().filter(|it| it.0.pack == pack).map(|it| *it.1).max();

@@ -208,7 +208,7 @@ impl Layout {
         out
     }
 
-    pub(crate) fn header_bytes(&self) -> usize {
+    pub fn header_bytes(&self) -> usize {
         let held = || self.held_before(self.block_count());
         header_bytes(self.runs.len()) + self.hashes.as_ref().map_or(0, |_| signing_bytes(held()))
     }
@@ -295,7 +295,7 @@ fn header_bytes(runs: usize) -> usize {
 }
 
 /// What the header of a signed pack with so many `blocks` has beyond any other's.
-pub(crate) const fn signing_bytes(blocks: u32) -> usize {
+pub const fn signing_bytes(blocks: u32) -> usize {
     blocks as usize * HASH_BYTES + SIGNATURE_BYTES
 }
 

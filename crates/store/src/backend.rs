@@ -39,20 +39,20 @@ pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without thi
 pub(crate) const DISCARD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a store may take to list what it has confirmed, and how often it is asked meanwhile.
-pub(crate) const MAX_LISTING_LAG: Duration = Duration::from_secs(20);
-pub(crate) const LISTING_INTERVAL: Duration = Duration::from_millis(250);
+pub const MAX_LISTING_LAG: Duration = Duration::from_secs(20);
+pub const LISTING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Its tries are what any node writes to test the store. No session has the number 0, so the collector deletes those that are left.
 pub(crate) const SCRATCH: PackId = PackId { shard: ShardId(0), session: SessionId(0), batch: Seq(1 << 32) };
 
 /// It lists the packs that have an [endorsement](crate::endorsements). Their names follow its own.
-pub(crate) const ROLL: PackId =
+pub const ROLL: PackId =
     PackId { shard: PackId::SHARED, session: SessionId(0), batch: Seq(1 << 61) }.signed();
 /// No leader has written more shared packs than these can count.
 const NUMBER_BITS: u32 = 29;
 
 /// `None` unless `pack` is a shared one from before format 8.
-pub(crate) fn endorsement_of(pack: PackId) -> Option<PackId> {
+pub fn endorsement_of(pack: PackId) -> Option<PackId> {
     let (leader, number) = (u64::from(pack.session.0), pack.batch.0);
     (pack.is_shared() && leader > 0 && number >> NUMBER_BITS == 0)
         .then_some(PackId { batch: Seq(ROLL.batch.0 | leader << NUMBER_BITS | number), ..ROLL })
@@ -84,19 +84,19 @@ impl MaybeDamage {
 /// A working service has turned a write down, for want of room or of the right.
 #[derive(Debug, thiserror::Error)]
 #[error("it is full, or this node's keys may not write objects (s3:PutObject): {0}")]
-pub(crate) struct Declined(pub(crate) io::Error);
+pub(crate) struct Declined(pub io::Error);
 
 /// Where a write went: what a directory's path led to. A bucket's address is taken to have only one.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Location {
+pub struct Location {
     pub(crate) device: u64,
     pub(crate) inode: u64,
 }
 
 /// Part of an object.
-pub(crate) struct Slice {
-    pub(crate) bytes: Bytes,
-    pub(crate) object_bytes: u64,
+pub struct Slice {
+    pub bytes: Bytes,
+    pub object_bytes: u64,
 }
 
 pub(crate) fn dir_name(shard: ShardId) -> String {
@@ -130,6 +130,6 @@ pub(crate) fn group_name(pack: PackId) -> String {
     }
 }
 
-pub(crate) fn stamp(attributes: &impl serde::Serialize) -> PackStamp {
+pub fn stamp(attributes: &impl serde::Serialize) -> PackStamp {
     PackStamp(stable_hash(&encode(attributes)))
 }

@@ -6,10 +6,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use deputy_proto::{PackId, ShardId};
+use deputy_store::{Store, StoreError};
 use parking_lot::Mutex;
 
 use crate::round::{ShardSnapshot, Source, update};
-use crate::{Depth, Store, StoreError, Tally};
+use crate::{Depth, Tally, exchange, scrub};
 
 /// Beyond so many of either kind, more are ignored.
 const MAX_PACKS: usize = 1024;
@@ -57,14 +58,14 @@ impl DamagedPacks {
         (source, tally): (&mut impl Source, &mut Tally),
     ) -> Result<(), StoreError> {
         if self.0.lock().found.is_none() {
-            let listed = store.damaged_packs(shard)?;
+            let listed = exchange::damaged_packs(store, shard)?;
             let mut state = self.0.lock();
             (state.found, state.listed) = (Some(listed.iter().copied().collect()), listed);
         }
         let mut due = self.due();
         while !due.is_empty() {
             // What was collected before it was read is in no later snapshot.
-            let conditions = store.scrub(due, Depth::Contents)?;
+            let conditions = scrub(store, due, Depth::Contents)?;
             let Some(snapshot) = source.snapshot() else { return Ok(()) };
             update(tally, &snapshot);
             let mut has_cleared_any = false;
@@ -79,7 +80,7 @@ impl DamagedPacks {
         }
         let found = BTreeSet::from_iter(self.0.lock().found.iter().flatten().copied());
         if found != self.0.lock().listed {
-            store.replace_damaged_packs(shard, &found)?;
+            exchange::replace_damaged_packs(store, shard, &found)?;
             self.0.lock().listed = found;
         }
         Ok(())

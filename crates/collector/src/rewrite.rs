@@ -1,12 +1,11 @@
 //! Replacing all tries of a settled pack by one that has only its live blocks.
 
 use deputy_proto::PackId;
-
-use crate::format::{Damage, Salvage};
-use crate::key::{Key, NewKey};
-use crate::store::Objects;
-use crate::tries::{Failure, Tries};
-use crate::{BlockSet, fetch};
+use deputy_store::format::{Damage, Salvage};
+use deputy_store::key::{Key, NewKey};
+use deputy_store::store::Objects;
+use deputy_store::tries::{Failure, Tries};
+use deputy_store::{BlockSet, fetch};
 
 /// A rewrite holds a try in memory. No well-behaved client makes one this large.
 pub(crate) const MAX_REWRITE_BYTES: u64 = 128 << 20;

@@ -20,9 +20,9 @@ const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
 /// After so long with no sign of one, the next absence is a new one.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1800);
 
-pub(crate) struct Verdicts {
+pub struct Verdicts {
     /// When each object was found to be damaged.
-    pub(crate) reached: Mutex<LruCache<Key, Instant>>,
+    pub reached: Mutex<LruCache<Key, Instant>>,
     /// There is one at a time, and all who wait share it.
     pub(crate) witness: tokio::sync::Mutex<Option<Witness>>,
     /// Likewise. It is kept only if it shows an absent node.
@@ -32,13 +32,13 @@ pub(crate) struct Verdicts {
     pub(crate) absence: Mutex<Absence>,
     /// Held by whoever waits for the end of that.
     pub(crate) watch: tokio::sync::Mutex<()>,
-    pub(crate) stage: Mutex<Stage>,
+    pub stage: Mutex<Stage>,
     /// Those that were last used, by name.
-    pub(crate) endorsements: Mutex<LruCache<PackId, Arc<Endorsement>>>,
+    pub endorsements: Mutex<LruCache<PackId, Arc<Endorsement>>>,
 }
 
 /// The hash of each block of a shared pack, unless that was dead or damaged.
-pub(crate) type Endorsement = Vec<Option<ChunkHash>>;
+pub type Endorsement = Vec<Option<ChunkHash>>;
 
 /// How far the servers have got with endorsing the shared packs from before format 8.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,14 +69,14 @@ impl Absence {
 }
 
 pub(crate) struct Sample {
-    pub(crate) ended: Instant,
-    pub(crate) failures: Vec<Key>,
+    pub ended: Instant,
+    pub failures: Vec<Key>,
 }
 
 pub(crate) struct Witness {
-    pub(crate) began: Instant,
-    pub(crate) bytes: u64,
-    pub(crate) result: Result<(), String>,
+    pub began: Instant,
+    pub bytes: u64,
+    pub result: Result<(), String>,
 }
 
 impl Default for Verdicts {

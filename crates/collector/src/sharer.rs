@@ -6,17 +6,17 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, PackStamp};
+use deputy_store::backend::{LISTING_INTERVAL, MAX_LISTING_LAG};
+use deputy_store::fetch::{self, Place, Scope, SegmentId};
+use deputy_store::key::NewKey;
+use deputy_store::segments::{assemble, segments_of};
+use deputy_store::store::Objects;
+use deputy_store::tries::Failure;
+use deputy_store::whole::{self, Contents};
+use deputy_store::{Store, StoreError, shared};
 use futures_util::{StreamExt, future, stream};
 
-use crate::assembly::{assemble, segments_of};
-use crate::backend::{LISTING_INTERVAL, MAX_LISTING_LAG};
 use crate::exchange::is_census;
-use crate::fetch::{self, Place, Scope, SegmentId};
-use crate::key::NewKey;
-use crate::store::Objects;
-use crate::tries::Failure;
-use crate::whole::{self, Contents};
-use crate::{Store, StoreError, shared};
 
 /// Of one job.
 const CONCURRENT_READS: usize = 16;

@@ -38,7 +38,7 @@ pub enum Lookers {
 }
 
 /// A mount's side.
-pub(crate) struct Tokens {
+pub struct Tokens {
     objects: Arc<Objects>,
     ask: Box<dyn Fn(u64, Lookers) + Send + Sync>,
     unanswered: Mutex<FxHashMap<u64, oneshot::Sender<bool>>>,
@@ -48,17 +48,17 @@ pub(crate) struct Tokens {
 }
 
 impl Tokens {
-    pub(crate) fn new(objects: Arc<Objects>, ask: Box<dyn Fn(u64, Lookers) + Send + Sync>) -> Tokens {
+    pub fn new(objects: Arc<Objects>, ask: Box<dyn Fn(u64, Lookers) + Send + Sync>) -> Tokens {
         let (unanswered, found_in, missed_at) = Default::default();
         Tokens { objects, ask, unanswered, found_in, missed_at }
     }
 
-    pub(crate) fn are_missed(&self) -> bool {
+    pub fn are_missed(&self) -> bool {
         self.missed_at.lock().is_some()
     }
 
     /// Fails unless a server has found a token in the `location` of a write, or anywhere if that is yet to come.
-    pub(crate) async fn check(self: &Arc<Tokens>, location: Option<Location>) -> Result<(), StoreError> {
+    pub async fn check(self: &Arc<Tokens>, location: Option<Location>) -> Result<(), StoreError> {
         match &mut *self.missed_at.lock() {
             None if self.objects.is_service() => return Ok(()),
             None => {}
@@ -83,7 +83,7 @@ impl Tokens {
     }
 
     /// Returns where a server has found one.
-    pub(crate) async fn show(self: Arc<Tokens>) -> Result<Location, StoreError> {
+    pub async fn show(self: Arc<Tokens>) -> Result<Location, StoreError> {
         for _ in 0..MISSES {
             let token = nonce();
             let shown = self.objects.in_time(self.write_and_ask(token)).await.flatten();
@@ -113,7 +113,7 @@ impl Tokens {
         }
     }
 
-    pub(crate) fn on_answer(&self, token: u64, verdict: TokenVerdict) {
+    pub fn on_answer(&self, token: u64, verdict: TokenVerdict) {
         if let Some(sender) = self.unanswered.lock().remove(&token) {
             if verdict != TokenVerdict::Found {
                 self.objects.doubt_address();

@@ -2,17 +2,17 @@
 
 use bytes::Bytes;
 use deputy_proto::{Chunk, PackId};
+use deputy_store::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
+use deputy_store::format::{Block, Damage, Layout, blocks_of};
+use deputy_store::key::{Key, TryId};
+use deputy_store::store::Objects;
+use deputy_store::tries::{Failure, Tries};
+use deputy_store::whole::Contents;
+use deputy_store::{Store, StoreError, shared};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use crate::fetch::{self, SEGMENT_BLOCKS, Segment, SegmentId};
-use crate::format::{Block, Damage, Layout, blocks_of};
-use crate::key::{Key, TryId};
 use crate::sharer::{confirm, list_in};
-use crate::store::Objects;
-use crate::tries::{Failure, Tries};
-use crate::whole::Contents;
-use crate::{Store, StoreError, shared};
 
 const CONCURRENT_PACKS: usize = 32;
 
@@ -87,32 +87,29 @@ impl Readable {
     }
 }
 
-impl Store {
-    /// Blocks. Collection goes on meanwhile, so a fault counts only if a file needs those bytes *afterwards*.
-    pub fn scrub(
-        &self,
-        packs: impl IntoIterator<Item = PackId>,
-        depth: Depth,
-    ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
-        let examine = async |pack| match self.objects.in_time(examine(&self.objects, pack, depth)).await? {
-            Ok(tries) => {
-                let is_mend =
-                    |it: &Readable| pack.is_shared() && !it.is_first && it.is_sound() && it.layout.is_whole();
-                let may_vanish = depth == Depth::Confirmed
-                    && tries.iter().any(is_mend)
-                    && !confirm(&self.objects, pack).await;
-                Ok((pack, Condition(if may_vanish { Err(Fault::Unconfirmed) } else { Ok(tries) })))
-            }
-            Err(Failure::NotFound) => {
-                self.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack))))
-            }
-            Err(Failure::Damaged(damage)) => Ok((pack, Condition(Err(Fault::Damaged(damage))))),
-            Err(Failure::Store(error)) => Err(error),
-        };
-        self.probe()?;
-        self.runtime()
-            .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
-    }
+/// Blocks. Collection goes on meanwhile, so a fault counts only if a file needs those bytes *afterwards*.
+pub fn scrub(
+    store: &Store,
+    packs: impl IntoIterator<Item = PackId>,
+    depth: Depth,
+) -> Result<FxHashMap<PackId, Condition>, StoreError> {
+    let examine = async |pack| match store.objects.in_time(examine(&store.objects, pack, depth)).await? {
+        Ok(tries) => {
+            let is_mend =
+                |it: &Readable| pack.is_shared() && !it.is_first && it.is_sound() && it.layout.is_whole();
+            let may_vanish = depth == Depth::Confirmed
+                && tries.iter().any(is_mend)
+                && !confirm(&store.objects, pack).await;
+            Ok((pack, Condition(if may_vanish { Err(Fault::Unconfirmed) } else { Ok(tries) })))
+        }
+        Err(Failure::NotFound) => store.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack)))),
+        Err(Failure::Damaged(damage)) => Ok((pack, Condition(Err(Fault::Damaged(damage))))),
+        Err(Failure::Store(error)) => Err(error),
+    };
+    store.probe()?;
+    store
+        .runtime()
+        .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
 }
 
 async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Readable>, Failure> {

@@ -51,7 +51,7 @@ impl BlockSet {
     }
 
     /// What an object of `stored_bytes` would save by keeping only these blocks.
-    pub(crate) fn saving_bytes(&self, stored_bytes: u64) -> u64 {
+    pub fn saving_bytes(&self, stored_bytes: u64) -> u64 {
         stored_bytes.saturating_sub(u64::from(self.count()) * SLOT_BYTES)
     }
 

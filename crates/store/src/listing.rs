@@ -21,12 +21,12 @@ pub struct Stored {
 }
 
 impl Listing {
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.objects.is_empty() && self.temp_files.is_empty()
     }
 
     /// A pack that shows only as a temporary file is among them, so that the file goes when the pack is dead.
-    pub(crate) fn packs(&self) -> FxHashMap<PackId, Stored> {
+    pub fn packs(&self) -> FxHashMap<PackId, Stored> {
         let mut packs = FxHashMap::from_iter(self.temp_files.iter().map(|it| (it.pack, Stored::default())));
         for &(key, bytes) in &self.objects {
             let stored = packs.entry(key.pack).or_default();
@@ -39,6 +39,6 @@ impl Listing {
 /// The temporary file of a write, `<key>#<number>`, or a directory for tries with nothing in it. That write may or may not
 /// still be going on.
 pub struct TempFile {
-    pub(crate) pack: PackId,
-    pub(crate) name: String,
+    pub pack: PackId,
+    pub name: String,
 }

@@ -65,7 +65,7 @@ pub struct StoreSize {
 /// The store, and the threads that wait for it. Clones share both; the last one abandons what is in flight.
 #[derive(Clone)]
 pub struct Store {
-    pub(crate) objects: Arc<Objects>,
+    pub objects: Arc<Objects>,
     threads: Arc<Threads>,
 }
 
@@ -170,7 +170,7 @@ impl Store {
         Ok(size)
     }
 
-    pub(crate) fn runtime(&self) -> &Runtime {
+    pub fn runtime(&self) -> &Runtime {
         self.threads.0.as_ref().expect("taken only on drop")
     }
 }
@@ -199,11 +199,11 @@ impl Drop for Threads {
 }
 
 /// Single attempts at the store's operations.
-pub(crate) struct Objects {
+pub struct Objects {
     backend: Backend,
-    pub(crate) verdicts: Verdicts,
+    pub verdicts: Verdicts,
     name: String,
-    pub(crate) cluster: String,
+    pub cluster: String,
     credentials: Option<Credentials>,
     has_stored_contents: AtomicBool,
     pub(crate) expected: ExpectedStamp,
@@ -213,9 +213,9 @@ pub(crate) struct Objects {
 
 #[derive(Default)]
 pub(crate) struct ExpectedStamp {
-    pub(crate) stamp: Mutex<Option<Stamp>>,
+    pub stamp: Mutex<Option<Stamp>>,
     /// When the latest look began, if it found the stamp.
-    pub(crate) found_at: Mutex<Option<Instant>>,
+    pub found_at: Mutex<Option<Instant>>,
 }
 
 enum Backend {
@@ -224,7 +224,7 @@ enum Backend {
 }
 
 impl Objects {
-    pub(crate) fn checksum_seed(&self, key: Key) -> ChecksumSeed<'_> {
+    pub fn checksum_seed(&self, key: Key) -> ChecksumSeed<'_> {
         ChecksumSeed::new(&self.cluster, key).with_notary(self.notary(key))
     }
 
@@ -232,7 +232,7 @@ impl Objects {
         self.credentials.as_ref().map(|credentials| Notary { credentials, cluster: &self.cluster, key })
     }
 
-    pub(crate) async fn probe(&self) -> Result<(), StoreError> {
+    pub async fn probe(&self) -> Result<(), StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, |it| it.open().map(drop)).await,
             Backend::Bucket(bucket) => bucket.probe().await,
@@ -242,7 +242,7 @@ impl Objects {
 
     /// On success the object is durable, and may take the place of a good copy. On failure it may be there all the same, now or later,
     /// and for any length of time.
-    pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
+    pub async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
         let key = new.key();
         self.name_in_error(self.write(new, parts, ReadBack::Whole).await)?;
         self.has_stored_contents.fetch_or(is_needed_by_files(key.pack), Relaxed);
@@ -250,7 +250,7 @@ impl Objects {
     }
 
     /// Unlike a directory, that has late listings, and rights and limits for each user.
-    pub(crate) fn is_service(&self) -> bool {
+    pub fn is_service(&self) -> bool {
         matches!(self.backend, Backend::Bucket(_))
     }
 
@@ -270,7 +270,7 @@ impl Objects {
     }
 
     /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
-    pub(crate) async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Location, StoreError> {
+    pub async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Location, StoreError> {
         let key = new.key();
         let location = self.name_in_error(self.write(new, parts, ReadBack::Samples).await)?;
         // Another try would be listed no sooner.
@@ -298,7 +298,7 @@ impl Objects {
 
     /// Deletes, if it can, the caller's own try that has failed, on which nobody relies. A store may keep every write and confirm
     /// none, and retries would then fill it. A first try stays, since it spares readers a listing.
-    pub(crate) fn discard(self: &Arc<Objects>, key: Key) {
+    pub fn discard(self: &Arc<Objects>, key: Key) {
         if !key.is_first() {
             let objects = self.clone();
             tokio::spawn(
@@ -330,7 +330,7 @@ impl Objects {
         }
     }
 
-    pub(crate) async fn delete_keys(&self, keys: &[Key]) -> Result<(), StoreError> {
+    pub async fn delete_keys(&self, keys: &[Key]) -> Result<(), StoreError> {
         for keys in keys.chunk_by(|key, next| key.pack.shard == next.pack.shard) {
             self.delete(keys[0].pack.shard, keys.iter().map(|key| key.name()).collect()).await?;
         }
@@ -348,18 +348,18 @@ impl Objects {
     }
 
     /// As much of `range` as the object has. `None` if it was not found, which proves nothing unless a probe shows that the store is there.
-    pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
+    pub async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
         self.name_in_error(self.read(key, range).await)
     }
 
-    pub(crate) async fn read(&self, key: Key, range: Range<u64>) -> io::Result<Option<Slice>> {
+    pub async fn read(&self, key: Key, range: Range<u64>) -> io::Result<Option<Slice>> {
         match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.get(key, range)).await,
             Backend::Bucket(bucket) => bucket.get(key, range).await,
         }
     }
 
-    pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing, StoreError> {
+    pub async fn list(&self, shard: ShardId) -> Result<Listing, StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.list(shard)).await,
             Backend::Bucket(bucket) => bucket.list(shard).await,
@@ -367,7 +367,7 @@ impl Objects {
     }
 
     /// What a listing shows of the first try of each of these shared `packs`, which must be in order.
-    pub(crate) async fn stamps(&self, packs: Vec<PackId>) -> Result<Vec<Option<PackStamp>>, StoreError> {
+    pub async fn stamps(&self, packs: Vec<PackId>) -> Result<Vec<Option<PackStamp>>, StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.stamps(&packs)).await,
             Backend::Bucket(bucket) => bucket.stamps(&packs).await,
@@ -400,7 +400,7 @@ impl Objects {
     }
 
     /// Deletes the objects and temporary files with these `names`.
-    pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
+    pub async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.delete(shard, &names)).await,
             Backend::Bucket(bucket) => bucket.delete(shard, names).await,
@@ -443,7 +443,7 @@ impl Objects {
         matches!(&self.backend, Backend::Bucket(bucket) if bucket.is_doubted())
     }
 
-    pub(crate) fn doubt_address(&self) {
+    pub fn doubt_address(&self) {
         if let Backend::Bucket(bucket) = &self.backend {
             bucket.doubt();
         }
@@ -457,16 +457,16 @@ impl Objects {
     }
 
     /// Adds a timeout, for calls that a person is waiting for. A directory may hang for ever, and a request to S3 may crawl.
-    pub(crate) async fn in_time<T>(&self, operation: impl Future<Output = T>) -> Result<T, StoreError> {
+    pub async fn in_time<T>(&self, operation: impl Future<Output = T>) -> Result<T, StoreError> {
         tokio::time::timeout(PATIENCE, operation).await.map_err(|_| self.error("it does not answer"))
     }
 
     /// For messages.
-    pub(crate) fn path(&self, pack: PackId) -> String {
+    pub fn path(&self, pack: PackId) -> String {
         format!("{}/{}/{pack}", self.name, self.cluster)
     }
 
-    pub(crate) fn error(&self, why: impl Display) -> StoreError {
+    pub fn error(&self, why: impl Display) -> StoreError {
         StoreError::new(&self.name, why)
     }
 

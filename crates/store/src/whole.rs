@@ -3,19 +3,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deputy_proto::{Chunk, ChunkHash, PackId, Resident};
+use deputy_proto::{Chunk, ChunkHash, PackId, Resident, decode};
+use serde::de::DeserializeOwned;
 
 use crate::fetch;
-use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of, merge, signing_bytes, sparse};
+use crate::format::{BLOCK_BYTES, Block, Damage, Layout, blocks_of, merge, signing_bytes, sparse};
 use crate::key::{Key, NewKey, TryId};
 use crate::parts::{Parts, join};
 use crate::store::Objects;
 use crate::tries::{Failure, Tries};
 use crate::{Store, StoreError, shared};
 
+/// Enough for the census of a terabyte of shared packs.
+const MAX_CENSUS_BYTES: u32 = 64 << 20;
+
 /// The start of a pack, or all of it.
 #[derive(Default)]
-pub(crate) struct Contents {
+pub struct Contents {
     blocks: Vec<Block>,
     len: u32,
     is_compacted: bool,
@@ -24,7 +28,7 @@ pub(crate) struct Contents {
 
 impl Contents {
     /// About the first `max_bytes` of `pack`: at least that many, unless it has been compacted.
-    pub(crate) async fn read(objects: &Objects, pack: PackId, max_bytes: u32) -> Result<Contents, Failure> {
+    pub async fn read(objects: &Objects, pack: PackId, max_bytes: u32) -> Result<Contents, Failure> {
         let mut tries = Tries::new(objects, pack, Some(TryId::FIRST));
         let read = |key| Contents::of_try(objects, key, max_bytes);
         let mut contents = tries.next(read).await?.ok_or(Failure::NotFound)?;
@@ -39,7 +43,7 @@ impl Contents {
         Ok(contents)
     }
 
-    pub(crate) async fn of_try(objects: &Objects, key: Key, max_bytes: u32) -> Result<Contents, Failure> {
+    pub async fn of_try(objects: &Objects, key: Key, max_bytes: u32) -> Result<Contents, Failure> {
         let (seed, wanted) = (objects.checksum_seed(key), blocks_of(0, max_bytes));
         let most_blocks = Layout::whole(max_bytes.max(shared::MAX_BYTES)).block_count();
         let signing = if key.pack.is_signed() { signing_bytes(most_blocks) as u64 } else { 0 };
@@ -62,33 +66,33 @@ impl Contents {
         self.len
     }
 
-    pub(crate) fn is_compacted(&self) -> bool {
+    pub fn is_compacted(&self) -> bool {
         self.is_compacted
     }
 
     /// `None` for each that is not intact.
-    pub(crate) fn blocks(&self) -> impl Iterator<Item = Option<&[u8]>> {
+    pub fn blocks(&self) -> impl Iterator<Item = Option<&[u8]>> {
         self.blocks.iter().map(|block| if let Block::Intact(bytes) = block { Some(&bytes[..]) } else { None })
     }
 
     /// Whether that chunk's bytes pass their checksums, and do not have its hash.
-    pub(crate) fn belies(&self, chunk: &Chunk) -> bool {
+    pub fn belies(&self, chunk: &Chunk) -> bool {
         self.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)
     }
 
     /// Whether nothing has come from any other.
-    pub(crate) fn is_first_try(&self) -> bool {
+    pub fn is_first_try(&self) -> bool {
         self.is_first_try
     }
 
     /// As many of the first `max_bytes` as come before any damage.
-    pub(crate) fn intact_start(&self, max_bytes: u32) -> Bytes {
+    pub fn intact_start(&self, max_bytes: u32) -> Bytes {
         let blocks = self.blocks.iter().take_while(|block| matches!(block, Block::Intact(_))).count() as u32;
         self.slice(0, (blocks * BLOCK_BYTES).min(self.len).min(max_bytes)).unwrap_or_default()
     }
 
     /// `None` unless all those bytes are there, and intact.
-    pub(crate) fn slice(&self, offset: u32, len: u32) -> Option<Bytes> {
+    pub fn slice(&self, offset: u32, len: u32) -> Option<Bytes> {
         let intact = |block| match self.blocks.get(block as usize) {
             Some(Block::Intact(bytes)) => Some(bytes),
             _ => None,
@@ -98,7 +102,19 @@ impl Contents {
     }
 }
 
-pub(crate) async fn write(objects: &Objects, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
+impl Objects {
+    /// `None` if it is missing or damaged, unless the store says that it can't read it.
+    pub async fn read_posted<T: DeserializeOwned>(&self, name: PackId) -> Result<Option<T>, Failure> {
+        let mut tries = Tries::new(self, name, Some(TryId::FIRST));
+        match tries.next(|key| Contents::of_try(self, key, MAX_CENSUS_BYTES)).await {
+            Ok(highest) => Ok(highest.and_then(|it| decode(&it.slice(0, it.len())?).ok())),
+            Err(failure @ (Failure::Store(_) | Failure::Damaged(Damage::Unreadable))) => Err(failure),
+            Err(Failure::NotFound | Failure::Damaged(_)) => Ok(None),
+        }
+    }
+}
+
+pub async fn write(objects: &Objects, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
     let (parts, seed) = (Parts::new(parts), objects.checksum_seed(new.key()));
     let layout = Layout::whole(parts.len() as u32);
     let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut parts.reader());
@@ -107,11 +123,7 @@ pub(crate) async fn write(objects: &Objects, new: NewKey, parts: Vec<Bytes>) -> 
 }
 
 /// Writes a try of `pack` that takes the place of all others.
-pub(crate) async fn replace(
-    objects: &Arc<Objects>,
-    pack: PackId,
-    parts: Vec<Bytes>,
-) -> Result<(), StoreError> {
+pub async fn replace(objects: &Arc<Objects>, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
     let mut old = all_keys(objects, pack).await?;
     let new = NewKey::later(pack, &old);
     let key = new.key();
@@ -121,7 +133,7 @@ pub(crate) async fn replace(
 }
 
 /// The first is among them, whether or not it is there.
-pub(crate) async fn all_keys(objects: &Objects, pack: PackId) -> Result<Vec<Key>, StoreError> {
+pub async fn all_keys(objects: &Objects, pack: PackId) -> Result<Vec<Key>, StoreError> {
     Ok([Key::first(pack)].into_iter().chain(objects.later_tries(pack).await?).collect())
 }
 

@@ -13,40 +13,35 @@ use crate::store::Objects;
 use crate::tries::{Failure, Tries};
 
 /// Packs are fetched and cached a megabyte at a time.
-pub(crate) const SEGMENT_BLOCKS: u32 = 256;
+pub const SEGMENT_BLOCKS: u32 = 256;
 /// Enough for the header of any pack of up to 16 MiB. A longer header takes a second request.
 const HEADER_GUESS_BYTES: u64 = 16 << 10;
 /// The same for a signed pack of up to 10 MiB.
 const SIGNED_HEADER_GUESS_BYTES: u64 = HEADER_GUESS_BYTES + signing_bytes(8 * SEGMENT_BLOCKS) as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct SegmentId {
-    pub(crate) pack: PackId,
-    pub(crate) index: u32,
+pub struct SegmentId {
+    pub pack: PackId,
+    pub index: u32,
 }
 
 impl SegmentId {
-    pub(crate) fn blocks(self) -> Range<u32> {
+    pub fn blocks(self) -> Range<u32> {
         self.index * SEGMENT_BLOCKS..(self.index + 1) * SEGMENT_BLOCKS
     }
 }
 
-pub(crate) struct Segment {
+pub struct Segment {
     /// Any that are left off the end are holes.
-    pub(crate) blocks: Vec<Block>,
+    pub blocks: Vec<Block>,
     /// How many segments the pack seems to have. Only read-ahead may rely on it.
-    pub(crate) segments_in_pack: u32,
-    pub(crate) stored_bytes: usize,
+    pub segments_in_pack: u32,
+    pub stored_bytes: usize,
 }
 
 impl Segment {
     /// `stored` is what the object has in the segment's place.
-    pub(crate) fn decode(
-        seed: ChecksumSeed,
-        id: SegmentId,
-        layout: &Layout,
-        stored: bytes::Bytes,
-    ) -> Segment {
+    pub fn decode(seed: ChecksumSeed, id: SegmentId, layout: &Layout, stored: bytes::Bytes) -> Segment {
         let blocks = id.blocks().start..id.blocks().end.min(layout.block_count());
         Segment {
             stored_bytes: stored.len(),
@@ -55,7 +50,7 @@ impl Segment {
         }
     }
 
-    pub(crate) fn is_intact(&self) -> bool {
+    pub fn is_intact(&self) -> bool {
         !self.blocks.contains(&Block::Damaged)
     }
 
@@ -69,14 +64,14 @@ impl Segment {
 
 /// The try in which a pack is likely to be found, and what its header said, if that was ever read.
 #[derive(Clone, Default)]
-pub(crate) struct Place {
-    pub(crate) id: TryId,
-    pub(crate) layout: Option<Arc<Layout>>,
+pub struct Place {
+    pub id: TryId,
+    pub layout: Option<Arc<Layout>>,
 }
 
 /// Which tries a fetch looks at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Scope {
+pub enum Scope {
     /// For reading ahead, where the pack itself is a guess.
     Likely,
     /// As many as it takes to find the segment without damage.
@@ -86,7 +81,7 @@ pub(crate) enum Scope {
 }
 
 /// One attempt at a segment. Without a `likely` place it begins with a listing. Also returns where it first found it.
-pub(crate) async fn segment(
+pub async fn segment(
     objects: &Objects,
     id: SegmentId,
     scope: Scope,
@@ -111,7 +106,7 @@ pub(crate) async fn segment(
 }
 
 /// The segment as one try has it. `layout` is what its header last said, if that was ever read, and is brought up to date.
-pub(crate) async fn segment_in(
+pub async fn segment_in(
     objects: &Objects,
     key: Key,
     id: SegmentId,
@@ -133,7 +128,7 @@ pub(crate) async fn segment_in(
 }
 
 /// The first damage that an attempt at segment `id` met.
-pub(crate) fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -> Option<Damage> {
+pub fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -> Option<Damage> {
     match result {
         Ok(segment) => {
             let damaged = id.blocks().zip(&segment.blocks).find(|(_, block)| **block == Block::Damaged);
@@ -145,7 +140,7 @@ pub(crate) fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -
 }
 
 /// Reads a try's header. Also returns the size of the object.
-pub(crate) async fn layout(objects: &Objects, key: Key) -> Result<(Layout, u64), Failure> {
+pub async fn layout(objects: &Objects, key: Key) -> Result<(Layout, u64), Failure> {
     let mut wanted = if key.pack.is_signed() { SIGNED_HEADER_GUESS_BYTES } else { HEADER_GUESS_BYTES };
     loop {
         let slice = get(objects, key, 0..wanted).await?;
@@ -177,7 +172,7 @@ async fn segment_under(
     Ok(Segment::decode(objects.checksum_seed(key), id, layout, stored))
 }
 
-pub(crate) async fn get(objects: &Objects, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
+pub async fn get(objects: &Objects, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
     // Whether marks may be judged depends on those beside them.
     if key.pack.shard == MARKS {
         return objects.get(key, range).await.map_err(Failure::Store)?.ok_or(Failure::NotFound);

@@ -8,7 +8,7 @@ use crate::key::{Key, TryId};
 use crate::store::Objects;
 
 #[derive(Clone, Debug)]
-pub(crate) enum Failure {
+pub enum Failure {
     NotFound,
     Damaged(Damage),
     Store(StoreError),
@@ -16,7 +16,7 @@ pub(crate) enum Failure {
 
 /// It ends only when none has been missed since the last listing, or a new listing shows nothing else. So a try that is
 /// deleted meanwhile leads to the one that has outranked it.
-pub(crate) struct Tries<'a> {
+pub struct Tries<'a> {
     objects: &'a Objects,
     pack: PackId,
     /// The next is last.
@@ -26,16 +26,16 @@ pub(crate) struct Tries<'a> {
     /// It outranks none, so once it is missing there is no use in asking again.
     has_asked_for_first: bool,
     /// Those that were there, even if damaged.
-    pub(crate) met: Vec<Key>,
+    pub met: Vec<Key>,
     has_read_any: bool,
     /// The first that was in a header, unless the store could not read one of them.
-    pub(crate) damage: Option<Damage>,
+    pub damage: Option<Damage>,
     error: Option<StoreError>,
 }
 
 impl<'a> Tries<'a> {
     /// Begins with the `likely` one, which takes no listing. The others follow by rank, the highest first.
-    pub(crate) fn new(objects: &'a Objects, pack: PackId, likely: Option<TryId>) -> Tries<'a> {
+    pub fn new(objects: &'a Objects, pack: PackId, likely: Option<TryId>) -> Tries<'a> {
         Tries {
             objects,
             pack,
@@ -52,7 +52,7 @@ impl<'a> Tries<'a> {
 
     /// What `read` makes of the next try that it can read. It fails, rather than ends, if there was none, or if the store
     /// would not say of one.
-    pub(crate) async fn next<T, F: Future<Output = Result<T, Failure>>>(
+    pub async fn next<T, F: Future<Output = Result<T, Failure>>>(
         &mut self,
         read: impl Fn(Key) -> F,
     ) -> Result<Option<T>, Failure> {

@@ -76,7 +76,7 @@ impl Key {
     }
 
     /// Its path below its shard's directory.
-    pub(crate) fn name(self) -> String {
+    pub fn name(self) -> String {
         if self.is_first() { pack_name(self.pack) } else { format!("{}/{}", tries_dir(self.pack), self.id) }
     }
 
@@ -98,26 +98,26 @@ pub(crate) fn tries_dir(pack: PackId) -> String {
 }
 
 /// A key that has never been sent. Nothing is written without one, and a write uses it up, however that ends.
-pub(crate) struct NewKey(Key);
+pub struct NewKey(Key);
 
 impl NewKey {
     /// Only for whoever has given `pack` its name, and only once.
-    pub(crate) fn first(pack: PackId) -> NewKey {
+    pub fn first(pack: PackId) -> NewKey {
         NewKey(Key::first(pack))
     }
 
     /// One that outranks the first try, and those in `known`.
-    pub(crate) fn later(pack: PackId, known: &[Key]) -> NewKey {
+    pub fn later(pack: PackId, known: &[Key]) -> NewKey {
         let highest = known.iter().map(|key| key.id).max().unwrap_or_default();
         NewKey(Key { pack, id: highest.successor(nonce()) })
     }
 
     /// That of a [token](crate::tokens), which is a nonce.
-    pub(crate) fn token(token: u64) -> NewKey {
+    pub fn token(token: u64) -> NewKey {
         NewKey(Key { pack: SCRATCH, id: TryId::FIRST.successor(token) })
     }
 
-    pub(crate) fn key(&self) -> Key {
+    pub fn key(&self) -> Key {
         self.0
     }
 }

@@ -8,9 +8,8 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use deputy_proto::{PackId, PackRange, Reference};
+use deputy_store::listing::Stored;
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use crate::listing::Stored;
 
 #[derive(Default)]
 pub struct Tally {
