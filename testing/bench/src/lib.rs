@@ -23,6 +23,7 @@ mod sharing;
 mod source;
 mod tally;
 mod testbed;
+mod waits;
 
 use clap::Subcommand;
 

@@ -1,11 +1,13 @@
 //! What sessions count between the start and the end of a measurement.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
 use crate::latency::Latencies;
+use crate::waits::Wait;
 
 /// More than this many descriptions of faults would tell a reader nothing new.
 const MAX_EXAMPLES: usize = 10;
@@ -27,6 +29,8 @@ pub(crate) struct Tally {
     /// What the load generator's whole process used, hashing and uploading included.
     pub(crate) cpu: Duration,
     pub(crate) timeline: Vec<Second>,
+    /// The calls that were not answered at once.
+    pub(crate) waits: BTreeMap<Wait, Latencies>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,6 +66,7 @@ impl Tally {
         self.wire_bytes += other.wire_bytes;
         self.packets += other.packets;
         self.cpu += other.cpu;
+        other.waits.iter().for_each(|(&wait, theirs)| self.waits.entry(wait).or_default().merge(theirs));
         for (index, theirs) in other.timeline.iter().enumerate() {
             let ours = self.second(Duration::from_secs(index as u64));
             ours.committed_changes += theirs.committed_changes;

@@ -61,6 +61,16 @@ fn every_race_has_one_winner_and_a_watched_writer_is_seen_in_order() {
 }
 
 #[test]
+fn a_farm_of_one_job_each_reports_its_phases() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let report = bench(&cluster, "farm --once --sessions 3 --seconds 600 --files 50");
+    assert_eq!(report["jobs_finished"], 3);
+    let last = |phase: &str| report["phases"][phase]["last_s"].as_f64().unwrap();
+    assert!(["unpack", "first_sync", "build", "remove", "last_sync"].map(last).is_sorted(), "{report}");
+    assert!(report["calls_that_waited"]["sync"]["calls"].as_u64().unwrap() > 0, "{report}");
+}
+
+#[test]
 fn the_farm_counts_bytes_written_uploaded_and_stored() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let bytes = |option: &str| {

@@ -12,6 +12,7 @@ use deputy_proto::Instant;
 
 use crate::numbers::Numbers;
 use crate::tally::{Mishaps, Tally};
+use crate::waits::{Wait, Waited};
 
 pub(super) struct Scheduler {
     pub(super) pool: Pool,
@@ -33,7 +34,10 @@ pub(super) struct Scheduler {
 
 #[derive(Default)]
 pub(super) struct ClientState {
-    pub(super) waiting_since: Option<Instant>,
+    pub(super) waiting_since: Option<(Instant, Wait)>,
+    pub(super) waited: Waited,
+    /// Whether its calls are on a directory that other workers change too.
+    pub(super) is_in_shared_dir: bool,
     pub(super) result: Option<CallResult>,
     /// Changes since the last sync.
     pub(super) unconfirmed: u64,
@@ -103,7 +107,7 @@ impl Scheduler {
         }
         if now.since(self.start).as_secs() > self.sampled.0.since(self.start).as_secs() {
             self.sample();
-            let oldest = self.clients.iter().filter_map(|state| state.waiting_since).min();
+            let oldest = self.clients.iter().filter_map(|state| state.waiting_since).min().map(|it| it.0);
             let is_stuck = oldest.is_some_and(|oldest| now.since(oldest) > LONGEST_CALL);
             anyhow::ensure!(!is_stuck, "a call has had no answer for {LONGEST_CALL:?}");
         }

@@ -15,6 +15,7 @@ use deputy_proto::Instant;
 
 use super::scheduler::Scheduler;
 use crate::fault::Fault;
+use crate::waits::{Wait, Waited};
 
 #[derive(Clone)]
 pub(crate) struct Session {
@@ -70,6 +71,19 @@ impl Session {
             self.scheduler().sleepers.push(Reverse((due, self.client.0)));
             poll_fn(|_| if self.recently() < due { Poll::Pending } else { Poll::Ready(()) }).await;
         }
+    }
+
+    /// Counts the waits of `calls` as those for a directory that other workers change too.
+    pub(crate) async fn in_shared_dir<T>(&self, calls: impl Future<Output = T>) -> T {
+        self.scheduler().state(self.client).is_in_shared_dir = true;
+        let result = calls.await;
+        self.scheduler().state(self.client).is_in_shared_dir = false;
+        result
+    }
+
+    /// What this client's calls have waited for since this was last asked.
+    pub(crate) fn take_waited(&self) -> Waited {
+        mem::take(&mut self.scheduler().state(self.client).waited)
     }
 
     /// Records a fault. After an eviction the model knows of changes that were rightly lost.
@@ -157,9 +171,14 @@ impl Session {
     ) -> impl Future<Output = Result<O::Output, FsError>> {
         let mut scheduler = self.scheduler();
         scheduler.tally.calls += 1;
-        let mut result = scheduler.pool.call(self.client, CallId(0), Caller::default(), operation.into());
+        let call = operation.into();
+        let wait = Wait::of(&call);
+        let mut result = scheduler.pool.call(self.client, CallId(0), Caller::default(), call);
         if result.is_none() {
-            scheduler.state(self.client).waiting_since = Some(scheduler.pool.now().instant);
+            let now = scheduler.pool.now().instant;
+            let state = scheduler.state(self.client);
+            let is_shared = wait == Wait::OwnName && state.is_in_shared_dir;
+            state.waiting_since = Some((now, if is_shared { Wait::SharedName } else { wait }));
         }
         poll_fn(move |_| match result.take().or_else(|| self.take_result()) {
             Some(result) => Poll::Ready(result.map(O::output)),
@@ -169,7 +188,13 @@ impl Session {
 
     fn take_result(&self) -> Option<CallResult> {
         let mut scheduler = self.scheduler();
+        let now = scheduler.pool.now().instant;
         let state = scheduler.state(self.client);
-        state.result.take().inspect(|_| state.waiting_since = None)
+        let result = state.result.take()?;
+        if let Some((since, wait)) = state.waiting_since.take() {
+            *state.waited.entry(wait).or_default() += now.since(since);
+            scheduler.tally.waits.entry(wait).or_default().record(now.since(since));
+        }
+        Some(result)
     }
 }

@@ -13,6 +13,7 @@ use fastrand::Rng;
 use super::Farm;
 use super::inspect::Sample;
 use super::measurement::Counts;
+use super::phases::{Phase, Progress};
 use super::projects::Checkout;
 use super::scratch::{Imports, Scratch};
 use crate::executor::{Session, name};
@@ -29,6 +30,7 @@ const PACE: Duration = Duration::from_millis(50);
 /// What a worker did, and what it left when its time was up.
 pub(super) struct WorkerResult {
     pub(super) counts: Counts,
+    pub(super) progress: Option<Progress>,
     job: Name,
     temps: Vec<(Ino, Name)>,
 }
@@ -89,6 +91,8 @@ pub(super) struct Builder {
     job: Name,
     scratch: Scratch,
     counts: Counts,
+    /// Kept only in a farm whose workers run one job each.
+    progress: Option<Progress>,
     /// With a capped rate, when the changes made so far should have taken until.
     paced: Instant,
 }
@@ -97,31 +101,36 @@ impl Builder {
     pub(super) fn new(session: Session, farm: Arc<Farm>, id: u64) -> Builder {
         let mut rng = Rng::with_seed(farm.seed.rotate_left(32) ^ id).fork();
         let (scratch, paced) = (Scratch::new(rng.fork()), farm.start);
-        Builder { session, farm, id, rng, job: Name::default(), scratch, counts: Counts::default(), paced }
+        let (job, counts) = Default::default();
+        Builder { session, farm, id, rng, job, scratch, counts, progress: None, paced }
     }
 
     pub(super) async fn work(mut self) -> WorkerResult {
         let farm = self.farm.clone();
         let stagger = (farm.end.since(farm.start) / 20).min(Duration::from_secs(2));
         self.session.sleep_until(farm.start + stagger.mul_f64(self.rng.f64())).await;
+        let began = self.session.recently().since(farm.start);
+        self.progress = farm.once.then(|| Progress { worker: self.id, began, phases: Vec::new() });
+        self.session.take_waited();
         for number in 0.. {
             let checkout = farm.projects.check_out(self.session.recently().since(farm.start), &mut self.rng);
             let source = checkout.source();
-            let dirs = if number == 0 { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };
+            let is_cut = number == 0 && !farm.once;
+            let dirs = if is_cut { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };
             self.job = name(format_args!("job{}.{number}", self.id));
             match self.run_job(checkout, dirs).await {
                 Ok(()) => self.counts.jobs += 1,
                 Err(Fault::TimeUp) => break,
                 Err(fault) => self.recover(fault).await,
             }
-            if self.session.recently() >= farm.end {
+            if farm.once || self.session.recently() >= farm.end {
                 break;
             }
         }
         self.session.report(self.session.sync().await);
         let Scratch { changes: scratch_changes, imports, .. } = self.scratch;
         let counts = Counts { scratch_changes, imports, ..self.counts };
-        WorkerResult { counts, job: self.job, temps: self.scratch.abandon() }
+        WorkerResult { counts, progress: self.progress, job: self.job, temps: self.scratch.abandon() }
     }
 
     /// Gives up on a job. What it leaves behind goes with the workspace.
@@ -142,24 +151,37 @@ impl Builder {
             imports: Imports { dir: root, files: Vec::new() },
         };
         self.unpack(&mut tree, dirs).await?;
+        self.end_phase();
         // Half the samples are read while changes are still unsaved, which is the harder case.
         let inspect_early = self.rng.bool();
         if inspect_early {
             self.be_inspected(&tree).await?;
         }
         self.session.sync().await?;
+        self.end_phase();
         self.build(&mut tree).await?;
+        self.end_phase();
         if !inspect_early {
             self.be_inspected(&tree).await?;
         }
         self.remove(tree).await?;
-        self.session.sync().await
+        self.end_phase();
+        self.session.sync().await?;
+        self.end_phase();
+        Ok(())
+    }
+
+    fn end_phase(&mut self) {
+        if let Some(progress) = &mut self.progress {
+            let ended = self.session.recently().since(self.farm.start);
+            progress.phases.push(Phase { ended, waited: self.session.take_waited() });
+        }
     }
 
     async fn make_job_dir(&mut self) -> Result<Ino, Fault> {
         self.counts.private_changes += 1;
         let Some(scheduler) = &self.farm.scheduler else {
-            return self.session.mkdir(self.farm.jobs, &self.job).await;
+            return self.session.in_shared_dir(self.session.mkdir(self.farm.jobs, &self.job)).await;
         };
         let (answer, answered) = async_channel::bounded(1);
         scheduler.send((self.job.clone(), answer)).await.map_err(|_| Fault::TimeUp)?;
@@ -261,7 +283,8 @@ impl Builder {
         self.counts.private_changes += count;
         let (private_changes, mut made) = (self.counts.private_changes, count);
         while scratch.is_due(&farm.scratch, private_changes) {
-            scratch.change(session, &farm.scratch, job, private_changes, imports.as_deref_mut()).await?;
+            let change = scratch.change(session, &farm.scratch, job, private_changes, imports.as_deref_mut());
+            session.in_shared_dir(change).await?;
             made += 1;
         }
         session.step().await;

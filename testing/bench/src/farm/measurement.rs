@@ -1,5 +1,6 @@
 //! A farm's raw counts, which add up across processes, and the figures that follow from them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,14 +9,18 @@ use anyhow::Context;
 use deputy_packs::Counters;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 
+use super::phases::{self, Progress};
 use super::projects::Unpacked;
 use super::storage::Reading;
 use crate::contents::Seed;
+use crate::latency::Latencies;
 use crate::report::{self, Throughput};
 use crate::rounding::ratio;
 use crate::servers::Work;
 use crate::tally::{Mishaps, Tally};
+use crate::waits::Wait;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Counts {
@@ -56,6 +61,7 @@ pub(super) struct Measurement {
     /// Of several processes, only the first reads the store's size.
     pub(super) store: Vec<Reading>,
     pub(super) counts: Counts,
+    pub(super) jobs: Vec<Progress>,
     pub(super) work: Option<Work>,
     pub(super) mishaps: Mishaps,
 }
@@ -88,6 +94,9 @@ struct Figures<'a> {
     most_stored_bytes: Option<u64>,
     stored_objects: Option<u64>,
     client_memory_mb_per_session: f64,
+    calls_that_waited: BTreeMap<Wait, Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    phases: Option<Map<String, Value>>,
     store_by_second: &'a [Reading],
     #[serde(skip_serializing_if = "Option::is_none")]
     raw: Option<&'a Measurement>,
@@ -149,6 +158,8 @@ impl Measurement {
             most_stored_bytes: self.store.iter().map(|reading| reading.bytes).max(),
             stored_objects: self.store.last().map(|reading| reading.objects),
             client_memory_mb_per_session: ratio(self.resident_bytes as f64 / 1e6, self.sessions as f64),
+            calls_that_waited: self.tally.waits.iter().map(|(&wait, spans)| (wait, summary(spans))).collect(),
+            phases: (!self.jobs.is_empty()).then(|| phases::figures(&self.jobs)),
             store_by_second: &self.store,
             raw: is_part.then_some(self),
         };
@@ -181,9 +192,14 @@ impl Measurement {
         self.resident_bytes += other.resident_bytes;
         self.store.extend(other.store);
         self.counts.merge(&other.counts);
+        self.jobs.extend(other.jobs);
         self.work = self.work.take().or(other.work);
         self.mishaps.merge(other.mishaps);
     }
+}
+
+fn summary(spans: &Latencies) -> Value {
+    json!({"calls": spans.count(), "p50_ms": spans.quantile_ms(0.5), "p99_ms": spans.quantile_ms(0.99)})
 }
 
 #[derive(clap::Args)]

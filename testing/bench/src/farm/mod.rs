@@ -3,6 +3,7 @@
 mod inspect;
 mod job;
 mod measurement;
+mod phases;
 mod projects;
 mod scratch;
 mod separate;
@@ -69,6 +70,11 @@ pub(crate) struct Args {
     /// Have one session make every job's directory
     #[arg(long)]
     scheduler: bool,
+    // Gains the times of a job's phases, and no speed. Off since a real farm's workers are not in step. Turn it on to
+    // see where the time goes. See journal/measurements/where-the-time-goes.md.
+    /// Have every worker run just one whole job, and report its phases; --seconds is then a time limit
+    #[arg(long)]
+    once: bool,
     /// The most changes that one worker makes in a second
     #[arg(long, value_name = "N")]
     rate: Option<NonZero<u32>>,
@@ -94,6 +100,7 @@ struct Farm {
     /// The parent of every job's directory.
     jobs: Ino,
     scratch: ScratchDirs,
+    once: bool,
     rate: Option<NonZero<u32>>,
     start: Instant,
     end: Instant,
@@ -153,6 +160,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         filling,
         jobs,
         scratch,
+        once: args.once,
         rate: args.rate,
         start,
         end: start + args.seconds,
@@ -169,7 +177,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         inspector.start(move |session| inspect::serve(session, jobs, sampled))
     });
     let inspecting: Vec<_> = inspecting.collect();
-    let worker_results = wait_for_all(workers.iter().zip(ids).map(|(worker, id)| {
+    let mut worker_results = wait_for_all(workers.iter().zip(ids).map(|(worker, id)| {
         let farm = farm.clone();
         worker.start(move |session| Builder::new(session, farm, id).work())
     }))?;
@@ -182,10 +190,18 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     separate.iter().for_each(|separate| measurement.add_separate_worker(separate.packs.counters()));
     measurement.projects = (seed, args.files as usize);
     measurement.store = gauge.map(Gauge::finish).unwrap_or_default();
-    worker_results.iter().for_each(|worker_result| measurement.counts.merge(&worker_result.counts));
+    for worker_result in &mut worker_results {
+        measurement.counts.merge(&worker_result.counts);
+        measurement.jobs.extend(worker_result.progress.take());
+    }
     wait_for_all(inspecting)?;
     if args.start_at.is_some() && before.is_some() {
-        sleep((farm.end + STRAGGLERS).since(now().instant));
+        let is_over =
+            || args.once && workers[0].run(async move |it| it.list(jobs).await).is_ok_and(|it| it.is_empty());
+        while now().instant < farm.end && !is_over() {
+            sleep(farm.end.since(now().instant).min(STRAGGLERS));
+        }
+        sleep(STRAGGLERS.min((farm.end + STRAGGLERS).since(now().instant)));
     }
     measurement.work = testbed.servers.work_since(before);
     if !args.options.keep && args.start_at.is_none() {
