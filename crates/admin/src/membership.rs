@@ -17,6 +17,8 @@ use deputy_replica::rebalance;
 use crate::{Admin, AdminError, Call, ClusterStatus, Declined, LeaderCall};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a change waits for servers that it can't do without. They sync a roster before they answer.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Change {
     path: PathBuf,
@@ -45,7 +47,8 @@ impl Change {
         let mut cluster = option.load()?;
         let mut admin = Admin::new(&cluster)?;
         let statuses = admin.cluster_status();
-        ensure_quorum(&statuses, |server| matches!(statuses.servers.get(&server), Some(Ok(_))))?;
+        let statuses =
+            with_quorum(&mut admin, statuses, |_, statuses| statuses.answers().map(|it| it.id).collect())?;
         let roster = statuses.roster().cloned().unwrap_or_default();
         if roster.generation > 0 {
             cluster.servers.retain(|server| roster.addresses.contains_key(&server.id));
@@ -300,8 +303,12 @@ impl Change {
         self.cluster.save(&self.path)?;
         self.roster = roster;
         (self.has_announced, self.is_confirmed) = (true, false);
-        let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
-        ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))
+        let call = Call::Adopt(self.roster.clone());
+        let tell = |admin: &mut Admin, _: &ClusterStatus| {
+            let answers = admin.call_each::<()>(&call, |_| true);
+            answers.into_iter().filter_map(|(server, answer)| answer.ok().map(|()| server)).collect()
+        };
+        with_quorum(&mut self.admin, statuses, tell).map(drop)
     }
 
     fn say(&mut self, line: String) {
@@ -314,13 +321,29 @@ impl Change {
 
 /// Rosters are read from, and written to, a majority of the first shard's voters, so each change sees the last.
 /// A majority of all servers would count newcomers that have yet to start.
-fn ensure_quorum(statuses: &ClusterStatus, has_answered: impl Fn(ServerId) -> bool) -> anyhow::Result<()> {
-    let views = statuses.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
-    let voters = views.max_by_key(|view| view.rank()).map_or(&[][..], |view| &view.voters);
-    let answers = voters.iter().filter(|&&voter| has_answered(voter)).count();
+///
+/// `ask` returns the servers that have answered it. If those are too few, the slow ones get more time.
+fn with_quorum(
+    admin: &mut Admin,
+    statuses: ClusterStatus,
+    ask: impl Fn(&mut Admin, &ClusterStatus) -> Vec<ServerId>,
+) -> anyhow::Result<ClusterStatus> {
+    if is_quorum(&statuses, &ask(admin, &statuses)) {
+        return Ok(statuses);
+    }
+    let usual = std::mem::replace(&mut admin.timeout, QUORUM_PATIENCE);
+    let statuses = admin.cluster_status();
+    let answered = ask(admin, &statuses);
+    admin.timeout = usual;
     ensure!(
-        2 * answers > voters.len(),
+        is_quorum(&statuses, &answered),
         "too few servers answer; `deputy status` says which. Then run this again"
     );
-    Ok(())
+    Ok(statuses)
+}
+
+fn is_quorum(statuses: &ClusterStatus, answered: &[ServerId]) -> bool {
+    let views = statuses.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
+    let voters = views.max_by_key(|view| view.rank()).map_or(&[][..], |view| &view.voters);
+    2 * voters.iter().filter(|voter| answered.contains(voter)).count() > voters.len()
 }

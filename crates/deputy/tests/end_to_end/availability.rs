@@ -96,7 +96,7 @@ fn with_a_server_gone_for_half_a_minute_the_others_may_restart_in_turn() {
     let cluster = TestCluster::up("--mounts 2 --shards 3");
     let mut trees = vec![save(&cluster, "first")];
     cluster.pause(&[Server(1)]);
-    bash(cluster.layout.root(), "cp -a server-1 old-disk");
+    cluster.snapshot("server-1", "old-disk");
     cluster.resume(&[Server(1)]);
     cluster.kill(&[Server(2)]);
     sleep(Duration::from_secs(30));

@@ -82,9 +82,7 @@ fn a_backup_that_is_started_beside_the_live_cluster_serves_nothing_and_cannot_be
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 0 --shards 1 {NO_TIMEOUTS}"));
     let root = cluster.layout.root();
     await_beacons(&cluster);
-    cluster.pause(&cluster.servers());
-    bash(root, "mkdir backup; until cp -a server-? backup; do :; done");
-    cluster.resume(&cluster.servers());
+    cluster.back_up(&cluster.servers());
     start_elsewhere(&cluster, cluster.description(), "trial.toml", "backup/server-");
     eventually("every copy has found its twin", || {
         let status = status_of(&cluster, "trial.toml");
@@ -126,7 +124,8 @@ fn a_mount_that_still_has_the_old_place_of_a_copied_store_saves_nothing_there() 
     bash(root, "echo early >mnt0/early; sync -f mnt0");
     await_new_stamps(&cluster);
     cluster.kill(&[cluster.servers(), vec![Mount(1)]].concat());
-    bash(root, r#"cp -aT store new-store; sed -i 's/"store"/"new-store"/' cluster.toml"#);
+    cluster.snapshot("store", "new-store");
+    bash(root, r#"sed -i 's/"store"/"new-store"/' cluster.toml"#);
     cluster.revive();
 
     let mut saver = start_a_save_that_must_wait(&cluster);
@@ -141,7 +140,8 @@ fn with_an_old_copy_of_the_store() -> TestCluster {
     let root = cluster.layout.root();
     // By then the store has every kind of object that servers write.
     await_new_stamps(&cluster);
-    bash(root, "echo early >mnt0/early; sync -f mnt0; until cp -aT store copy; do :; done");
+    bash(root, "echo early >mnt0/early; sync -f mnt0");
+    cluster.snapshot("store", "copy");
     bash(root, "echo late >mnt0/late; sync -f mnt0");
     await_new_stamps(&cluster);
     cluster
@@ -201,7 +201,7 @@ fn after_the_store_has_lost_a_save_of(bytes: u32) -> TestCluster {
     let (root, servers) = (cluster.layout.root(), cluster.servers());
     await_new_stamps(&cluster);
     cluster.pause(&servers);
-    bash(root, "until cp -aT store copy; do :; done");
+    cluster.snapshot("store", "copy");
     cluster.resume(&servers);
     bash(root, &format!("head -c {bytes} /dev/urandom >data; cp data mnt0/late; sync mnt0/late"));
     await_new_stamps(&cluster);
@@ -437,7 +437,7 @@ fn frozen_servers_whose_copies_have_gone_on_elsewhere_stop_when_they_thaw() {
     let cluster = TestCluster::up("--mounts 0 --servers 1 --shards 1 --store-lease 10s");
     await_beacons(&cluster);
     cluster.pause_every_thread(Server(0));
-    bash(cluster.layout.root(), "mkdir backup; until cp -a server-0 backup; do :; done");
+    cluster.snapshot("server-0", "backup/server-0");
     start_elsewhere(&cluster, cluster.description(), "moved.toml", "backup/server-");
     let is_copy_healthy = || status_of(&cluster, "moved.toml").contains("is healthy");
     eventually("the copy serves", is_copy_healthy);

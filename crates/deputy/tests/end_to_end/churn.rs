@@ -65,10 +65,6 @@ fn nothing_grows_with_the_number_of_files_that_have_been() {
             .map(|name| cluster.metric(server, &format!("deputy_shard_{name}")));
         assert!(log + checkpoint < written / 4.0, "{server} keeps {log} + {checkpoint} of {written} bytes");
     }
-    let objects = || {
-        bash(cluster.layout.root(), "find store -type f ! -path '*/marks/*' 2>/dev/null || true")
-            .lines()
-            .count()
-    };
+    let objects = || cluster.store_files().keys().filter(|it| !it.iter().any(|part| part == "marks")).count();
     eventually("the store holds nothing but its marker and the marks", || objects() == 1);
 }

@@ -102,7 +102,7 @@ fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly()
         assert_eq!((list(&ours), list(&theirs)), (seen.clone(), seen));
         accept_loss(&cluster.mount(0));
     }
-    assert_eq!(cluster.status()["shards"][0]["evictions"], 3);
+    assert_eq!(cluster.led_status()["shards"][0]["evictions"], 3);
 }
 
 #[test]

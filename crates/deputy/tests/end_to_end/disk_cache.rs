@@ -35,7 +35,12 @@ fn a_tree_whose_bytes_the_cluster_had_is_read_with_no_fetch_also_after_a_remount
     cluster.revive();
     bash(&cluster.scratch(), &compare);
     assert!(metric("fetched") == 0.0 && metric("loaded") > 3e6);
-    bash(cluster.layout.root(), "find store -type f -size +100k -delete");
+    // A server may be deleting the same pack.
+    cluster
+        .store_files()
+        .iter()
+        .filter(|(_, size)| **size > 100 << 10)
+        .for_each(|it| _ = fs::remove_file(it.0));
     bash(&cluster.mount(0), &format!("{} run {copy} -- {compare}", crate::harness::DEPUTY));
 }
 

@@ -62,9 +62,7 @@ fn checkpoint_of(cluster: &TestCluster, shard: u16) -> Snapshot {
 }
 
 fn stored_bytes(cluster: &TestCluster) -> u64 {
-    let sizes =
-        bash(cluster.layout.root(), "find store -ignore_readdir_race -type f -size +4k -printf '%s\n'");
-    sizes.lines().map(|size| size.parse::<u64>().unwrap()).sum()
+    cluster.store_files().into_values().filter(|&size| size > 4096).sum()
 }
 
 #[test]

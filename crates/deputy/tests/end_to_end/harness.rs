@@ -1,5 +1,6 @@
 //! A real cluster for one test, from the built program, that is cleaned up however the test ends.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -10,8 +11,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use deputy_admin::Admin;
 use deputy_cluster::Cluster;
-use deputy_local::{Condition, Layout, Node, Signal};
+use deputy_local::{Condition, Layout, Node, Signal, reserve_ports};
 use rustix::process::{Pid, kill_process};
 
 pub(crate) const DEPUTY: &str = env!("CARGO_BIN_EXE_deputy");
@@ -119,6 +121,64 @@ impl TestCluster {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
+    /// The same, once it has every shard's figures. Those are missing while the lead changes hands, or the leader stalls.
+    pub(crate) fn led_status(&self) -> serde_json::Value {
+        let mut status = serde_json::Value::Null;
+        eventually("every shard has a leader", || {
+            status = self.status();
+            status["shards"].as_array().unwrap().iter().all(|shard| shard["changes"].is_u64())
+        });
+        status
+    }
+
+    /// Waits until every member's disk has its shard's whole log. A sync waits only for most of them.
+    pub(crate) fn await_replication(&self) {
+        eventually("every member has the whole log", || {
+            let statuses = Admin::new(&self.description()).unwrap().cluster_status();
+            let is_replicated = |shard| {
+                statuses.leader(shard).is_some_and(|(_, it)| {
+                    it.replica
+                        .followers
+                        .iter()
+                        .all(|follower| follower.matched_index == it.replica.last_index)
+                })
+            };
+            statuses.answers().count() == statuses.servers.len() && statuses.shards().all(is_replicated)
+        });
+    }
+
+    /// Runs `add-server` or `replace-server` with a free address, and starts the newcomer `id`.
+    #[track_caller]
+    pub(crate) fn admit(&self, command: &str, id: u32) {
+        let admission = self.announce(command, id);
+        self.start_server(id, "");
+        admission.finish();
+    }
+
+    /// Starts such a command, and returns once it waits for the newcomer `id`.
+    ///
+    /// Neither `cluster.toml` nor a server's status shows that: they name the newcomer while the command still needs the servers' answers.
+    #[track_caller]
+    pub(crate) fn announce(&self, command: &str, id: u32) -> Admission {
+        let address = reserve_ports(self.layout.root(), 1).unwrap()[0];
+        let log = self.scratch().join(format!("admission-{id}.log"));
+        let mut command = self.command(&format!("{command} --address {address}"));
+        let child = command.stdout(Stdio::null()).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        let mut admission = Admission { child, log };
+        eventually("the command waits for the newcomer", || {
+            assert_eq!(admission.child.try_wait().unwrap(), None, "{}", admission.said());
+            admission.said().contains(&format!("Waiting for server {id}"))
+        });
+        admission
+    }
+
+    /// Starts a server by hand, on its usual disk.
+    pub(crate) fn start_server(&self, id: u32, options: &str) {
+        let mut server = self.command(&format!("server --id {id} {options}"));
+        server.arg("--data").arg(self.layout.disk(id));
+        self.start(Node::Server(id), server);
+    }
+
     /// The namespace changes that the shards with a leader have applied.
     pub(crate) fn changes(&self) -> u64 {
         self.status()["shards"].as_array().unwrap().iter().filter_map(|shard| shard["changes"].as_u64()).sum()
@@ -133,6 +193,26 @@ impl TestCluster {
         let path = self.layout.root().join("scratch");
         fs::create_dir_all(&path).unwrap();
         path
+    }
+
+    /// Copies one of the cluster's directories as it is at one moment. `cp` will do only once every process is dead.
+    #[track_caller]
+    pub(crate) fn snapshot(&self, dir: &str, copy: &str) {
+        let root = self.layout.root();
+        deputy_local::snapshot(&root.join(dir), &root.join(copy)).unwrap();
+    }
+
+    /// Copies the disks of `servers` into `backup`, while all of those are paused.
+    #[track_caller]
+    pub(crate) fn back_up(&self, servers: &[Node]) {
+        self.pause(servers);
+        servers.iter().for_each(|it| self.snapshot(&it.to_string(), &format!("backup/{it}")));
+        self.resume(servers);
+    }
+
+    /// The files in the directory store, with their sizes. `find` would fail on those that vanish.
+    pub(crate) fn store_files(&self) -> BTreeMap<PathBuf, u64> {
+        deputy_local::files_below(&self.layout.root().join("store")).unwrap()
     }
 
     pub(crate) fn servers(&self) -> Vec<Node> {
@@ -217,6 +297,29 @@ impl Drop for TestCluster {
         }
         // This closes the janitor's pipe first.
         let _ = self.janitor.wait();
+    }
+}
+
+/// A running `add-server` or `replace-server`. Dropping it interrupts it.
+pub(crate) struct Admission {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Admission {
+    fn said(&self) -> String {
+        fs::read_to_string(&self.log).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn finish(mut self) {
+        assert!(self.child.wait().unwrap().success(), "{}", self.said());
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

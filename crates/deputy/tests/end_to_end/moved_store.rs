@@ -57,7 +57,8 @@ fn the_guides_way_to_move_the_store_loses_nothing() {
 fn a_file_that_is_saved_while_mv_takes_the_store_to_another_disk_is_kept() {
     let (cluster, _disk) = with_another_disk();
     let root = cluster.layout.root();
-    bash(root, "echo early >mnt0/early; sync -f mnt0; until cp -aT store disk/store; do :; done");
+    bash(root, "echo early >mnt0/early; sync -f mnt0");
+    cluster.snapshot("store", "disk/store");
     bash(root, "echo late >mnt0/late; sync -f mnt0");
     await_new_stamps(&cluster);
     bash(root, "until rm -rf store; do :; done; ln -s disk/store store");

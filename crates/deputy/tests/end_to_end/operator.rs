@@ -4,7 +4,6 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::sync::Mutex;
-use std::thread;
 
 use deputy_local::{Node, mountpoint, reserve_ports};
 use rustix::process::Signal;
@@ -67,7 +66,7 @@ fn the_holder_of_a_path_is_found_and_evicted() {
     assert!(fail(&mut cluster.command("who /nowhere")).contains("/nowhere"));
 
     succeed(&mut cluster.command("evict --label mount-1"));
-    assert_eq!(cluster.status()["shards"][0]["evictions"], 1);
+    assert_eq!(cluster.led_status()["shards"][0]["evictions"], 1);
     assert!(succeed(&mut cluster.command("who /job")).contains("Nobody holds it"));
     assert_eq!(bash(&cluster.mount(1), "cat job/file"), "saved\n");
 }
@@ -129,7 +128,6 @@ fn a_cluster_is_put_together_from_its_parts_and_mounted_by_convention() {
 #[test]
 fn a_dead_server_is_replaced_and_another_added_under_load() {
     let cluster = TestCluster::up_with_short_logs("--mounts 2 --shards 4");
-    let addresses = reserve_ports(cluster.layout.root(), 2).unwrap();
     let trees = Mutex::new(Vec::new());
     let save_a_tree = |_| {
         let mut trees = trees.lock().unwrap();
@@ -141,18 +139,8 @@ fn a_dead_server_is_replaced_and_another_added_under_load() {
     under_load(1, save_a_tree, || {
         eventually("the load has begun", || cluster.changes() > 1000);
         cluster.kill(&[Node::Server(0)]);
-        for (id, change, address) in [(3, "replace-server 0", addresses[0]), (4, "add-server", addresses[1])]
-        {
-            let mut command = cluster.command(&format!("{change} --address {address}"));
-            let change = thread::spawn(move || succeed(&mut command));
-            eventually("the newcomer is listed", || {
-                cluster.description().server_ids().iter().any(|it| it.0 == id)
-            });
-            let mut server = cluster.command(&format!("server --id {id}"));
-            server.arg("--data").arg(cluster.layout.disk(id));
-            cluster.start(Node::Server(id), server);
-            change.join().unwrap();
-        }
+        cluster.admit("replace-server 0", 3);
+        cluster.admit("add-server", 4);
     });
 
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);

@@ -2,25 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::thread::{scope, sleep};
+use std::thread::sleep;
 use std::time::Duration;
 
-use deputy_admin::Admin;
+use deputy_admin::{Admin, Call, ServerStatus};
 use deputy_cluster::Cluster;
 use deputy_local::Node::{Mount, Server};
-use deputy_local::reserve_ports;
 use deputy_proto::ServerId;
 
 use crate::backups::{await_new_stamps, server};
-use crate::harness::{TestCluster, accept_loss, bash, eventually, list, loss, succeed};
+use crate::harness::{PATIENCE, TestCluster, accept_loss, bash, eventually, list, loss, succeed};
 use crate::shared_packs::shared_bytes;
 
 pub(crate) fn start(cluster: &TestCluster, servers: &[u32]) {
-    for &id in servers {
-        let mut server = cluster.command(&format!("server --id {id} --checkpoint-bytes 20000"));
-        server.arg("--data").arg(cluster.layout.disk(id));
-        cluster.start(Server(id), server);
-    }
+    servers.iter().for_each(|&id| cluster.start_server(id, "--checkpoint-bytes 20000"));
 }
 
 fn await_status(cluster: &TestCluster, words: &str) {
@@ -29,9 +24,7 @@ fn await_status(cluster: &TestCluster, words: &str) {
 }
 
 fn back_up(cluster: &TestCluster) {
-    cluster.pause(&[Server(0), Server(1)]);
-    bash(cluster.layout.root(), "mkdir backup; cp -a server-0 server-1 backup");
-    cluster.resume(&[Server(0), Server(1)]);
+    cluster.back_up(&[Server(0), Server(1)]);
 }
 
 /// Returns when mount 0 saves again, whatever it has lost.
@@ -40,26 +33,18 @@ fn restore_and_override(cluster: &TestCluster, stopped: &str) {
     bash(cluster.layout.root(), "rm -r server-0 server-1; cp -a backup/* .");
     start(cluster, &[0, 1]);
     await_status(cluster, "must hear from server");
-    eventually("every shard serves", || {
-        _ = cluster.command(&format!("override --stopped {stopped} --accept-data-loss")).output();
-        cluster.status()["available"] == true
-    });
+    override_until_it_serves(cluster, &format!("--stopped {stopped}"));
     eventually("the mount saves again", || {
         loss(&cluster.mount(0)).arg("--accept").output().unwrap();
         bash(&cluster.mount(0), "touch . */. && sync -f . && echo saved || true").contains("saved")
     });
 }
 
-/// Runs `add-server` or `replace-server`, and starts the newcomer `id`.
+/// As [`TestCluster::admit`], with a short log on the newcomer.
 pub(crate) fn admit(cluster: &TestCluster, command: &str, id: u32) {
-    let address = reserve_ports(cluster.layout.root(), 1).unwrap()[0];
-    scope(|scope| {
-        scope.spawn(|| succeed(&mut cluster.command(&format!("{command} --address {address}"))));
-        eventually("the newcomer is described", || {
-            cluster.description().server_ids().iter().any(|it| it.0 == id)
-        });
-        start(cluster, &[id]);
-    });
+    let admission = cluster.announce(command, id);
+    start(cluster, &[id]);
+    admission.finish();
 }
 
 /// Each file in `d` has 100,000 bytes, and begins with its name. Returns their inode numbers.
@@ -103,10 +88,11 @@ fn a_server_that_was_passed_over_keeps_its_disk_and_can_be_replaced() {
         eventually("it has its vote again", || cluster.status()["healthy"] == true);
     }
     save(&cluster, 0, "given-up");
+    cluster.await_replication();
     eventually("server 2 has applied it", || cluster.status()["shards"][0]["replicas"][2]["lag"] == 0);
     let end_of_its_log = || {
-        let mut statuses = Admin::new(&cluster.description()).unwrap().cluster_status();
-        statuses.servers.remove(&ServerId(2)).unwrap().unwrap().shards[0].replica.last()
+        let mut admin = Admin::new(&cluster.description()).unwrap().with_timeout(PATIENCE);
+        admin.call::<ServerStatus>(ServerId(2), &Call::Status).unwrap().shards[0].replica.last()
     };
     let given_up = end_of_its_log();
     cluster.kill(&[Server(2)]);
@@ -140,7 +126,7 @@ fn servers_that_were_passed_over_have_no_shard_erased_when_they_return() {
     bash(&cluster.mount(0), "for d in *; do touch $d/after; done; sync -f .");
     start(&cluster, &[2, 3, 4]);
     sleep(Duration::from_secs(12));
-    assert_eq!(cluster.status()["available"], true);
+    assert_eq!(cluster.led_status()["available"], true);
     assert!((1..=40).all(|n| list(&cluster.mount(1).join(format!("d{n}"))) == ["after", "early"]));
 }
 
@@ -266,6 +252,7 @@ fn the_backup_of_a_server_that_has_been_replaced_can_be_gone_on_with() {
     let cluster = TestCluster::up("--mounts 1 --shards 1");
     let root = cluster.layout.root();
     save(&cluster, 0, "early");
+    cluster.await_replication();
     eventually("server 0 has applied it", || cluster.status()["shards"][0]["replicas"][0]["lag"] == 0);
     back_up(&cluster);
     bash(root, "cp cluster.toml backup");
@@ -285,7 +272,7 @@ fn a_second_override_that_goes_further_back_is_another_loss() {
     for backup in ["older", "newer", "newest"] {
         bash(root, &format!("mkdir mnt0/{backup}; sync -f mnt0"));
         cluster.pause_every_thread(Server(0));
-        bash(root, &format!("cp -a server-0 {backup}"));
+        cluster.snapshot("server-0", backup);
         cluster.resume(&[Server(0)]);
     }
     await_new_stamps(&cluster);

@@ -177,7 +177,8 @@ fn restore_both_former_voters(cluster: &TestCluster) -> u64 {
     eventually("server 2 has lost its vote", has_lost_its_vote);
     bash(root, "mkdir mnt0/d; sync -f mnt0");
     cluster.pause(&pair);
-    bash(root, "cp -a server-0 backup-0; cp -a server-1 backup-1");
+    cluster.snapshot("server-0", "backup-0");
+    cluster.snapshot("server-1", "backup-1");
     cluster.resume(&cluster.servers());
     eventually("server 2 has rejoined", || cluster.status()["healthy"] == true);
 
@@ -232,7 +233,9 @@ fn save_after_a_backup(cluster: &TestCluster) -> String {
     let root = cluster.layout.root();
     bash(root, "mkdir mnt0/a mnt0/b; echo early > mnt0/a/early; sync -f mnt0");
     cluster.pause(&cluster.servers());
-    bash(root, "mkdir backup; cp -a server-? backup; cp -a store backup");
+    for dir in cluster.servers().iter().map(ToString::to_string).chain(["store".into()]) {
+        cluster.snapshot(&dir, &format!("backup/{dir}"));
+    }
     cluster.resume(&cluster.servers());
     bash(root, "echo 0 > mnt0/a/saved; sync -f mnt0; echo 1 > mnt1/b/saved; sync -f mnt1");
     bash(root, "stat -c %i mnt0/a/saved mnt1/b/saved")
@@ -518,7 +521,7 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     let (root, [lost, kept]) = (cluster.layout.root(), directories_on_two_shards(&cluster));
     bash(root, &format!("touch mnt1/{lost}/early; sync -f mnt0 mnt1"));
     let shard = deputy_proto::Ino(inode(&cluster.mount(1).join(&lost).join("early"))).origin().0;
-    let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
+    let server = cluster.led_status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
     let put_back = copy_disk(&cluster, server);
     bash(
         &cluster.mount(1),
@@ -555,7 +558,7 @@ fn no_name_that_an_override_has_left_can_be_removed_before_the_repair() {
         ),
     );
     let shard = deputy_proto::Ino(inode(&cluster.mount(1).join(&old).join("early"))).origin().0;
-    let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
+    let server = cluster.led_status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
     let put_back = copy_disk(&cluster, server);
     bash(&cluster.mount(1), &format!("mv {old}/file {new}; sync -f ."));
     await_marks(&cluster, server, || drop(bash(&cluster.mount(1), &format!("touch {old}/early; sync -f ."))));
@@ -603,7 +606,7 @@ fn an_override_that_gives_up_half_of_two_moves_leaves_no_cycle_of_parents() {
     dirs.sort_by_key(|dir| deputy_proto::Ino(inode(&mount.join(dir).join("early"))).origin());
     let [outer, inner] = dirs;
     bash(&mount, &format!("mkdir {inner}/twice; mv {inner} {outer}; sync -f . ../mnt0"));
-    let server = cluster.status()["shards"][1]["leader"].as_u64().unwrap() as u32;
+    let server = cluster.led_status()["shards"][1]["leader"].as_u64().unwrap() as u32;
     let put_back = copy_disk(&cluster, server);
     bash(&mount, &format!("mv {outer}/{inner} inner; mv inner/twice .; mv {outer} inner; sync -f ."));
     await_marks(&cluster, server, || drop(bash(&mount, "touch inner/early; sync -f .")));

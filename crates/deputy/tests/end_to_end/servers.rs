@@ -1,7 +1,6 @@
 //! Server processes that are attacked, stopped and replaced while a mount works.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -105,7 +104,7 @@ fn hostile_clients_cost_bounded_memory_and_nothing_else() {
             }
         });
     });
-    assert_eq!(cluster.status()["shards"][0]["evictions"], 0);
+    assert_eq!(cluster.led_status()["shards"][0]["evictions"], 0);
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
     succeed(&mut cluster.command("fsck"));
 }
@@ -140,23 +139,15 @@ fn a_replacement_with_a_mistyped_address_is_abandoned_and_done_again() {
         succeed(&mut cluster.command("remove-server 3"));
         begin_and_interrupt(right, 4);
 
-        let mut server = cluster.command("server --id 4");
-        server.arg("--data").arg(cluster.layout.disk(4));
-        cluster.start(Node::Server(4), server);
+        cluster.start_server(4, "");
         succeed(&mut cluster.command(&format!("replace-server 0 --address {right}")));
     });
     assert_eq!(cluster.description().server_ids(), [1, 2, 4].map(ServerId));
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
 
-fn replace(cluster: &TestCluster, old: u32, new: u32, address: SocketAddr) {
-    thread::scope(|scope| {
-        scope.spawn(|| succeed(&mut cluster.command(&format!("replace-server {old} --address {address}"))));
-        eventually("the newcomer is listed", || cluster.description().server(ServerId(new)).is_some());
-        let mut server = cluster.command(&format!("server --id {new}"));
-        server.arg("--data").arg(cluster.layout.disk(new));
-        cluster.start(Node::Server(new), server);
-    });
+fn replace(cluster: &TestCluster, old: u32) {
+    cluster.admit(&format!("replace-server {old}"), old + 3);
     cluster.kill(&[Node::Server(old)]);
 }
 
@@ -168,8 +159,8 @@ fn a_mount_finds_servers_that_were_replaced_and_are_restored_from_a_backup() {
     cluster.kill(&cluster.servers());
     bash(root, "mkdir backup; cp -a cluster.toml server-? backup");
     cluster.revive();
-    for (old, address) in (0..).zip(reserve_ports(root, 3).unwrap()) {
-        replace(&cluster, old, old + 3, address);
+    for old in 0..3 {
+        replace(&cluster, old);
         bash(root, &format!("touch mnt0/{old}; sync -f mnt0"));
     }
     cluster.kill(&cluster.servers());
@@ -196,24 +187,22 @@ fn an_override_goes_on_with_the_best_copy_though_the_shard_has_left_its_server()
     };
     for name in ["older", "newer"] {
         bash(root, &format!("for i in {{1..40}}; do mkdir mnt0/{name}$i; sync -f mnt0; done"));
+        cluster.await_replication();
         cluster.kill(&cluster.servers());
         bash(root, &format!("mkdir {name}; cp -a server-? {name}"));
         cluster.revive();
     }
-    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
-    let (before, backed_up) = (views().remove(0), cluster.status());
-    let address = reserve_ports(root, 1).unwrap()[0];
-    thread::scope(|scope| {
-        scope.spawn(|| succeed(&mut cluster.command(&format!("add-server --address {address}"))));
-        eventually("the newcomer is listed", || cluster.description().server(ServerId(5)).is_some());
-        let mut server = cluster.command("server --id 5");
-        server.arg("--data").arg(cluster.layout.disk(5));
-        cluster.start(Node::Server(5), server);
+    let mut before = Vec::new();
+    eventually("every member votes", || {
+        before = views().pop().unwrap_or_default();
+        before.len() == 4 && before.iter().all(|voters| voters.len() == 3)
     });
+    let backed_up = cluster.led_status();
+    cluster.admit("add-server", 5);
     let mut after = Vec::new();
     eventually("all know of the moves", || {
         after = views();
-        after.len() == 6 && after.iter().all(|view| *view == after[0])
+        after.len() == 6 && after.iter().all(|view| *view == after[0] && view.iter().all(|it| it.len() == 3))
     });
     let shard = after[0].iter().position(|voters| voters.contains(&ServerId(5))).unwrap();
     let changes = backed_up["shards"][shard]["changes"].as_u64().unwrap();
@@ -233,7 +222,12 @@ fn an_override_goes_on_with_the_best_copy_though_the_shard_has_left_its_server()
     });
     let said = succeed(&mut cluster.command(&format!("override --shard {shard} --accept-data-loss")));
     assert!(said.contains(&format!("will go on with the copy of server {left}")), "{said}");
-    assert!(cluster.status()["shards"][shard]["changes"].as_u64().unwrap() >= changes);
+    let mut kept = None;
+    eventually("the shard has a leader", || {
+        kept = cluster.status()["shards"][shard]["changes"].as_u64();
+        kept.is_some()
+    });
+    assert!(kept >= Some(changes));
 }
 
 #[test]
@@ -244,24 +238,17 @@ fn an_override_revives_shards_that_lose_a_second_server_during_a_replacement() {
     cluster.kill(&[Node::Server(2)]);
     eventually("server 2 has lost every vote", || {
         let statuses = Admin::new(&cluster.description()).unwrap().cluster_status();
-        statuses.answers().flat_map(|it| &it.shards).all(|it| it.replica.membership.voters.len() == 2)
+        let views = statuses.answers().flat_map(|it| &it.shards);
+        views.filter(|it| it.replica.membership.voters.len() == 2).count() == 2 * 2
     });
-    let replacement = format!("replace-server 2 --address {}", reserve_ports(root, 1).unwrap()[0]);
-    thread::scope(|scope| {
-        scope.spawn(|| succeed(&mut cluster.command(&replacement)));
-        let is_announced = |status: &deputy_admin::ServerStatus| status.roster.addresses.len() == 4;
-        eventually("the newcomer is announced", || {
-            Admin::new(&cluster.description()).unwrap().cluster_status().answers().all(is_announced)
-        });
-        cluster.kill(&[Node::Server(1)]);
-        let mut server = cluster.command("server --id 3");
-        server.arg("--data").arg(cluster.layout.disk(3));
-        cluster.start(Node::Server(3), server);
-        eventually("every shard serves", || {
-            let _ = cluster.command("override --stopped 1,2 --accept-data-loss").output();
-            cluster.status()["available"] == true
-        });
+    let replacement = cluster.announce("replace-server 2", 3);
+    cluster.kill(&[Node::Server(1)]);
+    cluster.start_server(3, "");
+    eventually("every shard serves", || {
+        let _ = cluster.command("override --stopped 1,2 --accept-data-loss").output();
+        cluster.status()["available"] == true
     });
+    replacement.finish();
     assert_eq!(bash(root, "echo more >>mnt0/file; sync -f mnt0; cat mnt0/file").trim(), "saved\nmore");
 }
 
@@ -270,8 +257,8 @@ fn a_mount_that_was_unused_while_all_servers_were_replaced_finds_the_new_ones_in
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     fs::write(cluster.mount(0).join("file"), "saved").unwrap();
     syncfs(&cluster.mount(0)).unwrap();
-    for (old, address) in (0..).zip(reserve_ports(cluster.layout.root(), 3).unwrap()) {
-        replace(&cluster, old, old + 3, address);
+    for old in 0..3 {
+        replace(&cluster, old);
     }
     let read =
         succeed(Command::new("timeout").args(["-s", "KILL", "60", "cat"]).arg(cluster.mount(1).join("file")));

@@ -101,7 +101,7 @@ fn fill_and_empty(cluster: &TestCluster, resource: &str) {
     open.write_all(b"!").and_then(|()| open.sync_all()).unwrap();
     assert_eq!(fs::read(b.join("idle/kept")).unwrap(), b"word!");
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
-    assert!(cluster.status()["shards"].as_array().unwrap().iter().all(|shard| shard["evictions"] == 0));
+    assert!(cluster.led_status()["shards"].as_array().unwrap().iter().all(|shard| shard["evictions"] == 0));
     succeed(&mut cluster.command("fsck"));
 }
 

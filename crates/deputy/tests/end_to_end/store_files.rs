@@ -1,7 +1,6 @@
 //! What a cluster has in its directory store.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::harness::TestCluster;
@@ -9,11 +8,9 @@ use crate::harness::TestCluster;
 /// Each try at a pack or a census, whole or half written, with its size.
 pub(crate) fn objects(cluster: &TestCluster) -> BTreeMap<PathBuf, u64> {
     let root = cluster.layout.root().join("store").join(cluster.description().id.to_string());
-    let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
-    let dirs = entries(&root).filter(|dir| !dir.ends_with("marks"));
-    let tries = |path: PathBuf| if path.is_dir() { entries(&path).collect() } else { vec![path] };
-    let files = dirs.flat_map(|dir| entries(&dir)).flat_map(tries);
-    files.filter_map(|file| Some((file.clone(), file.metadata().ok()?.len()))).collect()
+    let mut files = deputy_local::files_below(&root).unwrap();
+    files.retain(|file, _| file.parent() != Some(&root) && !file.starts_with(root.join("marks")));
+    files
 }
 
 /// Where the first try is, or was, at the pack that `object` is a try at.

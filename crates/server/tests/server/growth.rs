@@ -84,7 +84,7 @@ fn a_server_that_may_have_a_twin_founds_no_shard() {
 fn no_shard_is_founded_beside_an_old_copy_of_the_store() {
     let mut cluster = TestCluster::start(3, 1);
     work_and_stop(&mut cluster);
-    shell(&cluster, "until cp -aT store old; do :; done");
+    cluster.snapshot("store", "old");
     // A server falls back only to a stamp that it has written since its start.
     ALL.into_iter().for_each(|id| cluster.restart(id));
     (0..2).for_each(|_| work(&cluster));
@@ -117,7 +117,8 @@ fn a_server_that_lacks_the_store_is_vouched_for_with_its_added_shard() {
 fn a_disk_that_a_restore_from_before_an_addition_has_missed_brings_no_shard_back() {
     let mut cluster = TestCluster::start(3, 1);
     work_and_stop(&mut cluster);
-    shell(&cluster, "mkdir backup; cp -a server-? backup; until cp -aT store restored; do :; done");
+    shell(&cluster, "mkdir backup; cp -a server-? backup");
+    cluster.snapshot("store", "restored");
     ALL.into_iter().for_each(|id| cluster.restart(id));
     add_a_shard(&cluster);
     work_and_stop(&mut cluster);

@@ -90,6 +90,12 @@ impl TestCluster {
         self.running.remove(&id).unwrap();
     }
 
+    /// Copies one of the cluster's directories as it is at one moment. Even a stopped server may still be writing to the store.
+    #[track_caller]
+    pub(crate) fn snapshot(&self, dir: &str, copy: &str) {
+        deputy_local::snapshot(&self.dir.path().join(dir), &self.dir.path().join(copy)).unwrap();
+    }
+
     pub(crate) fn issue(&self, role: Role) -> Credentials {
         let authority = Authority::load(&self.description.authority_file()).unwrap();
         authority.issue(role).unwrap().in_cluster(self.description.identity())

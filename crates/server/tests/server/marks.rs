@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -171,7 +170,7 @@ fn a_disk_from_the_last_moment_before_a_clean_stop_waits_for_what_was_saved_sinc
     let before = newest();
     writer.mkdir(Ino::ROOT, "backed up");
     eventually("it has written marks", || (newest() != before).then_some(()));
-    assert!(Command::new("cp").arg("-aT").args([&disk, &backup]).status().unwrap().success());
+    deputy_local::snapshot(&disk, &backup).unwrap();
     writer.mkdir(Ino::ROOT, "saved since");
     cluster.stop(FIRST);
 

@@ -68,7 +68,8 @@ fn after_a_restore_that_missed_a_disk() -> TestCluster {
         work_and_stop(cluster);
     };
     work_and_stop(&mut cluster);
-    shell(&cluster, "mkdir backup; cp -a server-? backup; until cp -aT store restored; do :; done");
+    shell(&cluster, "mkdir backup; cp -a server-? backup");
+    cluster.snapshot("store", "restored");
     (0..2).for_each(|_| run(&mut cluster));
     shell(&cluster, "mkdir lost; mv server-? lost; mv backup/* .");
     cluster.description.store = Store::Directory { path: "restored".into() };
@@ -107,8 +108,9 @@ fn after_a_restore_from_snapshots_that_missed_a_disk() -> TestCluster {
     work(&cluster);
     eventually("all is copied while the log stands still", || {
         let committed = replica(&cluster, LAST).commit_index;
-        shell(&cluster, "rm -rf backup restored; mkdir backup; until cp -a server-[01] backup; do :; done");
-        shell(&cluster, "until cp -aT store restored; do :; done");
+        shell(&cluster, "rm -rf backup restored");
+        ["server-0", "server-1"].iter().for_each(|it| cluster.snapshot(it, &format!("backup/{it}")));
+        cluster.snapshot("store", "restored");
         ALL.iter().all(|id| replica(&cluster, *id).last_index == committed).then_some(())
     });
     // A disk's next stamp may have been in the store already.
@@ -192,7 +194,8 @@ fn a_server_that_lacks_the_store_holds_up_no_cold_start_if_its_disk_is_right() {
 fn a_disk_from_a_lost_time_whose_checkpoint_is_damaged_tells_the_others_nothing_of_that_time() {
     let mut cluster = TestCluster::start_with(3, 1, |settings| settings.limits.checkpoint_after_bytes = 1);
     work_and_stop(&mut cluster);
-    shell(&cluster, "mkdir backup; mv server-? backup; until cp -aT store old-store; do :; done");
+    shell(&cluster, "mkdir backup; mv server-? backup");
+    cluster.snapshot("store", "old-store");
     // A cold start takes one era or two.
     let mut lost_disks = BTreeMap::new();
     let lost = (0..).find_map(|time| {
@@ -233,7 +236,8 @@ fn a_disk_from_a_lost_time_whose_checkpoint_is_damaged_tells_the_others_nothing_
 fn a_disk_that_caught_up_without_the_store_takes_no_part_after_a_restore_has_missed_it() {
     let mut cluster = TestCluster::start(3, 1);
     work_and_stop(&mut cluster);
-    shell(&cluster, "mkdir backup; cp -a server-[01] backup; until cp -aT store restored; do :; done");
+    shell(&cluster, "mkdir backup; cp -a server-[01] backup");
+    cluster.snapshot("store", "restored");
     ALL.into_iter().for_each(|id| cluster.restart(id));
     work(&cluster);
     cluster.stop(LAST);
@@ -322,7 +326,8 @@ fn a_disk_whose_server_could_only_read_the_store_takes_no_part_after_a_restore_h
 
     let mut cluster = TestCluster::start(3, 1);
     work_and_stop(&mut cluster);
-    shell(&cluster, "mkdir backup view; cp -a server-[01] backup; until cp -aT store restored; do :; done");
+    shell(&cluster, "mkdir backup view; cp -a server-[01] backup");
+    cluster.snapshot("store", "restored");
     let (old_stamp, _) = stamps_on_disk(&cluster, LAST);
     let view = View(cluster.description.base.join("view"));
     shell(&cluster, "mount --bind -o ro store view");
