@@ -34,7 +34,7 @@ pub struct Dentry {
 }
 
 /// A thread's id. The kernel gives 0 for one outside the mount's process namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tid(pub u32);
 
 impl Tid {

@@ -93,7 +93,7 @@ impl<H: Host> Filesystem<H> {
         self.keep_if_fifo(origin, &stat).await?;
         self.await_extension(origin.request.thread, &stat).await?;
         if let Some(handle) = handle {
-            self.cached_reads.begin(stat.ino, handle, origin.request.thread);
+            self.begin_cached_read((stat.ino, handle), origin.request.thread);
             // The read may be served from cached pages, so this is the last chance to fail it.
             self.call(origin, op::Flush { handle }).await?;
         }

@@ -69,7 +69,8 @@ impl<H: Host> Filesystem<H> {
         (ino, handle, offset): (Ino, Handle, u64),
     ) -> Result<u32> {
         // The kernel would discard the target's pages afterwards, with any stores. Nor does it sync the target.
-        if self.inspect_cache(|cache| cache.may_have_pages(ino)) || self.syncing.lock().contains(&handle) {
+        let is_syncing = self.files.descriptor((ino, handle), |it| it.is_syncing) == Some(true);
+        if self.inspect_cache(|cache| cache.may_have_pages(ino)) || is_syncing {
             return Err(Errno::OPNOTSUPP);
         }
         let data = join(self.call(origin, read).await?);

@@ -10,8 +10,10 @@ use deputy_client::{Created, Handle, Opened, Piece, Sought, Stat, op};
 use deputy_kernel_cache::{Access, Dentry, EntryFor, NodeId, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
+use super::libraries::Late;
 use super::mapped::hull;
 use super::names::entry_reply;
+use super::open_files::Route;
 use super::pieces::total_length;
 use super::vectors::Part;
 use super::{Filesystem, Origin};
@@ -79,9 +81,10 @@ impl<H: Host> Filesystem<H> {
         let origin = self.for_opening(origin, opening);
         let mode = opening.mode(self.host.allows_stores());
         let opened = self.call(origin, op::Open { ino, mode }).await?;
-        let Opened { stat, handle, mode } = self.reopen_if_library(origin, opened).await;
-        self.sizes.opened(origin, ino, handle);
-        self.openers.opened(ino, handle, origin.request.thread);
+        let (Opened { stat, handle, mode }, library) = self.reopen_if_library(origin, opened).await;
+        self.files.opened((ino, handle), origin.request.thread);
+        self.files.descriptor((ino, handle), |it| it.late = library);
+        self.watch_size(origin, ino, handle);
         let say = |cache: &mut Reply<'_>| {
             (
                 self.admit_file(cache, &stat, handle, (opening, mode)),
@@ -120,14 +123,20 @@ impl<H: Host> Filesystem<H> {
         };
         let _creating = self.sizes.creating();
         let Created { found, handle, mode } = self.call(origin.about(dentry.parent), call).await?;
-        self.openers.opened(found.stat.ino, handle, origin.request.thread);
+        self.files.opened((found.stat.ino, handle), origin.request.thread);
         Box::pin(self.let_readers_pass(found.stat.ino)).await;
         let say = |cache: &mut Reply<'_>| {
             let entry = entry_reply(cache, EntryFor::Change, &dentry, found.stat);
-            self.sizes.opened(origin, found.stat.ino, handle);
+            self.watch_size(origin, found.stat.ino, handle);
             (self.admit_file(cache, &found.stat, handle, (opening, mode)), entry)
         };
         Ok(self.reply_behind_checks(origin, (NodeId::of(found.stat.ino), found.stat), say).await)
+    }
+
+    fn watch_size(&self, origin: Origin, ino: Ino, handle: Handle) {
+        if origin.watches {
+            self.files.with(ino, |file| file.watch(handle));
+        }
     }
 
     /// Notes the new descriptor, which the core has opened in `mode`, and chooses how the kernel is to treat it.
@@ -139,34 +148,27 @@ impl<H: Host> Filesystem<H> {
         (opening, mode): (Opening, OpenMode),
     ) -> OpenReply {
         let is_cached = mode.executes || mode == OpenMode::MAP_READ && self.host.caches_reads();
-        if is_cached {
-            self.cached_reads.opened(stat.ino, handle);
-        }
-        if mode.reserves() {
-            self.storers.opened(stat.ino, handle);
-        }
-        if opening.has(libc::O_DSYNC) {
-            self.syncing.lock().insert(handle);
-        }
+        self.files.with(stat.ino, |file| {
+            file.route(handle, if is_cached { Route::Cached { is_followed: true } } else { Route::Direct });
+            if mode.reserves() {
+                file.allow_stores(handle);
+            }
+        });
+        self.files.descriptor((stat.ino, handle), |it| it.is_syncing = opening.has(libc::O_DSYNC));
         let keeps_pages = cache.open(stat, opening.access());
         OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: false }
     }
 
     /// The last descriptor of an open file has been closed.
     pub async fn release(&self, ino: Ino, handle: Handle, opening: Opening) {
-        self.cached_reads.released(ino, handle);
-        self.storers.released(ino, handle);
-        self.openers.released(ino, handle);
-        if self.is_claimed() {
-            return self.claimed_release(ino, handle, opening);
+        let descriptor = self.files.released((ino, handle));
+        match self.is_claimed() {
+            true => self.claimed_release(ino, opening),
+            false => self.with(|cache| cache.close(ino, opening.access())).await,
         }
-        self.note_flock(handle, None);
-        self.with(|cache| cache.close(ino, opening.access())).await;
-        self.syncing.lock().remove(&handle);
-        self.sizes.released(ino, handle);
-        self.vectors.tails.released(ino, handle);
-        self.vectors.released(handle);
-        self.release_library(handle);
+        if let Some(Late::RunBy(library)) = descriptor.and_then(|it| it.late) {
+            self.host.close(library);
+        }
         self.host.close(handle);
     }
 
@@ -227,7 +229,7 @@ impl<H: Host> Filesystem<H> {
             self.outdate_reads(origin, ino, offset..end).await;
             outcome = self.land(origin, &request, &mut bypassed).await;
             if outcome.is_ok() && sent < request.data.len() {
-                self.vectors.note(handle, thread, offset, &request.data, sent);
+                self.note_rest((ino, handle), thread, offset, &request.data, sent);
                 self.cache.lock().appended_ahead(ino, offset, (request.data.len() - sent) as u64);
             }
         }

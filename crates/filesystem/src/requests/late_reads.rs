@@ -99,7 +99,7 @@ impl<H: Host> Filesystem<H> {
 
     /// Before `handle` is released. After the last that could store, no page is dirty.
     pub async fn save_landed_at_release(&self, origin: Origin, ino: Ino, handle: Handle) {
-        if !self.storers.is_last(ino, handle) {
+        if !self.files.is_last_storer(ino, handle) {
             return;
         }
         let changes = self.held_pages.lock().changes(ino, &ANYWHERE).unwrap_or_default();
@@ -107,7 +107,7 @@ impl<H: Host> Filesystem<H> {
             // A refusal is a loss, which the next sync reports.
             let _ = Box::pin(self.save_and_drop(origin, ino, &changes)).await;
         }
-        if self.storers.is_last(ino, handle) {
+        if self.files.is_last_storer(ino, handle) {
             self.held_pages.lock().forget(ino);
         }
     }

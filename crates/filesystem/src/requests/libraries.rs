@@ -9,8 +9,6 @@ use bytes::Buf;
 use deputy_client::{Handle, Opened, op};
 use deputy_proto::{Ino, OpenMode};
 use libc::{Elf64_Ehdr, Elf64_Phdr};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use super::pieces::join;
 use super::{Filesystem, Origin};
@@ -27,12 +25,9 @@ const DF_1_PIE: u64 = 0x0800_0000;
 /// No `open` waits out an outage of the store.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-/// The descriptors whose `open` could not tell whether they are a library's.
-#[derive(Default)]
-pub(super) struct LateLibraries(Mutex<FxHashMap<Handle, Late>>);
-
+/// The state of a descriptor whose `open` could not tell whether it is a library's.
 #[derive(Clone, Copy, PartialEq)]
-enum Late {
+pub(super) enum Late {
     Undecided,
     /// This descriptor keeps writers out for it, and serves its reads.
     RunBy(Handle),
@@ -40,21 +35,20 @@ enum Late {
 
 impl<H: Host> Filesystem<H> {
     /// Returns another descriptor in place of `opened`, if that is a large library's, and no other mount is writing it.
-    pub(super) async fn reopen_if_library(&self, origin: Origin, opened: Opened) -> Opened {
+    pub(super) async fn reopen_if_library(&self, origin: Origin, opened: Opened) -> (Opened, Option<Late>) {
         if opened.mode != OpenMode::MAP_READ || opened.stat.attr.size < LARGE_BYTES {
-            return opened;
+            return (opened, None);
         }
         let is_library = self.with_patience(origin, PATIENCE, self.is_library(origin, opened.handle));
         let library = Box::pin(self.run_if(origin, opened.stat.ino, is_library)).await;
         match library {
             Ok(Some(library)) => {
                 self.host.close(opened.handle);
-                return library;
+                (library, None)
             }
-            Ok(None) => {}
-            Err(_) => _ = self.late_libraries.0.lock().insert(opened.handle, Late::Undecided),
+            Ok(None) => (opened, None),
+            Err(_) => (opened, Some(Late::Undecided)),
         }
-        opened
     }
 
     /// The descriptor through which to serve a read of `handle`. A loader begins with the header, so that read settles any doubt first.
@@ -65,29 +59,21 @@ impl<H: Host> Filesystem<H> {
         handle: Handle,
         offset: u64,
     ) -> Result<Handle> {
-        let late = || self.late_libraries.0.lock().get(&handle).copied();
+        let late = || self.files.descriptor((ino, handle), |it| it.late).flatten();
         if offset == 0 && late() == Some(Late::Undecided) {
             let library = Box::pin(self.run_if(origin, ino, self.is_library(origin, handle)))
                 .await?
                 .map(|it| it.handle);
-            let mut all = self.late_libraries.0.lock();
-            let is_first = all.get(&handle) == Some(&Late::Undecided);
-            match library {
-                Some(library) if is_first => all.insert(handle, Late::RunBy(library)),
-                None if is_first => all.remove(&handle),
-                _ => None,
-            };
-            drop(all);
-            library.filter(|_| !is_first).into_iter().for_each(|it| self.host.close(it));
+            let is_first = self.files.descriptor((ino, handle), |it| {
+                let is_first = it.late == Some(Late::Undecided);
+                if is_first {
+                    it.late = library.map(Late::RunBy);
+                }
+                is_first
+            });
+            library.filter(|_| is_first != Some(true)).into_iter().for_each(|it| self.host.close(it));
         }
         Ok(if let Some(Late::RunBy(library)) = late() { library } else { handle })
-    }
-
-    pub(super) fn release_library(&self, handle: Handle) {
-        let late = self.late_libraries.0.lock().remove(&handle);
-        if let Some(Late::RunBy(library)) = late {
-            self.host.close(library);
-        }
     }
 
     async fn run_if(

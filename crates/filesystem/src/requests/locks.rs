@@ -1,11 +1,7 @@
 //! `flock` and `fcntl` locks, and what closing a descriptor does to them.
 
-use std::collections::BTreeSet;
-
 use deputy_client::{Handle, op};
-use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Lock, LockFamily, LockOwner, Mode};
-use parking_lot::Mutex;
 
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
@@ -14,13 +10,10 @@ use crate::host::{FromEnd, Host};
 /// The kernel's way of saying "to the end of the file".
 pub const LAST_BYTE: u64 = i64::MAX as u64;
 
-/// The open files that have a shared `flock`.
-#[derive(Default)]
-pub(super) struct Sharers(Mutex<BTreeSet<Handle>>);
-
 /// A lock as the kernel describes it.
 #[derive(Clone, Copy, Debug)]
 pub struct LockRequest {
+    pub ino: Ino,
     pub handle: Handle,
     pub owner: LockOwner,
     /// `None` to unlock.
@@ -57,57 +50,55 @@ impl LockRequest {
 impl<H: Host> Filesystem<H> {
     /// Call this first for each `fcntl` lock. The kernel counts from the size that it has, and does not say that it has.
     /// That size may be old if the file is open only to append.
-    pub async fn place_lock(
-        &self,
-        origin: Origin,
-        node: NodeId,
-        request: LockRequest,
-    ) -> Result<LockRequest> {
-        if self.sizes.is_watched(self.ino(node)) {
+    pub async fn place_lock(&self, origin: Origin, request: LockRequest) -> Result<LockRequest> {
+        if self.files.is_watched(request.ino) {
             return Ok(request);
         }
         let from_end = self.host.lock_from_end(origin.request.thread).await.map_err(|_| Errno::NOLCK)?;
         let Some(from_end) = from_end else { return Ok(request) };
-        let stat = Box::pin(self.call(origin, op::GetAttr { ino: self.ino(node) })).await?;
+        let stat = Box::pin(self.call(origin, op::GetAttr { ino: request.ino })).await?;
         let (first, last) = from_end.bytes(stat.attr.size)?;
         Ok(LockRequest { first, last, ..request })
     }
 
     pub async fn set_lock(&self, origin: Origin, request: LockRequest, wait: bool) -> Result<()> {
-        let LockRequest { handle, owner, first, last, .. } = request;
+        let LockRequest { ino, handle, owner, first, last, .. } = request;
         self.follow_write_backs(origin).await?;
         let is_flock = owner.family == LockFamily::Flock;
-        let was_shared = is_flock && self.sharers.0.lock().contains(&handle);
+        let was_shared =
+            is_flock && self.files.descriptor((ino, handle), |it| it.has_shared_flock) == Some(true);
         let outcome = match request.lock() {
             None => self.call(origin, op::Unlock { handle, owner, first, last }).await,
             Some(lock) if was_shared && lock.mode == Mode::Write => {
-                self.upgrade(origin, handle, lock, wait).await
+                self.upgrade(origin, (ino, handle), lock, wait).await
             }
             Some(lock) => self.call(origin, op::Lock { handle, lock, wait }).await,
         };
         if is_flock && outcome.is_ok() {
-            self.note_flock(handle, request.mode);
+            self.note_flock((ino, handle), request.mode);
         }
         outcome
     }
 
     /// As in Linux, a shared `flock` that can't become exclusive at once is dropped. Or two of these would wait for each other.
-    async fn upgrade(&self, origin: Origin, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
+    async fn upgrade(
+        &self,
+        origin: Origin,
+        (ino, handle): (Ino, Handle),
+        lock: Lock,
+        wait: bool,
+    ) -> Result<()> {
         let outcome = self.call(origin, op::Lock { handle, lock, wait: false }).await;
         if outcome != Err(Errno::AGAIN) {
             return outcome;
         }
-        self.note_flock(handle, None);
+        self.note_flock((ino, handle), None);
         self.unlock_all(origin, handle, lock.owner).await;
         if wait { self.call(origin, op::Lock { handle, lock, wait }).await } else { outcome }
     }
 
-    pub(super) fn note_flock(&self, handle: Handle, mode: Option<Mode>) {
-        let mut sharers = self.sharers.0.lock();
-        match mode {
-            Some(Mode::Read) => sharers.insert(handle),
-            _ => sharers.remove(&handle),
-        };
+    fn note_flock(&self, descriptor: (Ino, Handle), mode: Option<Mode>) {
+        self.files.descriptor(descriptor, |it| it.has_shared_flock = mode == Some(Mode::Read));
     }
 
     /// Returns a lock that conflicts, if there is one.

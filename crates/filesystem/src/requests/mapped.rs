@@ -47,7 +47,7 @@ impl<H: Host> Filesystem<H> {
         reserves: bool,
     ) -> Result<(Vec<Piece>, Unsent)> {
         let op::Read { handle, offset, len, .. } = call;
-        self.storers.fill(ino);
+        self.files.begin_fill(ino);
         if self.is_claimed() {
             return Box::pin(self.claimed_fill(origin, ino, call)).await;
         }
@@ -58,7 +58,7 @@ impl<H: Host> Filesystem<H> {
             self.save_landed_for_fill(origin, ino, self.pages(offset, len.into())).await?;
             let handle = self.reader_for(origin, ino, handle, offset).await?;
             let pieces = self.read_for_pages(origin, ino, op::Read { handle, ..call }).await?;
-            Ok((pieces, self.cached_reads.filled(ino)))
+            Ok((pieces, self.note_fill(ino)))
         };
         let (pieces, unsent) = self.between_purges(origin, (ino, pages), reserves, read).await?;
         let got = total_length(&pieces);
@@ -155,8 +155,8 @@ impl<H: Host> Filesystem<H> {
                 false => stat.attr.size,
             };
             // One that is too small must cover the bytes, which a setattr would zero, and any stores, which it would crop.
-            let is_wrong =
-                known > stat.attr.size || known < stat.attr.size && (known < filled || self.storers.has(ino));
+            let is_wrong = known > stat.attr.size
+                || known < stat.attr.size && (known < filled || self.files.has_storers(ino));
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
             if lacks_size && self.sizes.is_truncating(ino) {
                 return Err(Errno::INPROGRESS);
@@ -164,7 +164,7 @@ impl<H: Host> Filesystem<H> {
             let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
             // One that waits to discard these pages harms only stores.
             cutters.retain(|&it| {
-                self.storers.has(ino)
+                self.files.has_storers(ino)
                     || !self.inspect_cache(|cache| cache.only_discards(it, pages.start))
                     || !self.are_stuck(&[it])
             });
@@ -174,7 +174,7 @@ impl<H: Host> Filesystem<H> {
             // One that is dropping pages has made its cut, or will drop the last page before it does.
             let is_dropping =
                 |it: &Recipient| self.are_stuck(&[*it]) && self.host.is_dropping_pages(it.thread);
-            if !lacks_size && !self.storers.has(ino) && cutters.iter().all(is_dropping) {
+            if !lacks_size && !self.files.has_storers(ino) && cutters.iter().all(is_dropping) {
                 self.doubt_pages(node, 0..u64::MAX);
                 return Ok(());
             }

@@ -18,6 +18,7 @@ mod locks;
 mod look_ahead;
 mod mapped;
 mod names;
+mod open_files;
 mod openers;
 mod pieces;
 mod purge;
@@ -36,9 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use deputy_client::{
-    Call, CallId, Caller, Credentials, Done, FsError, Handle, Operation, Position, Standing,
-};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Operation, Position, Standing};
 use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Request, Tid};
 use deputy_proto::{Ino, Place};
 use futures_util::FutureExt;
@@ -47,24 +46,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::attributes::{SetAttrRequest, StatFs};
 pub use self::bulk::{Bulk, Commander, Item, Member, MemberKind, NamedAccount};
-use self::cached_reads::CachedReads;
 pub use self::cached_reads::Unsent;
 use self::claimed::Claimed;
 use self::fifos::Fifos;
 pub use self::files::{Opening, WriteRequest};
 use self::hold::Holds;
-use self::libraries::LateLibraries;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
-use self::locks::Sharers;
 pub use self::locks::{LAST_BYTE, LockRequest};
 use self::look_ahead::LookedAhead;
-use self::openers::Openers;
-use self::read_buffers::Storers;
+use self::open_files::OpenFiles;
 use self::second_passes::SecondPasses;
 use self::sizes::Sizes;
 use self::streaks::Streaks;
-use self::vectors::Vectors;
 use self::write_backs::WriteBacks;
 use crate::busy_mutex::BusyMutex;
 use crate::errno::{Errno, Result, errno};
@@ -90,25 +84,18 @@ pub struct Filesystem<H> {
     claimed: Claimed,
     fifos: Fifos,
     holds: Holds,
-    late_libraries: LateLibraries,
     listings: Listings,
     looked_ahead: LookedAhead,
-    openers: Openers,
+    files: OpenFiles,
     second_passes: SecondPasses,
-    sharers: Sharers,
     sizes: Sizes,
     streaks: Streaks,
-    vectors: Vectors,
     write_backs: WriteBacks,
-    cached_reads: CachedReads,
     /// Counts the reads for pages that have met the end of their files.
     short_fills: AtomicU64,
-    storers: Storers,
     held_pages: BusyMutex<HeldPages>,
     /// The files to which reads that have landed are being written.
     saving_reads: BusyMutex<FxHashSet<Ino>>,
-    /// The descriptors that are open with `O_SYNC` or `O_DSYNC`.
-    syncing: BusyMutex<FxHashSet<Handle>>,
     /// The files that the daemon is copying to. None of their pages is filled meanwhile.
     copy_targets: BusyMutex<FxHashSet<Ino>>,
     purges: BusyMutex<Purges>,
@@ -183,8 +170,8 @@ impl<H: Host> Filesystem<H> {
             cache.guard_departures();
         }
         let cache = BusyMutex::new(cache);
-        let (calls, is_leaving, has_refused_unseen, holds, listings, sharers) = Default::default();
-        let (cached_reads, syncing, copy_targets, purges, purge_waiters, copies) = Default::default();
+        let (calls, is_leaving, has_refused_unseen, holds, listings) = Default::default();
+        let (copy_targets, purges, purge_waiters, copies) = Default::default();
         Filesystem {
             host,
             cache,
@@ -195,22 +182,16 @@ impl<H: Host> Filesystem<H> {
             claimed: Claimed::default(),
             fifos: Fifos::default(),
             holds,
-            late_libraries: LateLibraries::default(),
             listings,
             looked_ahead: LookedAhead::default(),
-            openers: Openers::default(),
+            files: OpenFiles::default(),
             second_passes: SecondPasses::default(),
-            sharers,
             sizes: Sizes::default(),
             streaks: Streaks::default(),
-            vectors: Vectors::default(),
             write_backs: WriteBacks::default(),
-            cached_reads,
             short_fills: AtomicU64::default(),
-            storers: Storers::default(),
             held_pages: BusyMutex::default(),
             saving_reads: BusyMutex::default(),
-            syncing,
             copy_targets,
             purges,
             purge_waiters,

@@ -5,40 +5,19 @@
 
 use std::pin::pin;
 
-use deputy_client::Handle;
-use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Instant};
 use futures_util::future::{Either, select};
-use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::{Filesystem, Origin, PATIENCE_OF_DYING};
 use crate::host::Host;
 
 #[derive(Default)]
-pub(super) struct Openers(Mutex<FxHashMap<Ino, File>>);
-
-#[derive(Default)]
-struct File {
-    threads: FxHashMap<Handle, Tid>,
+pub(super) struct Hurry {
     /// Many write-backs share one look.
     next_look: Instant,
-    /// Its write-backs are hurried until then.
-    hurried_until: Instant,
-}
-
-impl Openers {
-    pub(super) fn opened(&self, ino: Ino, handle: Handle, thread: Tid) {
-        self.0.lock().entry(ino).or_default().threads.insert(handle, thread);
-    }
-
-    pub(super) fn released(&self, ino: Ino, handle: Handle) {
-        let mut files = self.0.lock();
-        if files.get_mut(&ino).is_some_and(|it| it.threads.remove(&handle).is_some() && it.threads.is_empty())
-        {
-            files.remove(&ino);
-        }
-    }
+    /// The file's write-backs are hurried until then.
+    until: Instant,
 }
 
 impl<H: Host> Filesystem<H> {
@@ -51,7 +30,7 @@ impl<H: Host> Filesystem<H> {
         let mut write_back = pin!(write_back);
         loop {
             let wait = async {
-                if self.openers.0.lock().get(&ino).is_some_and(|it| self.host.now() < it.hurried_until) {
+                if self.files.is(ino, |file| self.host.now() < file.hurry.until) {
                     self.host.hurry(origin.id);
                 }
                 self.host.sleep(PATIENCE_OF_DYING).await;
@@ -65,14 +44,14 @@ impl<H: Host> Filesystem<H> {
 
     fn look_at_openers(&self, ino: Ino) {
         let now = self.host.now();
-        let threads = self.openers.0.lock().get_mut(&ino).filter(|it| it.next_look <= now).map(|file| {
-            file.next_look = now + PATIENCE_OF_DYING;
-            FxHashSet::from_iter(file.threads.values().copied())
+        let threads = self.files.with(ino, |file| {
+            (file.hurry.next_look <= now).then(|| {
+                file.hurry.next_look = now + PATIENCE_OF_DYING;
+                FxHashSet::from_iter(file.descriptors().map(|(_, it)| it.opener))
+            })
         });
-        if threads.into_iter().flatten().any(|it| self.host.is_dying(it))
-            && let Some(file) = self.openers.0.lock().get_mut(&ino)
-        {
-            file.hurried_until = now + 2 * PATIENCE_OF_DYING;
+        if threads.into_iter().flatten().any(|it| self.host.is_dying(it)) {
+            self.files.with(ino, |file| file.hurry.until = now + 2 * PATIENCE_OF_DYING);
         }
     }
 }

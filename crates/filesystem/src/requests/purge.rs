@@ -72,7 +72,7 @@ impl<H: Host> Filesystem<H> {
     /// It goes on to its end even if the client core stops waiting.
     pub(super) async fn purge(&self, purge: Purge) {
         let all = pin!(self.drop_all_pages(purge));
-        if !self.storers.has(purge.ino) {
+        if !self.files.has_storers(purge.ino) {
             all.await;
         } else if let Either::Right((_, all)) = select(all, pin!(self.drop_clean_pages(purge.ino))).await {
             all.await;

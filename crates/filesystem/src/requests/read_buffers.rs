@@ -6,65 +6,19 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use deputy_client::{Handle, Piece, Position, op};
+use deputy_client::{Piece, Position, op};
 use deputy_proto::Ino;
-use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pieces::{join, total_length};
 use super::{Filesystem, Origin};
 use crate::errno::Result;
 use crate::host::Host;
 
-/// The descriptors that can be mapped for stores.
-#[derive(Default)]
-pub(super) struct Storers(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    open: FxHashMap<Ino, Vec<Handle>>,
-    /// Those of their files of which a page has been filled.
-    filled: FxHashSet<Ino>,
-}
-
-impl Storers {
-    pub(super) fn opened(&self, ino: Ino, handle: Handle) {
-        self.0.lock().open.entry(ino).or_default().push(handle);
-    }
-
-    pub(super) fn released(&self, ino: Ino, handle: Handle) {
-        let state = &mut *self.0.lock();
-        let Some(handles) = state.open.get_mut(&ino) else { return };
-        handles.retain(|&it| it != handle);
-        if handles.is_empty() {
-            state.open.remove(&ino);
-            state.filled.remove(&ino);
-        }
-    }
-
-    pub(super) fn fill(&self, ino: Ino) {
-        let state = &mut *self.0.lock();
-        state.filled.extend(state.open.contains_key(&ino).then_some(ino));
-    }
-
-    pub(super) fn has(&self, ino: Ino) -> bool {
-        self.0.lock().open.contains_key(&ino)
-    }
-
-    pub(super) fn is_last(&self, ino: Ino, handle: Handle) -> bool {
-        self.0.lock().open.get(&ino).is_some_and(|it| *it == [handle])
-    }
-
-    fn of(&self, ino: Ino) -> Vec<Handle> {
-        self.0.lock().open.get(&ino).cloned().unwrap_or_default()
-    }
-}
-
 impl<H: Host> Filesystem<H> {
     /// Before a direct read from `offset` is answered with `pieces`.
     pub(super) async fn write_through(&self, origin: Origin, offset: u64, pieces: &[Piece]) -> Result<()> {
         let len = total_length(pieces);
-        if len == 0 || self.storers.0.lock().filled.is_empty() {
+        if len == 0 || !self.files.may_have_stores() {
             return Ok(());
         }
         Box::pin(self.write_to_buffers(origin, offset..offset + len, pieces)).await
@@ -102,9 +56,9 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let (origin, mut outcome) = (Origin { is_exempt: true, ..origin }, Ok(()));
         // Any but the mapping's own may be closed meanwhile.
-        for handle in self.storers.of(ino) {
+        for handle in self.files.storers(ino) {
             outcome = self.call(origin, op::Write { handle, position, data: data.clone() }).await;
-            if outcome.is_ok() || self.storers.of(ino).contains(&handle) {
+            if outcome.is_ok() || self.files.storers(ino).contains(&handle) {
                 break;
             }
         }

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deputy_client::{CallId, Handle, Resize, Stat, op};
+use deputy_client::{CallId, Resize, Stat, op};
 use deputy_kernel_cache::{NodeId, Ticket, Tid, Write};
 use deputy_proto::Ino;
 use deputy_proto::probe::{self, Defence};
@@ -25,8 +25,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Sizes {
-    /// The descriptors for whose sake other mounts announce each new size.
-    watches: Mutex<FxHashMap<Ino, Vec<Handle>>>,
     /// The requests until whose answers the kernel takes no size for a file: `FUSE_I_SIZE_UNSTABLE`.
     unstable: Mutex<FxHashMap<CallId, Ino>>,
     /// Those files whose request is a truncation. It has the inode's lock.
@@ -46,25 +44,6 @@ impl<F: FnMut()> Drop for Guard<F> {
 }
 
 impl Sizes {
-    pub(super) fn opened(&self, origin: Origin, ino: Ino, handle: Handle) {
-        if origin.watches {
-            self.watches.lock().entry(ino).or_default().push(handle);
-        }
-    }
-
-    pub(super) fn released(&self, ino: Ino, handle: Handle) {
-        let mut watches = self.watches.lock();
-        let Some(handles) = watches.get_mut(&ino) else { return };
-        handles.retain(|&other| other != handle);
-        if handles.is_empty() {
-            watches.remove(&ino);
-        }
-    }
-
-    pub(super) fn is_watched(&self, ino: Ino) -> bool {
-        self.watches.lock().contains_key(&ino)
-    }
-
     /// For as long as a truncation, an allocation or a copy into `ino` is being served.
     pub(super) fn unstable(&self, origin: Origin, ino: Ino) -> Guard<impl FnMut()> {
         self.unstable.lock().insert(origin.id, ino);
@@ -116,7 +95,7 @@ impl<H: Host> Filesystem<H> {
         {
             return;
         }
-        self.vectors.tails.settling(origin, ino);
+        self.settle_tail(origin, ino);
         while !self.host.is_dying(origin.request.thread) {
             let progress = self.holds.next_progress();
             if !self.sizes.arriving.lock().iter().any(|it| earlier.contains(it)) {
@@ -128,7 +107,7 @@ impl<H: Host> Filesystem<H> {
 
     pub(super) async fn resize(&self, resize: Resize) {
         let Resize { ino, stat, at, .. } = resize;
-        while !self.sizes.is_watched(ino) && self.sizes.creates.load(Ordering::SeqCst) > 0 {
+        while !self.files.is_watched(ino) && self.sizes.creates.load(Ordering::SeqCst) > 0 {
             self.host.sleep(LOOK_INTERVAL).await;
         }
         let Some(ticket) = self.with(|cache| cache.resized(self.host.now(), ino, stat.as_ref(), at)).await
@@ -154,7 +133,7 @@ impl<H: Host> Filesystem<H> {
     /// thread that was shown the new size sooner could lose its stores there.
     pub(super) async fn await_extension(&self, thread: Tid, stat: &Stat) -> Result<()> {
         let ino = stat.ino;
-        if !self.storers.has(ino) {
+        if !self.files.has_storers(ino) {
             return Ok(());
         }
         while self.sizes.is_truncating(ino) && self.host.cached_size(NodeId::of(ino)).await? < stat.attr.size
@@ -204,9 +183,9 @@ impl<H: Host> Filesystem<H> {
             self.inspect_cache(|cache| cache.may_have_ended_at(ino, thread, end).is_some())
                 && self.may_go_on(ino)
         };
-        let is_needed = write.appends && is_misplaced() && (self.sizes.is_watched(ino) || seems_over());
+        let is_needed = write.appends && is_misplaced() && (self.files.is_watched(ino) || seems_over());
         // The size that was last seen may have this append in it, and be its offset by chance.
-        let may_be_needed = is_needed || may_be_elsewhere && self.sizes.is_watched(ino);
+        let may_be_needed = is_needed || may_be_elsewhere && self.files.is_watched(ino);
         if !may_be_needed || !Defence::SettleAppends.is_on() {
             return false;
         }
@@ -219,7 +198,7 @@ impl<H: Host> Filesystem<H> {
             self.with(|cache| cache.begin_copy(self.host.now(), origin.request, &stat)).await
             && !self.would_feign_end(&stat).await
         {
-            self.vectors.tails.settling(origin, ino);
+            self.settle_tail(origin, ino);
             // A thread that is being killed will not look.
             let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
         }
@@ -230,7 +209,7 @@ impl<H: Host> Filesystem<H> {
     pub(super) async fn settle_after_failure(&self, ino: Ino, errno: Errno) {
         if matches!(errno, Errno::INTR | Errno::IO)
             && let Some(ticket) = self.with(|cache| cache.may_have_changed(ino)).await
-            && self.sizes.is_watched(ino)
+            && self.files.is_watched(ino)
         {
             self.host.start(Job::LowerSize(ino, ticket));
         }
@@ -239,7 +218,7 @@ impl<H: Host> Filesystem<H> {
     /// The kernel raises its size to the end of a write, even one that another mount has cut off since.
     pub(super) fn settle_after_write(&self, ino: Ino) {
         if let Some(ticket) = self.inspect_cache(|cache| cache.hold_for_size(ino))
-            && self.sizes.is_watched(ino)
+            && self.files.is_watched(ino)
         {
             self.host.start(Job::LowerSize(ino, ticket));
         }

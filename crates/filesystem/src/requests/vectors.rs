@@ -11,23 +11,15 @@ use bytes::Bytes;
 use deputy_client::Handle;
 use deputy_kernel_cache::Tid;
 use deputy_proto::Ino;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
-pub(super) use self::tails::{MAX_WHOLE_APPEND, refuse_later_part};
-use self::tails::{Sequel, Tails};
+use self::tails::Sequel;
+pub(super) use self::tails::{MAX_WHOLE_APPEND, Tail, refuse_later_part};
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Pieces};
 
-/// An append has its file's lock from its first part to its last.
-#[derive(Default)]
-pub(super) struct Vectors {
-    rests: Mutex<FxHashMap<Handle, Rest>>,
-    pub(super) tails: Tails,
-}
-
-enum Rest {
+/// What is left of an append, which has its file's lock from its first part to its last.
+pub(super) enum Rest {
     /// These bytes are in the file, and the kernel has yet to send them for `offset`.
     Written { thread: Tid, offset: u64, bytes: Bytes },
     /// We have lost track of where calls begin, and a later part must not pass for a first.
@@ -41,21 +33,22 @@ pub(super) enum Part {
     Brings(Bytes),
 }
 
-impl Vectors {
+impl<H: Host> Filesystem<H> {
     /// `written` begins with the `sent` bytes that the kernel has sent for `offset`.
-    pub(super) fn note(&self, handle: Handle, thread: Tid, offset: u64, written: &Bytes, sent: usize) {
+    pub(super) fn note_rest(
+        &self,
+        descriptor: (Ino, Handle),
+        thread: Tid,
+        offset: u64,
+        written: &Bytes,
+        sent: usize,
+    ) {
         if sent < written.len() {
             let rest = Rest::Written { thread, offset: offset + sent as u64, bytes: written.slice(sent..) };
-            self.rests.lock().insert(handle, rest);
+            self.files.descriptor(descriptor, |it| it.rest = Some(rest));
         }
     }
 
-    pub(super) fn released(&self, handle: Handle) {
-        self.rests.lock().remove(&handle);
-    }
-}
-
-impl<H: Host> Filesystem<H> {
     /// For a write on a descriptor with `O_APPEND`.
     pub(super) async fn part_of_append(
         &self,
@@ -65,7 +58,7 @@ impl<H: Host> Filesystem<H> {
         data: &Bytes,
     ) -> Result<Part> {
         let caller = origin.request.thread;
-        let mut rest = self.vectors.rests.lock().remove(&handle);
+        let mut rest = self.files.descriptor((ino, handle), |it| it.rest.take()).flatten();
         rest.take_if(
             |it| matches!(*it, Rest::Written { thread, offset, .. } if (thread, offset) != (caller, at)),
         );
@@ -79,7 +72,7 @@ impl<H: Host> Filesystem<H> {
         }
         match rest {
             Some(Rest::Written { bytes, .. }) if data.len() <= bytes.len() => {
-                self.vectors.note(handle, caller, at, &bytes, data.len());
+                self.note_rest((ino, handle), caller, at, &bytes, data.len());
                 return Ok(Part::Written);
             }
             Some(_) => {}
@@ -87,13 +80,13 @@ impl<H: Host> Filesystem<H> {
             None => match self.host.pieces(caller, at).await {
                 Pieces::NotSought => return Ok(Part::Brings(data.clone())),
                 Pieces::Joined(whole) if whole.starts_with(data) => {
-                    self.vectors.tails.begins_call(ino);
+                    self.begins_call(ino);
                     return Ok(Part::Brings(whole));
                 }
                 Pieces::Joined(_) | Pieces::Unreadable => {}
             },
         }
-        self.vectors.rests.lock().insert(handle, Rest::Unknown);
+        self.files.descriptor((ino, handle), |it| it.rest = Some(Rest::Unknown));
         Ok(Part::Brings(data.clone()))
     }
 }

@@ -90,7 +90,7 @@ impl<H: Host> Filesystem<H> {
     /// Whether the kernel may have stores through a mapping that it has not written back.
     pub fn may_hide_data(&self, ino: Ino) -> bool {
         match self.is_claimed() {
-            true => self.storers.has(ino),
+            true => self.files.has_storers(ino),
             false => self.inspect_cache(|cache| cache.may_hide_data(ino)),
         }
     }

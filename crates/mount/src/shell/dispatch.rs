@@ -1047,9 +1047,17 @@ impl Filesystem for Adapter {
         reply: ReplyLock,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid: 0 };
+        let lock = LockRequest {
+            ino: Ino(ino.0),
+            handle: handle(file),
+            owner,
+            mode: lock_mode(kind),
+            first,
+            last,
+            pid: 0,
+        };
         let (fs, origin) = self.begin(request);
-        let lock = fs.place_lock(origin, NodeId(ino.0), lock);
+        let lock = fs.place_lock(origin, lock);
         let asker = (Ino(ino.0), Tid(request.pid()));
         let conflict = async move {
             let lock = lock.await?;
@@ -1074,10 +1082,18 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid };
+        let lock = LockRequest {
+            ino: Ino(ino.0),
+            handle: handle(file),
+            owner,
+            mode: lock_mode(kind),
+            first,
+            last,
+            pid,
+        };
         let (fs, origin) = self.begin(request);
         fs.host().read_ahead.note_lock(lock.handle);
-        let lock = fs.place_lock(origin, NodeId(ino.0), lock);
+        let lock = fs.place_lock(origin, lock);
         self.acknowledge(reply, self.set_lock(request, origin, ino, lock, wait));
     }
 
@@ -1094,6 +1110,7 @@ impl Filesystem for Adapter {
     ) {
         let owner = LockOwner { family: LockFamily::Flock, token: owner.0 };
         let lock = LockRequest {
+            ino: Ino(ino.0),
             handle: handle(file),
             owner,
             mode: lock_mode(kind),

@@ -267,7 +267,7 @@ impl<H: Host> Bulk<'_, H> {
         if self.fs.is_claimed() && self.fs.kernel_has(ino) {
             self.fs.host.drop_pages(NodeId::of(ino), 0..u64::MAX).await;
             let _ = self.fs.host.own_stat(NodeId::of(ino)).await;
-        } else if self.fs.sizes.is_watched(ino) {
+        } else if self.fs.files.is_watched(ino) {
             let now = self.fs.host.now();
             let stat = self.call(op::GetAttr { ino }).await.ok();
             if let Some(ticket) = self.fs.with(|cache| cache.resized(now, ino, stat.as_ref(), now)).await {

@@ -18,7 +18,7 @@ impl<H: Host> Filesystem<H> {
         ino: Ino,
         handle: Option<Handle>,
     ) -> Result<AttrReply> {
-        handle.into_iter().for_each(|handle| self.cached_reads.begin(ino, handle, origin.request.thread));
+        handle.into_iter().for_each(|handle| self.begin_cached_read((ino, handle), origin.request.thread));
         let (kept, since) = {
             let nodes = self.claimed.nodes.lock();
             (nodes.kept(ino), nodes.now())
@@ -34,7 +34,7 @@ impl<H: Host> Filesystem<H> {
 
     /// If the kernel has no other attributes, `since` is from before `stat` was asked for.
     pub(super) async fn describe(&self, stat: &Stat, since: Option<u64>) -> AttrReply {
-        let (reply, must_discard, may_be_ahead) = {
+        let (reply, must_discard) = {
             let (mut nodes, reply) = (self.claimed.nodes.lock(), attr_reply(stat));
             since
                 .filter(|_| {
@@ -42,9 +42,9 @@ impl<H: Host> Filesystem<H> {
                 })
                 .into_iter()
                 .for_each(|it| nodes.give_timeout(reply, it));
-            let may_be_ahead = nodes.file(stat.ino).is_some_and(|file| !file.before_writes.is_empty());
-            (nodes.kept(stat.ino).unwrap_or(reply), nodes.must_discard(stat.ino), may_be_ahead)
+            (nodes.kept(stat.ino).unwrap_or(reply), nodes.must_discard(stat.ino))
         };
+        let may_be_ahead = self.files.is(stat.ino, |file| !file.writes.before_writes.is_empty());
         let earlier = if may_be_ahead { Box::pin(self.before_unfinished_write(stat)).await } else { None };
         if must_discard || earlier.is_some() {
             self.host.invalidate_attributes(NodeId::of(stat.ino)).await;
@@ -81,14 +81,12 @@ impl<H: Host> Filesystem<H> {
         }
         self.claimed.nodes.lock().begin_change(ino);
         let outcome = self.claimed_change(origin, ino, op::SetAttr { ino, handle, set }).await;
+        if outcome.is_ok() && set.size.is_some() {
+            self.with_writes(ino, |file| (file.rest, file.before_writes) = Default::default());
+        }
         let mut nodes = self.claimed.nodes.lock();
         if outcome.is_ok() {
             *nodes.timeout(ino) = Timeout::None;
-            nodes
-                .file(ino)
-                .filter(|_| set.size.is_some())
-                .into_iter()
-                .for_each(|file| (file.rest, file.before_writes) = Default::default());
         }
         nodes.end_change(ino);
         outcome.map(|stat| attr_reply(&stat))

@@ -26,7 +26,7 @@ const MAX_FAILED_LOOKS: u32 = 1000;
 impl<H: Host> Filesystem<H> {
     /// For a `close`, which is all that the daemon hears of a process that was killed in a write.
     pub(in crate::requests) async fn doubt_if_killed(&self, origin: Origin, ino: Ino, handle: Handle) {
-        let is_cached = self.claimed.nodes.lock().file(ino).is_some_and(|it| !it.direct.contains(&handle));
+        let is_cached = self.files.is(ino, |file| file.is_cached(handle));
         if is_cached && self.host.is_dying(origin.request.thread) {
             self.doubt_pages(NodeId::of(ino), ANYWHERE);
             // The drop may be waiting for the servers.
@@ -52,10 +52,10 @@ impl<H: Host> Filesystem<H> {
         }
         let (ino, start) = (self.ino(node), range.start - range.start % self.host.page_bytes());
         let pages = self.pages(start, range.end - start);
-        self.with_file(ino, |file| {
+        self.files.with(ino, |file| {
             // It may be closed and opened again meanwhile.
-            file.cached += 1;
-            file.dropping.push(pages.clone());
+            file.drops += 1;
+            file.writes.dropping.push(pages.clone());
         });
         self.host.drop_pages(node, range).await;
         self.host.start(Job::EndDrop(ino, pages));
@@ -64,10 +64,11 @@ impl<H: Host> Filesystem<H> {
     /// A write has the inode's lock from before it fills its pages until it has been answered.
     pub(in crate::requests) async fn end_drop(&self, ino: Ino, pages: Range<u64>) {
         let _ = self.host.pass_lock(NodeId::of(ino), Default::default()).await;
-        let mut nodes = self.claimed.nodes.lock();
-        let dropping = &mut nodes.open_file(ino).dropping;
-        dropping.swap_remove(dropping.iter().position(|it| *it == pages).expect("it has begun"));
-        nodes.close_cached(ino);
+        self.files.with(ino, |file| {
+            let dropping = &mut file.writes.dropping;
+            dropping.swap_remove(dropping.iter().position(|it| *it == pages).expect("it has begun"));
+            file.drops -= 1;
+        });
     }
 
     /// Call before any cached write is answered. Of the bytes that it has `sent`, the file has those up to `written_to`.
@@ -75,7 +76,7 @@ impl<H: Host> Filesystem<H> {
         let (node, page) = (NodeId::of(ino), self.host.page_bytes());
         let [first, first_refused, last] =
             [sent.start, written_to, sent.end.max(sent.start + 1) - 1].map(|it| it / page * page);
-        let doubtful = self.with_file(ino, |file| {
+        let doubtful = self.with_writes(ino, |file| {
             let late = file.dropped_late.range(first..=last).map(|&at| at..at + page);
             let dropping = file.dropping.iter().map(|it| it.start.max(first)..it.end.min(last + page));
             let refused = (written_to < sent.end).then_some(first_refused..last + page);

@@ -10,10 +10,10 @@ use deputy_client::{Created, Handle, Piece, op};
 use deputy_kernel_cache::Dentry;
 use deputy_proto::{Ino, OpenMode};
 
-use super::nodes::OpenFile;
 use crate::errno::Result;
 use crate::host::Host;
 use crate::reply::{EntryReply, OpenReply};
+use crate::requests::open_files::Route;
 use crate::requests::{Filesystem, Opening, Origin, Unsent};
 
 impl<H: Host> Filesystem<H> {
@@ -22,11 +22,11 @@ impl<H: Host> Filesystem<H> {
         Some(opening.mode(self.host.allows_stores())).filter(|mode| mode.writes).unwrap_or(OpenMode::READ)
     }
 
-    fn is_direct(&self, opening: Opening, file: &OpenFile) -> bool {
+    fn is_direct(&self, opening: Opening, uses_pages: bool) -> bool {
         match opening.mode(true) {
             OpenMode::EXECUTE => false,
             _ if !self.host.sees_calls() => true,
-            OpenMode::WRITE => file.cached == 0,
+            OpenMode::WRITE => !uses_pages,
             mode => mode.writes && !self.host.allows_stores(),
         }
     }
@@ -65,36 +65,29 @@ impl<H: Host> Filesystem<H> {
     /// The kernel files no reply during a write that extends the file, so then it would be too late to withdraw a timeout.
     async fn admit_claimed(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
         let mode = self.mode_for(opening);
-        self.openers.opened(ino, handle, origin.request.thread);
+        self.files.opened((ino, handle), origin.request.thread);
         if mode.writes {
             self.begin_change(ino).await;
         }
-        if mode.reserves() {
-            self.storers.opened(ino, handle);
-        }
-        let mut nodes = self.claimed.nodes.lock();
-        let file = nodes.open_file(ino);
-        let is_direct = self.is_direct(opening, file);
-        if is_direct {
-            file.direct.push(handle);
-        } else {
-            file.cached += 1;
-            if !file.direct.is_empty() || self.must_see_reads() {
-                self.cached_reads.opened(ino, handle);
+        let is_direct = self.files.with(ino, |file| {
+            if mode.reserves() {
+                file.allow_stores(handle);
             }
-            nodes.get(ino).into_iter().for_each(|node| node.may_have_pages = true);
-        }
+            let is_direct = self.is_direct(opening, file.uses_pages());
+            let is_followed = file.has_direct() || self.must_see_reads();
+            file.route(handle, if is_direct { Route::Direct } else { Route::Cached { is_followed } });
+            if !is_direct {
+                self.claimed.nodes.lock().get(ino).into_iter().for_each(|node| node.may_have_pages = true);
+            }
+            is_direct
+        });
         OpenReply { handle, is_direct, keeps_pages: true, skips_flush: !mode.writes }
     }
 
-    pub(in crate::requests) fn claimed_release(&self, ino: Ino, handle: Handle, opening: Opening) {
-        let (mode, mut nodes) = (self.mode_for(opening), self.claimed.nodes.lock());
-        nodes.close_file(ino, handle);
-        if mode.writes {
-            nodes.end_change(ino);
+    pub(in crate::requests) fn claimed_release(&self, ino: Ino, opening: Opening) {
+        if self.mode_for(opening).writes {
+            self.claimed.nodes.lock().end_change(ino);
         }
-        drop(nodes);
-        self.host.close(handle);
     }
 
     /// The kernel has the true size, and no right ends while the claim lasts.
@@ -107,6 +100,6 @@ impl<H: Host> Filesystem<H> {
         self.claimed.nodes.lock().get(ino).into_iter().for_each(|node| node.may_have_pages = true);
         self.save_landed_for_fill(origin, ino, self.pages(call.offset, call.len.into())).await?;
         let pieces = self.call(origin, op::Read { fills_pages: false, ..call }).await?;
-        Ok((pieces, self.cached_reads.filled(ino)))
+        Ok((pieces, self.note_fill(ino)))
     }
 }

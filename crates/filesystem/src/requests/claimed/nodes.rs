@@ -4,11 +4,6 @@
 //! old ones, if either has a timeout. Hence one rule: **when a change returns, the kernel has no timeout for that inode.**
 //! A timeout is given only with values that the kernel has already, and is *withdrawn* before they change.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
-
-use deputy_client::{Handle, Stat};
-use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Kind};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +15,6 @@ const ASKS_OF_IDLE_DIR: u32 = 8;
 
 pub(super) struct Nodes {
     known: FxHashMap<Ino, Node>,
-    open: FxHashMap<Ino, OpenFile>,
     /// Rises whenever a change begins or ends, or a node is forgotten.
     clock: u64,
     forgotten_at: u64,
@@ -41,36 +35,6 @@ pub(super) struct Node {
     pub(super) listing: Option<Box<Listing>>,
 }
 
-#[derive(Default)]
-pub(super) struct OpenFile {
-    /// The last pages of writes, whose drops may follow the answer, and so meet any later write.
-    pub(super) dropped_late: BTreeSet<u64>,
-    /// The pages of the other drops that a write may have met.
-    pub(super) dropping: Vec<Range<u64>>,
-    /// The descriptors that go past the page cache.
-    pub(super) direct: Vec<Handle>,
-    /// How many use it.
-    pub(super) cached: u32,
-    /// What a direct write is changing, until its pages have been dropped.
-    pub(super) bypassed: Option<Range<u64>>,
-    /// How many have begun.
-    pub(super) write_backs: u64,
-    /// The write-backs under way that leave nothing out for such a write.
-    pub(super) whole_write_backs: u32,
-    /// The size from before each of the latest writes that made it longer, oldest first, until the kernel has a later one. With it
-    /// are the attributes, unless a write-back has overtaken those.
-    pub(super) before_writes: VecDeque<(u64, Option<Stat>)>,
-    pub(super) rest: Option<Rest>,
-}
-
-/// The end of an append. It is in the file, and the kernel has yet to send it.
-pub(super) struct Rest {
-    pub(super) thread: Tid,
-    pub(super) range: Range<u64>,
-    /// The kernel's size will leave it out if the thread is killed now.
-    pub(super) is_uncounted: bool,
-}
-
 #[derive(Clone, Copy, Default)]
 pub(super) enum Timeout {
     #[default]
@@ -85,7 +49,7 @@ pub(super) enum Timeout {
 impl Default for Nodes {
     fn default() -> Nodes {
         let root = (Ino::ROOT, Node { lookups: 1, ..Node::default() });
-        Nodes { known: FxHashMap::from_iter([root]), open: FxHashMap::default(), clock: 0, forgotten_at: 0 }
+        Nodes { known: FxHashMap::from_iter([root]), clock: 0, forgotten_at: 0 }
     }
 }
 
@@ -96,33 +60,6 @@ impl Nodes {
 
     pub(super) fn get(&mut self, ino: Ino) -> Option<&mut Node> {
         self.known.get_mut(&ino)
-    }
-
-    pub(super) fn file(&mut self, ino: Ino) -> Option<&mut OpenFile> {
-        self.open.get_mut(&ino)
-    }
-
-    /// For a file that has a descriptor, or is getting one.
-    pub(super) fn open_file(&mut self, ino: Ino) -> &mut OpenFile {
-        self.open.entry(ino).or_default()
-    }
-
-    pub(super) fn close_file(&mut self, ino: Ino, handle: Handle) {
-        match self.open_file(ino).direct.extract_if(.., |it| *it == handle).count() {
-            0 => self.close_cached(ino),
-            _ => self.forget_if_closed(ino),
-        }
-    }
-
-    pub(super) fn close_cached(&mut self, ino: Ino) {
-        self.open_file(ino).cached -= 1;
-        self.forget_if_closed(ino);
-    }
-
-    fn forget_if_closed(&mut self, ino: Ino) {
-        if self.file(ino).is_some_and(|file| file.cached == 0 && file.direct.is_empty()) {
-            self.open.remove(&ino);
-        }
     }
 
     pub(super) fn has(&self, ino: Ino) -> bool {

@@ -12,9 +12,9 @@ use deputy_client::{CallId, Handle, Position, Stat, op};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Attr, Ino};
 
-use super::nodes::{OpenFile, Rest};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job, Pieces};
+use crate::requests::open_files::writes::{Rest, Writes};
 use crate::requests::vectors::MAX_WHOLE_APPEND;
 use crate::requests::{Filesystem, Origin, WriteRequest};
 
@@ -30,7 +30,7 @@ impl<H: Host> Filesystem<H> {
         write: WriteRequest,
     ) -> Result<usize> {
         let (ino, sent) = (write.ino, write.offset..write.offset + write.data.len() as u64);
-        let is_direct = self.with_file(ino, |file| file.direct.contains(&write.handle));
+        let is_direct = !self.files.is(ino, |file| file.is_cached(write.handle));
         let outcome = self.write_part(origin, write, is_direct).await;
         if !is_direct {
             self.drop_after_write(ino, sent.clone(), sent.start + outcome.unwrap_or(0) as u64).await;
@@ -42,9 +42,7 @@ impl<H: Host> Filesystem<H> {
         let all = write.data.len();
         let (ino, thread) = (write.ino, origin.request.thread);
         let sent = write.offset..write.offset + write.data.len() as u64;
-        let write_backs = {
-            let mut nodes = self.claimed.nodes.lock();
-            let file = nodes.open_file(ino);
+        let write_backs = self.with_writes(ino, |file| {
             match &mut file.rest {
                 Some(rest)
                     if (rest.thread, rest.range.start) == (thread, sent.start)
@@ -52,15 +50,17 @@ impl<H: Host> Filesystem<H> {
                 {
                     rest.range.start = sent.end;
                     file.rest.take_if(|rest| rest.range.is_empty());
-                    return Ok(all);
+                    return Ok(None);
                 }
                 Some(Rest { is_uncounted: true, range, .. }) if sent.end > range.start => {
                     return Err(Errno::STALE);
                 }
                 rest => _ = rest.take_if(|rest| !rest.is_uncounted),
             }
-            file.write_backs - u64::from(file.whole_write_backs)
-        };
+            Ok(Some(file.write_backs - u64::from(file.whole_write_backs)))
+        })?;
+        // These bytes have gone with the append's first part.
+        let Some(write_backs) = write_backs else { return Ok(all) };
         let has_flag = write.flags.has(libc::O_APPEND);
         let may_be_part = !is_direct || has_flag && write.data.len() >= self.host.pages_of_a_request();
         let mut is_whole = has_flag || self.may_append_across_chunks(thread, &write).await;
@@ -78,7 +78,7 @@ impl<H: Host> Filesystem<H> {
         let position = if is_at_end && is_whole { Position::End } else { Position::At(sent.start) };
         let extends = sent.end > before.attr.size;
         if extends {
-            self.with_file(ino, |file| {
+            self.with_writes(ino, |file| {
                 file.before_writes.drain(..file.before_writes.len().saturating_sub(MAX_PARTS - 1));
                 file.before_writes
                     .push_back((before.attr.size, Some(before).filter(|_| file.write_backs == write_backs)));
@@ -89,7 +89,7 @@ impl<H: Host> Filesystem<H> {
             false => self.put(origin, &write, position).await,
         };
         if outcome.is_err() {
-            self.with_file(ino, |file| file.before_writes.clear());
+            self.with_writes(ino, |file| file.before_writes.clear());
         }
         // The pages have lost what was there, which may be stores through a mapping. So the part within the file stands.
         if !is_direct && outcome == Err(Errno::DQUOT) && sent.start < before.attr.size {
@@ -110,8 +110,8 @@ impl<H: Host> Filesystem<H> {
         self.call(origin.dropping_privileges(write.drops_privileges), call).await
     }
 
-    pub(super) fn with_file<T>(&self, ino: Ino, act: impl FnOnce(&mut OpenFile) -> T) -> T {
-        act(self.claimed.nodes.lock().open_file(ino))
+    pub(super) fn with_writes<T>(&self, ino: Ino, act: impl FnOnce(&mut Writes) -> T) -> T {
+        self.files.with(ino, |file| act(&mut file.writes))
     }
 
     /// The kernel raises its size only after a call's last part. The page cache may cut an append anywhere, so one whose length can't
@@ -139,7 +139,7 @@ impl<H: Host> Filesystem<H> {
     async fn expect_rest(&self, thread: Tid, ino: Ino, range: Range<u64>, is_direct: bool) {
         let size = NonZeroU64::new(range.end)
             .filter(|_| is_direct || range.start.is_multiple_of(self.host.page_bytes()));
-        self.with_file(ino, |file| file.rest = Some(Rest { thread, range, is_uncounted: size.is_none() }));
+        self.with_writes(ino, |file| file.rest = Some(Rest { thread, range, is_uncounted: size.is_none() }));
         match size {
             Some(size) => self.host.raise_size(NodeId::of(ino), size).await,
             None => self.host.start(Job::EndAppend(ino)),
@@ -148,24 +148,24 @@ impl<H: Host> Filesystem<H> {
 
     /// Puts the kernel right if the append that has the inode's lock ends without its rest.
     pub(in crate::requests) async fn end_append(&self, ino: Ino) {
-        let missing = || Some(self.claimed.nodes.lock().file(ino)?.rest.as_ref()?.range.clone());
+        let missing = || self.with_writes(ino, |file| Some(file.rest.as_ref()?.range.clone()));
         let (node, Some(expected)) = (NodeId::of(ino), missing()) else { return };
         // Its descriptor may be closed before the lock is ours.
-        self.with_file(ino, |file| file.cached += 1);
+        self.files.with(ino, |file| file.drops += 1);
         let _ = self.host.pass_lock(node, Default::default()).await;
         while let Some(range) = missing().filter(|it| it.end == expected.end) {
             self.host.drop_pages(node, range.start..u64::MAX).await;
-            self.with_file(ino, |file| file.before_writes.clear());
+            self.with_writes(ino, |file| file.before_writes.clear());
             // Unlike a raise, a reply is discarded if it comes after a truncation.
             let is_short = self.host.own_stat(node).await.is_ok_and(|it| it.essentials.size < range.end);
             // A write that goes by the short size is refused, but has filled its pages by then.
             let _ = self.host.pass_lock(node, Default::default()).await;
             if !is_short {
                 self.host.drop_pages(node, range.start..u64::MAX).await;
-                self.with_file(ino, |file| _ = file.rest.take_if(|it| it.range == range));
+                self.with_writes(ino, |file| _ = file.rest.take_if(|it| it.range == range));
             }
         }
-        self.claimed.nodes.lock().close_cached(ino);
+        self.files.with(ino, |file| file.drops -= 1);
     }
 
     /// A page may have stores beyond the `old_size`, which must not show.
@@ -178,11 +178,11 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let (ino, range) = (write.ino, write.offset.min(old_size)..write.offset + write.data.len() as u64);
         self.follow_write_backs(origin).await?;
-        let begin = |file: &mut OpenFile| {
+        let begin = |file: &mut Writes| {
             file.bypassed = Some(range.clone());
             file.whole_write_backs == 0
         };
-        while !self.with_file(ino, begin) {
+        while !self.with_writes(ino, begin) {
             self.host.sleep(LOOK_INTERVAL).await;
         }
         let outcome = self.put(origin, write, position).await;
@@ -204,13 +204,15 @@ impl<H: Host> Filesystem<H> {
     /// All, if nobody uses them, so that later writes need no drop. That is safe only under the inode's lock: a page that is dropped
     /// during a cached write can be filled again without its bytes.
     fn pages_to_drop(&self, ino: Ino, written: Range<u64>) -> Option<Range<u64>> {
-        let mut nodes = self.claimed.nodes.lock();
-        if nodes.open_file(ino).cached > 0 {
-            return Some(written);
-        }
-        let has_pages = nodes.get(ino).is_some_and(|node| std::mem::take(&mut node.may_have_pages));
-        nodes.open_file(ino).bypassed.take_if(|_| !has_pages);
-        has_pages.then_some(0..u64::MAX)
+        self.files.with(ino, |file| {
+            if file.uses_pages() {
+                return Some(written);
+            }
+            let mut nodes = self.claimed.nodes.lock();
+            let has_pages = nodes.get(ino).is_some_and(|node| std::mem::take(&mut node.may_have_pages));
+            file.writes.bypassed.take_if(|_| !has_pages);
+            has_pages.then_some(0..u64::MAX)
+        })
     }
 
     async fn drop_behind(&self, origin: Origin, ino: Ino, range: Range<u64>) {
@@ -220,7 +222,7 @@ impl<H: Host> Filesystem<H> {
             self.host.await_unread_requests().await;
             let _ = self.follow_write_backs(Origin { id: CallId(u64::MAX), ..origin }).await;
         }
-        self.with_file(ino, |file| file.bypassed = None);
+        self.with_writes(ino, |file| file.bypassed = None);
         self.let_readers_pass(ino).await;
     }
 
@@ -234,7 +236,7 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<()> {
         let put =
             |offset, data| self.call(origin, op::Write { handle, position: Position::Mapped(offset), data });
-        let bypassed = self.with_file(ino, |file| {
+        let bypassed = self.with_writes(ino, |file| {
             file.write_backs += 1;
             file.before_writes.iter_mut().for_each(|(_, stat)| *stat = None);
             file.whole_write_backs += u32::from(file.bypassed.is_none());
@@ -242,7 +244,7 @@ impl<H: Host> Filesystem<H> {
         });
         let Some(bypassed) = bypassed else {
             let outcome = put(offset, data).await;
-            self.with_file(ino, |file| file.whole_write_backs -= 1);
+            self.with_writes(ino, |file| file.whole_write_backs -= 1);
             return outcome;
         };
         let [start, end] =
@@ -256,7 +258,7 @@ impl<H: Host> Filesystem<H> {
     pub(super) async fn before_unfinished_write(&self, stat: &Stat) -> Option<Stat> {
         loop {
             let size = self.host.cached_progress(NodeId::of(stat.ino)).ok()?.size;
-            let (_, earlier) = self.claimed.nodes.lock().file(stat.ino).and_then(|file| {
+            let (_, earlier) = self.with_writes(stat.ino, |file| {
                 file.before_writes.retain(|&(from, _)| from >= size);
                 file.before_writes.front().copied().filter(|_| stat.attr.size > size)
             })?;

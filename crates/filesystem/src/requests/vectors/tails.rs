@@ -17,8 +17,6 @@ use std::time::Duration;
 use deputy_client::{CallId, Handle, Stat};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, Kind, probe};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use crate::errno::{Errno, NOT_AT_END};
 use crate::host::{Host, Job};
@@ -33,15 +31,11 @@ const STALL_TIME: Duration = Duration::from_millis(200);
 /// A witness is taken to be in the lock's queue once it has been found in one sleep this many times in a row.
 const WITNESS_LOOKS: u32 = 3;
 
-/// By file: its last write that was answered, and then the one that is being served. A call has the file's lock throughout.
-#[derive(Default)]
-pub(crate) struct Tails(Mutex<FxHashMap<Ino, Vec<Tail>>>);
-
 /// A write that may be an append, and whose call may go on after it.
 #[derive(Clone, Copy)]
-struct Tail {
+pub(crate) struct Tail {
     request: CallId,
-    handle: Handle,
+    pub(crate) handle: Handle,
     thread: Tid,
     /// As the kernel counts.
     end: u64,
@@ -70,48 +64,33 @@ pub(crate) enum Sequel {
     Unknown,
 }
 
-impl Tails {
-    fn with<T>(&self, ino: Ino, change: impl FnOnce(&mut Vec<Tail>) -> T) -> T {
-        let mut files = self.0.lock();
-        let mut tails = files.remove(&ino).unwrap_or_default();
-        let result = change(&mut tails);
-        files.extend((!tails.is_empty()).then_some((ino, tails)));
-        result
+impl<H: Host> Filesystem<H> {
+    fn with_tails<T>(&self, ino: Ino, change: impl FnOnce(&mut Vec<Tail>) -> T) -> T {
+        self.files.with(ino, |file| change(&mut file.tails))
     }
 
-    fn find(&self, ino: Ino, is_it: impl Fn(&Tail) -> bool) -> Option<Tail> {
-        self.0.lock().get(&ino)?.iter().copied().find(is_it)
+    fn find_tail(&self, ino: Ino, is_it: impl Fn(&Tail) -> bool) -> Option<Tail> {
+        self.with_tails(ino, |tails| tails.iter().copied().find(is_it))
     }
 
-    fn update(&self, ino: Ino, request: CallId, change: impl FnMut(&mut Tail)) {
-        self.with(ino, |tails| tails.iter_mut().filter(|it| it.request == request).for_each(change));
+    fn update_tail(&self, ino: Ino, request: CallId, change: impl FnMut(&mut Tail)) {
+        self.with_tails(ino, |tails| tails.iter_mut().filter(|it| it.request == request).for_each(change));
     }
 
     fn conclude(&self, ino: Ino, tail: Tail, sequel: Sequel) {
-        self.update(ino, tail.request, |it| _ = it.sequel.get_or_insert(sequel));
+        self.update_tail(ino, tail.request, |it| _ = it.sequel.get_or_insert(sequel));
     }
 
     /// The write is about to wait for a round, which must not wait for it.
-    pub(crate) fn settling(&self, origin: Origin, ino: Ino) {
-        self.update(ino, origin.id, |it| it.stage = Stage::Settling);
-    }
-
-    /// Somebody else has the file's lock.
-    pub(crate) fn unlocked(&self, ino: Ino) {
-        self.0.lock().remove(&ino);
-    }
-
-    pub(crate) fn released(&self, ino: Ino, handle: Handle) {
-        self.with(ino, |tails| tails.retain(|it| it.handle != handle));
+    pub(crate) fn settle_tail(&self, origin: Origin, ino: Ino) {
+        self.update_tail(ino, origin.id, |it| it.stage = Stage::Settling);
     }
 
     /// The write that is being served is seen to begin its call.
     pub(crate) fn begins_call(&self, ino: Ino) {
-        self.with(ino, |tails| tails.retain(|it| it.stage != Stage::Followed));
+        self.with_tails(ino, |tails| tails.retain(|it| it.stage != Stage::Followed));
     }
-}
 
-impl<H: Host> Filesystem<H> {
     pub(crate) fn begin_tail(&self, origin: Origin, (ino, handle): (Ino, Handle), offset: u64, len: usize) {
         let thread = origin.request.thread;
         let may_go_on = (self.host.pages_of_a_request()..MAX_WHOLE_APPEND).contains(&len)
@@ -119,7 +98,7 @@ impl<H: Host> Filesystem<H> {
         let end = offset + len as u64;
         let (request, stage) = (origin.id, Stage::Served);
         let tail = Tail { request, handle, thread, end, stage, sequel: None, witness: None };
-        self.vectors.tails.with(ino, |tails| {
+        self.with_tails(ino, |tails| {
             tails.retain(|it| (it.thread, it.end) == (thread, offset));
             tails.iter_mut().for_each(|it| it.stage = Stage::Followed);
             tails.extend(may_go_on.then_some(tail));
@@ -128,7 +107,7 @@ impl<H: Host> Filesystem<H> {
 
     /// Before a request to write is answered. A failure ends its call.
     pub(crate) fn answer_tail(&self, origin: Origin, ino: Ino, is_written: bool) {
-        self.vectors.tails.with(ino, |tails| {
+        self.with_tails(ino, |tails| {
             tails.retain(|it| is_written && it.request == origin.id);
             tails.iter_mut().for_each(|it| it.stage = Stage::Answered(self.host.now()));
         });
@@ -136,7 +115,7 @@ impl<H: Host> Filesystem<H> {
 
     /// For the write that is being served.
     pub(crate) async fn sequel(&self, origin: Origin, ino: Ino) -> Sequel {
-        let last = || self.vectors.tails.find(ino, |it| it.stage == Stage::Followed);
+        let last = || self.find_tail(ino, |it| it.stage == Stage::Followed);
         if last().is_none() || self.host.has_few_pieces(origin.request.thread) {
             return Sequel::NewCall;
         }
@@ -155,7 +134,7 @@ impl<H: Host> Filesystem<H> {
     /// Whether a later part may follow the write that is being served. Its thread is looked at only while it can't be answered:
     /// it might go on to `exec`, and the look would wait for that.
     pub(crate) fn may_go_on(&self, ino: Ino) -> bool {
-        self.vectors.tails.with(ino, |tails| {
+        self.with_tails(ino, |tails| {
             tails.retain(|it| it.stage != Stage::Served || !self.host.has_few_pieces(it.thread));
             tails.iter().any(|it| it.stage == Stage::Served)
         })
@@ -165,7 +144,7 @@ impl<H: Host> Filesystem<H> {
     pub(crate) async fn before_new_size(&self, ino: Ino) {
         let is_open =
             |it: &Tail| it.sequel.is_none() && matches!(it.stage, Stage::Answered(_) | Stage::Followed);
-        let Some(tail) = self.vectors.tails.find(ino, is_open) else { return };
+        let Some(tail) = self.find_tail(ino, is_open) else { return };
         let goes_on = match tail.stage {
             Stage::Answered(at) => {
                 self.host.now().since(at) >= STALL_TIME
@@ -175,7 +154,7 @@ impl<H: Host> Filesystem<H> {
             _ => true,
         };
         match self.host.cached_size(NodeId::of(ino)).await {
-            Ok(size) if size == tail.end => self.vectors.tails.conclude(ino, tail, Sequel::NewCall),
+            Ok(size) if size == tail.end => self.conclude(ino, tail, Sequel::NewCall),
             // A larger size stays as it is when the call ends.
             Ok(size) if size > tail.end && tail.stage != Stage::Followed => {}
             // Its thread may instead be waiting to drop one of the file's pages, at the end of its call.
@@ -186,22 +165,22 @@ impl<H: Host> Filesystem<H> {
             {
                 Box::pin(self.post_witness(ino, tail)).await;
             }
-            Ok(_) if goes_on => self.vectors.tails.conclude(ino, tail, Sequel::LaterPart),
+            Ok(_) if goes_on => self.conclude(ino, tail, Sequel::LaterPart),
             Ok(_) => {}
-            Err(_) => self.vectors.tails.conclude(ino, tail, Sequel::Unknown),
+            Err(_) => self.conclude(ino, tail, Sequel::Unknown),
         }
     }
 
     /// Returns once the kernel may be given any size: the call has ended, or a witness waits for its end, or none can.
     async fn post_witness(&self, ino: Ino, tail: Tail) {
         let (node, locker) = (NodeId::of(ino), Arc::<OnceLock<Tid>>::default());
-        let open = || self.vectors.tails.find(ino, |it| it.request == tail.request && it.sequel.is_none());
+        let open = || self.find_tail(ino, |it| it.request == tail.request && it.sequel.is_none());
         self.host.start(Job::Witness(node, Arc::clone(&locker)));
         let (mut witness, mut looks) = (None, 0);
         while looks < WITNESS_LOOKS {
             self.host.sleep(LOOK_INTERVAL).await;
             if open().is_none() || Arc::strong_count(&locker) == 1 {
-                return self.vectors.tails.conclude(ino, tail, Sequel::Unknown);
+                return self.conclude(ino, tail, Sequel::Unknown);
             }
             let seen = locker.get().and_then(|&it| Some((it, self.host.lock_wait(it)?)));
             looks = if seen.is_some() && seen == witness { looks + 1 } else { seen.is_some().into() };
@@ -216,7 +195,7 @@ impl<H: Host> Filesystem<H> {
             Ok(_) => Sequel::LaterPart,
             Err(_) => Sequel::Unknown,
         };
-        self.vectors.tails.update(ino, tail.request, |it| {
+        self.update_tail(ino, tail.request, |it| {
             if it.sequel.is_none() {
                 (it.sequel, it.witness) = (Some(sequel), witness);
             }
@@ -225,17 +204,14 @@ impl<H: Host> Filesystem<H> {
 
     /// A thread that is not writing has the inode's lock, and will keep it until this has returned.
     pub fn has_lock(&self, node: NodeId) {
-        self.vectors.tails.unlocked(self.ino(node));
+        self.with_tails(self.ino(node), Vec::clear);
     }
 
     /// Whether a call that may go on would seem to have ended, if the kernel took the size in `stat` now.
     pub(crate) async fn would_feign_end(&self, stat: &Stat) -> bool {
         let (ino, size) = (stat.ino, stat.attr.size);
-        let open = || {
-            self.vectors
-                .tails
-                .find(ino, |it| it.end == size && it.sequel.is_none() && it.stage != Stage::Settling)
-        };
+        let open =
+            || self.find_tail(ino, |it| it.end == size && it.sequel.is_none() && it.stage != Stage::Settling);
         match (stat.attr.kind == Kind::File).then(open).flatten() {
             Some(tail) if tail.stage != Stage::Served => Box::pin(self.before_new_size(ino)).await,
             Some(_) => _ = self.may_go_on(ino),
@@ -249,7 +225,7 @@ impl<H: Host> Filesystem<H> {
         if stat.attr.kind != Kind::File {
             return;
         }
-        self.vectors.tails.with(stat.ino, |tails| tails.retain(|it| it.thread != origin.request.thread));
+        self.with_tails(stat.ino, |tails| tails.retain(|it| it.thread != origin.request.thread));
         let mut pause = LOOK_INTERVAL;
         while self.would_feign_end(stat).await {
             if self.host.is_dying(origin.request.thread) {
@@ -267,7 +243,7 @@ impl<H: Host> Filesystem<H> {
         self.may_go_on(ino);
         let would_lose_sign =
             |it: &Tail| it.sequel.is_none() && (it.end == size || matches!(it.stage, Stage::Answered(_)));
-        while let Some(tail) = self.vectors.tails.find(ino, would_lose_sign) {
+        while let Some(tail) = self.find_tail(ino, would_lose_sign) {
             self.post_witness(ino, tail).await;
         }
     }
