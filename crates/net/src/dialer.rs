@@ -7,6 +7,7 @@
 //! To imitate a slower network, the dialer can delay all that arrives by an added round trip, keeping the order. Delaying only
 //! one direction takes one timer, and slows an exchange by the same amount whichever end starts it.
 
+mod budget;
 mod channel;
 mod redial;
 mod servers;
@@ -26,6 +27,7 @@ use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::budget::Budget;
 use self::channel::Channel;
 use self::redial::QUICK_INTERVAL;
 pub use self::redial::redial_interval;
@@ -92,6 +94,7 @@ pub struct Dialer {
     timer: Timer,
     channels: Slab<Channel>,
     slots: FxHashMap<(ClientKey, ServerId), usize>,
+    budgets: FxHashMap<ClientKey, Budget>,
     /// Channels that have something to write.
     dirty: Vec<usize>,
     /// Channels that have something to send, and when they may connect.
@@ -123,6 +126,7 @@ impl Dialer {
             ready: Events::with_capacity(EVENTS_PER_TURN),
             channels: Slab::new(),
             slots: FxHashMap::default(),
+            budgets: FxHashMap::default(),
             dirty: Vec::new(),
             dials: BinaryHeap::new(),
             events: VecDeque::new(),
@@ -178,6 +182,7 @@ impl Dialer {
             }
             owner != client
         });
+        self.budgets.remove(&client);
         self.dirty.retain(|&slot| self.channels.contains(slot));
         self.dials.retain(|&Reverse((_, slot))| self.channels.contains(slot));
         self.events.retain(|(_, event)| match event {
@@ -280,7 +285,8 @@ impl Dialer {
             else {
                 continue;
             };
-            let result = channel.redial(self.now, address).and_then(|link| {
+            let budget = self.budgets.entry(channel.client).or_default();
+            let result = channel.redial(self.now, address, budget).and_then(|link| {
                 Ok(link.map_or(Ok(()), |link| link.register(self.poll.registry(), Token(slot)))?)
             });
             if channel.is_hurried() {
@@ -295,6 +301,7 @@ impl Dialer {
     fn receive(&mut self, slot: usize) -> Result<(), LinkError> {
         let Channel { client, server, .. } = self.channels[slot];
         while let Some(message) = self.channels[slot].receive(&mut self.scratch)? {
+            self.budgets.entry(client).or_default().on_heard(self.now);
             let has_changed = match &message {
                 ToClient::Reply(_, Reply::Welcome { .. }) => {
                     self.servers.on_welcome(&self.channels[slot].roster)

@@ -127,6 +127,15 @@ impl PeerMessage {
         matches!(self.body, Body::Replication(Replication::Chunk { .. }))
     }
 
+    /// Whether this carries entries, or says that they have been taken.
+    pub fn is_about_entries(&self) -> bool {
+        use RaftMessage::{Append, AppendAccepted};
+        matches!(
+            self.body,
+            Body::Replication(Replication::Raft { message: Append { .. } | AppendAccepted { .. }, .. })
+        )
+    }
+
     /// Roughly the size of the message, for bounding queues.
     pub fn approximate_bytes(&self) -> usize {
         size_of::<Self>()

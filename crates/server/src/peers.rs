@@ -4,6 +4,7 @@
 //! for everything else, so that no heartbeat waits behind a checkpoint. Each link has a [`Sender`], with its own thread.
 //! A sender keeps order, but drops what it cannot send; Raft and the shards' notes both repeat themselves.
 
+mod beat;
 mod frame;
 mod sender;
 
@@ -13,6 +14,7 @@ use std::sync::{Arc, RwLock};
 use deputy_net::{Addresses, Credentials, Roster};
 use deputy_proto::{ServerId, ShardId};
 
+use self::beat::BusyLinks;
 pub(crate) use self::frame::{Claim, Claims, PeerFrame};
 use self::sender::Sender;
 use crate::capacity::Report;
@@ -21,6 +23,7 @@ use crate::counters::Counters;
 pub(crate) struct Peers {
     credentials: Credentials,
     counters: Arc<Counters>,
+    busy_links: BusyLinks,
     senders: RwLock<BTreeMap<ServerId, Senders>>,
 }
 
@@ -32,7 +35,12 @@ struct Senders {
 
 impl Peers {
     pub(crate) fn new(credentials: Credentials, counters: Arc<Counters>) -> Arc<Peers> {
-        Arc::new(Peers { credentials, counters, senders: RwLock::default() })
+        Arc::new(Peers {
+            credentials,
+            counters,
+            busy_links: BusyLinks::default(),
+            senders: RwLock::default(),
+        })
     }
 
     /// Keeps links to exactly these servers, and tells them `roster` now and whenever a link is made.
@@ -40,7 +48,9 @@ impl Peers {
         let mut senders = self.senders.write().unwrap();
         senders.retain(|peer, senders| addresses.get(peer) == Some(&senders.address));
         for (&peer, address) in addresses {
-            let sender = |name| Sender::start(name, peer, address, &self.credentials, &self.counters);
+            let sender = |name| {
+                Sender::start(name, peer, address, &self.credentials, &self.counters, &self.busy_links)
+            };
             let senders = senders.entry(peer).or_insert_with(|| Senders {
                 address: address.clone(),
                 urgent: sender("to"),

@@ -5,6 +5,7 @@
 //! unsaved in it is lost. So is what other streams held back behind that: their sessions save what they still can,
 //! and say goodbye.
 
+mod budget;
 mod contents;
 mod eras;
 mod greeting;
@@ -32,6 +33,7 @@ use deputy_proto::{
     Refusal, Reply, Request, Seq, ServerId, ShardId,
 };
 
+use self::budget::Budget;
 use self::eras::Eras;
 use self::greeting::Greeting;
 use self::link::LinkState;
@@ -62,6 +64,7 @@ pub(crate) struct Sessions {
     servers: Vec<ServerId>,
     /// When each last said that it does not lead some shard.
     turned_away_at: BTreeMap<ServerId, Instant>,
+    budget: Budget,
     greeting: Greeting,
     quiet_after: Duration,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
@@ -152,6 +155,7 @@ impl Sessions {
             residences: Residences::default(),
             servers: config.servers.clone(),
             turned_away_at: BTreeMap::new(),
+            budget: Budget::default(),
             greeting: Greeting::new(&config.label, config.instance),
             quiet_after: config.quiet_after,
             max_dirty_bytes: config.max_backlog_bytes.max(1),
@@ -356,6 +360,7 @@ impl Sessions {
         reply: Reply,
     ) -> Option<Inbound> {
         let session = &mut self.sessions[usize::from(shard.0)];
+        self.budget.on_heard(rt.now(), server);
         if !matches!(reply, Reply::Refused(_)) {
             self.of_other_formats.retain(|&it| it != server);
         }
@@ -411,9 +416,10 @@ impl Sessions {
                 }
                 self.turned_away_at.insert(server, rt.now());
                 self.greeting.on_redirected(rt.now(), session.link.distance());
-                if session.link.on_not_leader(server, leader, rt.now()) {
+                if session.link.on_not_leader(server, leader, rt.now()) && !self.is_congested(rt.now()) {
                     rt.emit(Event::Send { server, shard, request: Request::Stranded });
                 }
+                let session = &self[shard];
                 let leaving =
                     if session.link.is_passed_on(server, leader) { session.link.server() } else { server };
                 self.leave_server(rt, leaving, shard, leader);
@@ -614,6 +620,7 @@ impl Sessions {
     /// Returns whether it is time to flush the stream.
     pub(crate) fn poll(&mut self, rt: &mut Runtime, shard: ShardId, progress: Progress) -> bool {
         self.pace_search(rt.now(), shard);
+        self.ration_looks(rt.now(), shard);
         let link = &mut self[shard].link;
         link.allow_for(rt.starvation());
         if link.times_out_at().is_some_and(|at| at <= rt.now()) {

@@ -10,6 +10,7 @@ use mio::event::Event;
 use rustix::net::sockopt::set_socket_linger;
 
 use super::ClientKey;
+use super::budget::Budget;
 use super::redial::{Outcome, Redial};
 use crate::retransmission::TcpInfo;
 use crate::{
@@ -182,9 +183,11 @@ impl Channel {
         &mut self,
         now: Instant,
         address: SocketAddr,
+        budget: &mut Budget,
     ) -> Result<Option<&mut Link>, LinkError> {
         let State::Open { link, redial: Some(redial), .. } = &mut self.state else { return Ok(None) };
-        match redial.poll(now, address, TcpInfo::of(link.as_fd()).delivery) {
+        let delivery = redial.within(budget, now, TcpInfo::of(link.as_fd()).delivery);
+        match redial.poll(now, address, delivery) {
             None => Ok(None),
             Some(Outcome::Connected(socket)) => {
                 link.replace_socket(socket)?;

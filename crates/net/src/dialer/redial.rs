@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 
+use super::budget::Budget;
 use crate::retransmission::Delivery;
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -60,6 +61,12 @@ impl Redial {
     /// Whether it must be polled every [`QUICK_INTERVAL`].
     pub(super) fn is_hurried(&self) -> bool {
         self.quick_try.is_some()
+    }
+
+    /// Returns what to make of `delivery`. Lost packets are overlooked until the `budget` has room for one more doubt.
+    pub(super) fn within(&self, budget: &mut Budget, now: Instant, delivery: Delivery) -> Delivery {
+        let is_new_loss = delivery == Delivery::Retransmitting && self.trouble != delivery;
+        if is_new_loss && !budget.spend(now) { Delivery::Working } else { delivery }
     }
 
     /// `delivery` is how the old connection to `address` is doing.

@@ -4,12 +4,13 @@ use std::mem;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
 use deputy_proto::{Refusal, ServerId, Stamp};
 use tracing::{info, warn};
 
+use super::beat::{Beat, BusyLinks};
 use super::frame::PeerFrame;
 use crate::capacity::Report;
 use crate::counters::Counters;
@@ -31,6 +32,7 @@ struct Queue {
     state: Mutex<State>,
     changed: Condvar,
     counters: Arc<Counters>,
+    busy_links: BusyLinks,
 }
 
 #[derive(Default)]
@@ -51,9 +53,14 @@ impl Sender {
         address: &str,
         credentials: &Credentials,
         counters: &Arc<Counters>,
+        busy_links: &BusyLinks,
     ) -> Sender {
-        let queue =
-            Arc::new(Queue { state: Mutex::default(), changed: Condvar::new(), counters: counters.clone() });
+        let queue = Arc::new(Queue {
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            counters: counters.clone(),
+            busy_links: busy_links.clone(),
+        });
         let (own, address, credentials) = (queue.clone(), address.to_owned(), credentials.clone());
         thread::Builder::new()
             .name(format!("{name}-{peer}"))
@@ -148,6 +155,7 @@ impl Queue {
     fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
         let (mut announced, report) = (Roster::default(), self.state.lock().unwrap().report);
         report.map_or(Ok(()), |report| link.send(&PeerFrame::Capacity(report)))?;
+        let mut beat = Beat::new(&self.busy_links, Instant::now());
         loop {
             let has_news =
                 |state: &State, announced: &Roster| state.roster.generation > 0 && state.roster != *announced;
@@ -166,6 +174,8 @@ impl Queue {
             let frames = state.take_frames();
             drop(state);
 
+            let next_write =
+                beat.on_write(Instant::now(), frames.iter().filter(|it| it.is_about_entries()).count());
             for frame in frames {
                 outbox.push(&frame);
                 if outbox.len() >= WRITE_BYTES {
@@ -175,6 +185,7 @@ impl Queue {
             link.send_all(outbox)?;
             link.keep_alive()?;
             self.counters.peer_traffic.add(link.take_traffic());
+            thread::sleep(next_write.saturating_duration_since(Instant::now()));
         }
     }
 }
