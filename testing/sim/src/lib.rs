@@ -35,7 +35,7 @@ mod time;
 mod workload;
 mod world;
 
-pub use network::{ClientId, Node};
+pub use network::{Cap, ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};
 pub use run::{

@@ -2,7 +2,9 @@
 //!
 //! Each direction delivers in order. A partition holds packets back without losing them. A connection
 //! that breaks loses some suffix of what was on its way, and each end finds out in its own time, so an
-//! old connection's packets can arrive after a new one's.
+//! old connection's packets can arrive after a new one's. A packet that a capped link drops holds up those behind it.
+
+mod caps;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,7 +12,9 @@ use std::time::Duration;
 use deputy_proto::ServerId;
 use fastrand::Rng;
 
-use crate::time::Time;
+pub use self::caps::Cap;
+use self::caps::{Caps, HANDSHAKE, RETRANSMISSION};
+use crate::time::{Time, millis};
 
 /// One life of one client. A client that crashes comes back under a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,10 +54,16 @@ pub(crate) enum Packet {
     Closed,
 }
 
+/// What a connection is given within this time makes one packet.
+const MOMENT: Duration = millis(1);
+
 struct Pipe {
     from: Node,
     to: Node,
-    queue: VecDeque<(Time, Packet)>,
+    /// Each with the time when it is due, and whether a capped link has dropped it.
+    queue: VecDeque<(Time, Packet, bool)>,
+    /// When its last packet left over capped links.
+    written_at: Option<Time>,
     /// Whether a delivery is on the agenda.
     is_announced: bool,
     closed: bool,
@@ -77,14 +87,15 @@ pub(crate) struct Network {
     lagged_until: BTreeMap<Node, Time>,
     /// What is added to each round trip of a client that is far away. Unlike a lag, it is steady.
     pub distances: BTreeMap<ClientId, Duration>,
+    pub caps: Caps,
     /// Pipes that have become busy, and when their first packet is due.
     pub woken: Vec<(Time, PipeId)>,
 }
 
 impl Network {
     pub(crate) fn new(rng: Rng, latency: Duration) -> Network {
-        let (pipes, dialled, cuts, lags, lagged_until, distances, woken) = Default::default();
-        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, distances, woken }
+        let (pipes, dialled, cuts, lags, lagged_until, distances, caps, woken) = Default::default();
+        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, distances, caps, woken }
     }
 
     /// The sender and the receiver.
@@ -99,6 +110,7 @@ impl Network {
                 from,
                 to,
                 queue: VecDeque::new(),
+                written_at: None,
                 is_announced: false,
                 closed: false,
                 orphaned: false,
@@ -135,7 +147,24 @@ impl Network {
             self.woken.push((due, id));
         }
         pipe.closed = matches!(packet, Packet::Closed);
-        pipe.queue.push_back((due, packet));
+        let mut is_dropped = false;
+        if !self.caps.is_empty() && pipe.written_at.is_none_or(|at| now >= at + MOMENT) {
+            let is_new = pipe.written_at.replace(now).is_none() && !pipe.has_delivered;
+            let packets = if is_new { HANDSHAKE } else { 1 };
+            is_dropped = !(0..packets).all(|_| self.caps.carry(&mut self.rng, now, (pipe.from, pipe.to)));
+        }
+        pipe.queue.push_back((due, packet, is_dropped));
+    }
+
+    /// If the packet that is due on `id` was dropped, it is sent again, and this returns how long that takes.
+    /// It then carries all else that was dropped.
+    pub(crate) fn retransmit(&mut self, now: Time, id: PipeId) -> Option<Duration> {
+        let pipe = &mut self.pipes[id.0];
+        pipe.queue.front().filter(|(.., is_dropped)| *is_dropped)?;
+        if self.caps.carry(&mut self.rng, now, (pipe.from, pipe.to)) {
+            pipe.queue.iter_mut().for_each(|(.., is_dropped)| *is_dropped = false);
+        }
+        Some(RETRANSMISSION * self.rng.u32(16..20) / 16)
     }
 
     /// The nodes that lag, or have a packet on the way that is late because they or their server did.
@@ -167,16 +196,16 @@ impl Network {
     /// The dialler gives `id` up for a new connection, and with it all that it has not got through.
     pub(crate) fn abandon(&mut self, now: Time, id: PipeId) {
         self.dialled.remove(&self.ends(id));
-        self.pipes[id.0].queue.retain(|(_, packet)| matches!(packet, Packet::Closed));
+        self.pipes[id.0].queue.retain(|(_, packet, _)| matches!(packet, Packet::Closed));
         self.close(now, id);
     }
 
     /// Takes the packet that `woken` announced.
     pub(crate) fn receive(&mut self, id: PipeId) -> Option<Packet> {
         let pipe = &mut self.pipes[id.0];
-        let (_, packet) = pipe.queue.pop_front()?;
+        let (_, packet, _) = pipe.queue.pop_front()?;
         pipe.is_announced = !pipe.queue.is_empty();
-        self.woken.extend(pipe.queue.front().map(|(due, _)| (*due, id)));
+        self.woken.extend(pipe.queue.front().map(|(due, ..)| (*due, id)));
         let ends = (pipe.to, pipe.from);
         if matches!(packet, Packet::Closed) && self.dialled.get(&ends) == Some(&id.reverse()) {
             self.dialled.remove(&ends);

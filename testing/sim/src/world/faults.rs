@@ -5,7 +5,7 @@ use std::time::Duration;
 use deputy_proto::{Note, Reply, ServerId};
 
 use super::{World, trace};
-use crate::network::{ClientId, Node};
+use crate::network::{Cap, ClientId, Node};
 use crate::time::{Time, millis};
 
 impl World {
@@ -80,6 +80,18 @@ impl World {
         self.network.lags.retain(|&(lagging, _)| lagging != node);
         self.network.lags.extend((!lag.is_zero()).then_some((node, lag)));
         self.note_troubles();
+    }
+
+    /// Limits a node's link. `None` ends that.
+    pub fn set_cap(&mut self, node: impl Into<Node>, cap: Option<Cap>) {
+        let node = node.into();
+        trace!(self, "FAULT {node:?} has {cap:?}");
+        self.network.caps.set(node, cap);
+    }
+
+    /// How many packets the busier direction of a node's link has been offered, while any node had a cap.
+    pub fn packets(&self, node: impl Into<Node>) -> u64 {
+        self.network.caps.offered(node.into())
     }
 
     /// Adds `round_trip` between a client and the servers. That excuses no eviction. Zero ends it.
@@ -175,6 +187,7 @@ impl World {
         self.note_troubles();
         self.network.cuts.clear();
         self.network.lags.clear();
+        self.network.caps.lift_all();
         self.network.distances.clear();
         self.store.cut_off.clear();
         self.store.throttle.take_if(|_| std::mem::take(&mut self.store.is_overloaded));
@@ -207,7 +220,7 @@ impl World {
             self.oracle.health.note_distant(now, client, round_trip);
         }
         let cut_off = self.network.cuts.iter().map(|&(from, to)| from.min(to));
-        let lagging = self.network.lagging(now);
+        let lagging = self.network.lagging(now).chain(self.network.caps.losing(now));
         let dead = self.crashed.iter().copied().filter(|&client| self.oracle.has_session(client));
         let is_deaf =
             |client: &ClientId| self.clients[client.0].as_ref().is_some_and(|it| it.deafness.is_some());

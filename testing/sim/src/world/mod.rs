@@ -314,6 +314,9 @@ impl World {
             let retransmission = millis(self.rng.u64(50..400));
             return self.agenda.after(retransmission, Event::Deliver(pipe));
         }
+        if let Some(pause) = self.network.retransmit(since, pipe) {
+            return self.agenda.after(pause, Event::Deliver(pipe));
+        }
         let Some(packet) = self.network.receive(pipe) else { return };
         (self.now(), pipe, &packet).hash(&mut self.fingerprint);
         match self.network.ends(pipe) {
