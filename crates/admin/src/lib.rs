@@ -19,6 +19,7 @@ pub use call::{
     ReplicaReport, ServerReport, Versions,
 };
 pub use client::Admin;
+pub use deputy_history::Twin;
 pub use error::AdminError;
-pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus, Twin};
+pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus};
 pub use trees::TreeSize;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use deputy_history::Twin;
 use deputy_net::{Roster, Traffic};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, place_more};
@@ -44,17 +45,6 @@ pub struct ServerStatus {
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,
-}
-
-/// Another process with a server's id and store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Twin {
-    /// The server has yet to look for one, and no running servers have vouched for it.
-    Unknown,
-    /// The server last ran elsewhere, or before a reboot, and is waiting to see whether that process answers.
-    MayRun,
-    Runs,
 }
 
 /// By how much the trees of a server's shards may grow before creates and writes fail.

@@ -76,7 +76,7 @@ pub use sharing::{
     CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, MAX_CHUNK_BYTES, MAX_CHUNKS, PackStamp, Retired,
     RollCall, SHARING_WINDOW, Stock, Whereabouts, partition_of, partitions,
 };
-pub use stamp::{Stamp, TokenVerdict};
+pub use stamp::{Site, Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use volume::Volume;

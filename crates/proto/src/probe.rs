@@ -82,6 +82,8 @@ pub enum Bug {
     AnswerBehindStore,
     /// Fresh: a mount leaves out one of its defences against the kernel's caches.
     Without(Defence),
+    /// Saved or Unique: a server leaves out one of its guards against old copies of disks and stores.
+    Unguarded(Guard),
     /// Tidy, and in time Saved: a replica applies the log by its own limits, and not by those in the log.
     ApplyOwnLimits,
     /// Saved: a build refuses removals, which the one before it accepted.
@@ -116,6 +118,49 @@ pub enum Bug {
     HandOverBeforeMove,
     /// Fresh: an acknowledgement that narrowing has freed passes a batch that then bounces.
     PassBouncedBatch,
+}
+
+/// One rule by which a server tells copies of disks and stores from the cluster's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    /// Servers write marks while they serve,
+    Marks,
+    /// and once more as they stop.
+    LastMarks,
+    /// No cold start goes by a reading in which an object gave an error.
+    WholeReading,
+    /// A cold start has the store record its era.
+    Tickets,
+    /// The store must have the server's own stamp,
+    OwnStamp,
+    /// and most of its peers'.
+    PeersStamps,
+    /// A disk keeps its peers' stamps while its server writes no marks.
+    Borrowing,
+    /// No store will do for a disk whose stamps are damaged,
+    DamagedStamps,
+    /// or missing.
+    StampsRequired,
+    /// A server falls back to no stamp from before an upload,
+    FallbackKeepsUploads,
+    /// nor to one whose successor the store has had for long.
+    FallbackIsRecent,
+    /// A server hears no peer until its disk is known.
+    Deafness,
+    /// A peer vouches only for eras whose names it knows,
+    EraNames,
+    /// and during a cold start only for stamps that it has found.
+    ClaimedStamps,
+    /// A server at a new site waits for its twin to answer,
+    Twins,
+    /// and outwaits the store lease of one that does not.
+    TwinsLease,
+}
+
+/// Whether a test has taken `guard` away.
+#[inline]
+pub fn lacks(guard: Guard) -> bool {
+    planted(Bug::Unguarded(guard))
 }
 
 /// One thing that a mount does to keep the kernel's caches fresh. Each is explained where it is used.
@@ -174,7 +219,7 @@ impl Defence {
 }
 
 impl Bug {
-    /// But for [`Bug::Without`].
+    /// But for [`Bug::Without`] and [`Bug::Unguarded`].
     pub const ALL: &[Bug] = &[
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,

@@ -21,3 +21,14 @@ pub enum TokenVerdict {
     FoundInDoubt,
     Missed,
 }
+
+/// Where a server runs, as two hashes, and how.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Site {
+    /// With the listening address.
+    pub machine: u16,
+    /// With the network namespace.
+    pub boot: u16,
+    /// Its store lease. Earlier builds of format 8 had a hash of their disk here.
+    pub lease_seconds: u16,
+}

@@ -13,6 +13,7 @@ use deputy_proto::{Ino, Name, ServerId, ShardId};
 use deputy_replica::{PlaceError, Replica, Role};
 use deputy_shard::Shard;
 use deputy_store::StoreTester;
+use futures_executor::block_on;
 use serde::Serialize;
 use tracing::{debug, info, warn};
 
@@ -55,7 +56,7 @@ impl Operator<'_> {
                 let failed =
                     |error| Declined::Failed(format!("an override must be recorded in the store: {error}"));
                 let record = || match shared.shard(shard) {
-                    Some(_) => shared.marks.record_override(shard, known, kept).map_err(failed),
+                    Some(_) => block_on(shared.marks.record_override(shard, known, kept)).map_err(failed),
                     None => Err(Declined::NoSuchShard(shard)),
                 };
                 let outcome = self.while_alive(record)?;
@@ -68,7 +69,7 @@ impl Operator<'_> {
             Call::AcceptStore { .. } => {
                 let marks = &self.shared.marks;
                 vouching::forget_unproven_eras(self.shared);
-                self.while_alive(|| marks.accept_store())?;
+                self.while_alive(|| block_on(marks.accept_store()))?;
                 self.answer(Ok(()))
             }
             Call::Override(shard, order) => {

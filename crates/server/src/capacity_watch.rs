@@ -12,6 +12,7 @@ use tracing::warn;
 
 use crate::capacity::{Report, Trimmer};
 use crate::endorsement_file;
+use crate::history::save_stamps;
 use crate::peers::PeerFrame;
 use crate::settings::Settings;
 use crate::shared::Shared;
@@ -29,7 +30,7 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
         shared.capacity.reserve(data);
         shared.capacity.measure(data);
         shared.formats.follow(shared.shards.iter());
-        let stamped = shared.marks.stamps().save(data).context("cannot save the store's stamp");
+        let stamped = save_stamps(shared.marks.stamps(), data).context("cannot save the store's stamp");
         let staged = endorsement_file::save(data, shared.store.endorsement_stage(), &mut saved_stage)
             .context("cannot save that the old shared packs are signed");
         let outcome = shared.membership.save().and(stamped).and(staged);

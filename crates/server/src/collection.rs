@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deputy_admin::Twin;
 use deputy_collector::{Collector, ShardSnapshot, Source, Sweeper};
@@ -43,7 +43,7 @@ struct ReplicaSource {
     all: Replicas,
     server: Weak<Shared>,
     /// When the last snapshot was taken, and its term.
-    taken: Option<(Instant, u64)>,
+    taken: Option<(deputy_proto::Instant, u64)>,
 }
 
 impl ReplicaSource {
@@ -73,7 +73,7 @@ impl Source for ReplicaSource {
                 }
             });
             if let Some(applied) = answered.recv().ok()? {
-                self.taken = Some((Instant::now(), applied.term));
+                self.taken = Some((deputy_replica_host::now(), applied.term));
                 return Some(applied);
             }
             sleep(POLL_INTERVAL);

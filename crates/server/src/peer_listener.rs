@@ -83,7 +83,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
         PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
-        PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(peer, stamp),
+        PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(deputy_replica_host::now(), peer, stamp),
         PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::Vouch => {

@@ -15,7 +15,7 @@ use deputy_net::{Addresses, Credentials, Roster};
 use deputy_proto::{ServerId, ShardId};
 
 use self::beat::BusyLinks;
-pub(crate) use self::frame::{Claim, Claims, PeerFrame};
+pub(crate) use self::frame::PeerFrame;
 use self::sender::Sender;
 use crate::capacity::Report;
 use crate::counters::Counters;

@@ -52,7 +52,7 @@ impl Settings {
             busy_queries: deputy_balance::Config::BUSY_QUERIES,
             replace_after: deputy_balance::Config::REPLACE_AFTER,
             compare_interval: Duration::from_secs(600),
-            store_unsynced_for: crate::stamps::UNSYNCED_FOR,
+            store_unsynced_for: deputy_history::stamps::UNSYNCED_FOR,
             stop_patience: Duration::from_secs(3),
         }
     }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use deputy_admin::Declined;
 use deputy_collector::{DamagedPacks, Noticeboard};
+use deputy_history::Twins;
+use deputy_history::vouching::Claims;
 use deputy_net::{Credentials, Roster};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Replica;
@@ -19,14 +21,13 @@ use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
 use crate::formats::Formats;
+use crate::history::Marks;
 use crate::mailboxes::Mailboxes;
-use crate::marks::Marks;
 use crate::membership::Membership;
-use crate::peers::{Claims, Peers};
+use crate::peers::Peers;
 use crate::replicas::Replicas;
 use crate::revocations::Revocations;
 use crate::thread_limit::ThreadLimit;
-use crate::twins::Twins;
 use crate::waits::Waits;
 
 /// How long an operator's call waits for a shard's thread.

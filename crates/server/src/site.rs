@@ -5,8 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use deputy_proto::{encode, stable_hash};
-use deputy_store::Site;
+use deputy_proto::{Site, encode, stable_hash};
 use serde::Serialize;
 
 /// No two processes have the same machine and boot at once, since only one can listen at an `address` of a network namespace.

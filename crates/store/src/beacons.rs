@@ -4,23 +4,12 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, ServerId, SessionId};
+use deputy_proto::{PackId, Seq, ServerId, SessionId, Site};
 
 use crate::backend::{MARKS, pack_name};
 use crate::key::{NewKey, nonce};
 use crate::marks::NUMBERS;
 use crate::{Store, StoreError};
-
-/// Where a server runs, as two hashes, and how.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Site {
-    /// With the listening address.
-    pub machine: u16,
-    /// With the network namespace.
-    pub boot: u16,
-    /// Its store lease. Earlier builds of format 8 had a hash of their disk here.
-    pub lease_seconds: u16,
-}
 
 /// Its name is that of a remainder, which no mark or ticket has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -35,7 +35,7 @@ mod unreadable;
 pub mod verdicts;
 pub mod whole;
 
-pub use beacons::{Beacon, Site};
+pub use beacons::Beacon;
 pub use blocks::BlockSet;
 pub use key::{Key, TryId};
 pub use listing::{Listing, Stored, TempFile};

@@ -1,8 +1,7 @@
 //! What one server sends to another.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
+use deputy_history::vouching::Claims;
 use deputy_net::Roster;
 use deputy_proto::{Note, ServerId, ShardId, Stamp};
 use deputy_replica::PeerMessage;
@@ -25,22 +24,6 @@ pub(crate) enum PeerFrame {
     Claims(Claims),
     Vouch,
     Endorsed,
-}
-
-/// What a server says of its disk. See `vouching.rs`.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Claims {
-    pub(crate) shards: BTreeMap<ShardId, Claim>,
-    /// The disk's, unless the server has been able to look for them.
-    pub(crate) unchecked_stamps: Vec<Stamp>,
-}
-
-/// How far one replica's history has got.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub(crate) term: u64,
-    pub(crate) era: u64,
-    pub(crate) name: u64,
 }
 
 impl PeerFrame {

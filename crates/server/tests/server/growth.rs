@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use deputy_admin::{LeaderCall, Twin};
 use deputy_net::{BlockingLink, Purpose};
+use deputy_proto::Site;
 use deputy_proto::{ClusterIdentity, ServerId, ShardId};
 use deputy_replica::Status;
-use deputy_store::Site;
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::marks::servers_store;

@@ -5,7 +5,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use deputy_proto::{Stamp, decode_next, encode, stable_hash};
+use deputy_history::stamps::{OnDisk, Stored};
+use deputy_proto::{decode_next, encode, stable_hash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
@@ -15,23 +16,24 @@ const NAMES: [&str; 2] = ["log/stamp", "stamp"];
 /// One sector. If a file grew, a power cut could leave it with its new bytes and its old size.
 const FILE_BYTES: usize = 512;
 
-/// This server's own, and those that it has borrowed.
-pub(super) type Stored = (Option<Stamp>, Vec<Stamp>);
-
-pub(super) fn exist(disk: &Path) -> bool {
-    NAMES.iter().any(|name| disk.join(name).try_exists().unwrap_or(true))
+/// Gives a disk that holds nothing yet its empty stamps.
+pub(crate) fn begin(disk: &Path) {
+    if !NAMES.iter().any(|name| disk.join(name).try_exists().unwrap_or(true)) {
+        // Otherwise it has to show that it holds nothing.
+        _ = save(disk, &Stored::default(), true);
+    }
 }
 
-/// A disk that is blank, or of format 6 or 7, has none. It fails if there is a copy, but no sound one.
-pub(super) fn load(disk: &Path) -> io::Result<Stored> {
-    let mut outcome = Ok(Stored::default());
+/// A disk that is blank, or of format 6 or 7, has none. They are damaged if there is a copy, but no sound one.
+pub(crate) fn load(disk: &Path) -> OnDisk {
+    let mut outcome = OnDisk::Missing;
     for path in NAMES.map(|name| disk.join(name)) {
         match fs::read(&path).and_then(|bytes| parse(&bytes).ok_or(io::ErrorKind::InvalidData.into())) {
-            Ok(stored) => return Ok(stored),
+            Ok(stored) => return OnDisk::Sound(stored),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => {
                 warn!(?path, %error, "a copy of the stamp is damaged");
-                outcome = Err(error);
+                outcome = OnDisk::Damaged;
             }
         }
     }
@@ -73,6 +75,8 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use deputy_proto::Stamp;
+
     use super::*;
 
     #[test]
@@ -82,12 +86,12 @@ mod tests {
         fs::create_dir(disk.join("log")).unwrap();
         save(disk, &Stored::default(), true).unwrap();
         let synced = fs::metadata(disk.join(NAMES[0])).unwrap().len();
-        let stored = (Some(longest), vec![longest; 3 * crate::stamps::MAX_BORROWED]);
+        let stored = (Some(longest), vec![longest; 3 * deputy_history::stamps::MAX_BORROWED]);
         save(disk, &stored, false).unwrap();
         for name in NAMES {
             File::options().write(true).open(disk.join(name)).unwrap().set_len(synced).unwrap();
         }
-        assert_eq!(load(disk).unwrap(), stored);
+        assert_eq!(load(disk), OnDisk::Sound(stored));
     }
 
     #[test]

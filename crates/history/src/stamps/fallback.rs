@@ -1,23 +1,23 @@
-//! The earliest of this process's stamps that is as good as its last. No I/O happens here.
+//! The earliest of this process's stamps that is as good as its last.
 //!
 //! A store that has a stamp has all that it had confirmed before that was written. If files have come to need nothing more
 //! of it since, a store with that stamp lacks only marks, which a running server can write again.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use deputy_proto::{Moment, Stamp};
-use deputy_store::Stage;
+use deputy_proto::probe::{Guard, lacks};
+use deputy_proto::{Instant, Moment, Stamp};
 
 /// A power cut takes back nothing that the store has had for longer. One that lacks that is an old copy.
-pub(crate) const UNSYNCED_FOR: Duration = Duration::from_secs(5);
+pub const UNSYNCED_FOR: Duration = Duration::from_secs(5);
 
 /// This changes whenever files come to need another object.
 #[derive(PartialEq)]
 pub(crate) struct Needs {
     /// Of each of this server's replicas.
     pub(crate) last_uploads: Vec<Moment>,
-    pub(crate) endorsements: Stage,
+    pub(crate) endorsements: u8,
 }
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub(super) struct Fallback {
 impl Fallback {
     /// No marks may be being written.
     pub(super) fn on_needs(&mut self, needs: Needs) {
-        if self.needs.as_ref() != Some(&needs) {
+        if self.needs.as_ref() != Some(&needs) && !lacks(Guard::FallbackKeepsUploads) {
             *self = Fallback { needs: Some(needs), ..Fallback::default() };
         }
     }
@@ -41,7 +41,7 @@ impl Fallback {
 
     /// A look that began `now` has found all of them.
     pub(super) fn on_found(&mut self, now: Instant, unsynced_for: Duration) {
-        while self.written.get(1).is_some_and(|&(_, at)| now.duration_since(at) > unsynced_for) {
+        while self.written.get(1).is_some_and(|&(_, at)| now.since(at) > unsynced_for) {
             self.written.pop_front();
         }
     }
@@ -56,13 +56,13 @@ mod tests {
     use super::*;
 
     fn needs(last_upload: u64) -> Needs {
-        Needs { last_uploads: vec![Moment(7), Moment(last_upload)], endorsements: Stage::Open }
+        Needs { last_uploads: vec![Moment(7), Moment(last_upload)], endorsements: 0 }
     }
 
     #[test]
     fn no_stamp_will_do_that_is_older_than_an_object_that_files_need() {
-        for later in [needs(2), Needs { endorsements: Stage::Required, ..needs(1) }] {
-            let (mut fallback, now) = (Fallback::default(), Instant::now());
+        for later in [needs(2), Needs { endorsements: 1, ..needs(1) }] {
+            let (mut fallback, now) = (Fallback::default(), Instant::default());
             for number in 1..3 {
                 fallback.on_needs(needs(1));
                 fallback.on_written(Stamp::Spent(number), now);
@@ -77,7 +77,7 @@ mod tests {
 
     #[test]
     fn nor_will_one_whose_successor_the_store_has_had_for_over_five_seconds() {
-        let (mut fallback, began) = (Fallback::default(), Instant::now());
+        let (mut fallback, began) = (Fallback::default(), Instant::default());
         let at = |second| began + Duration::from_secs(second);
         (0..4).for_each(|second| fallback.on_written(Stamp::Spent(second), at(second)));
         for (second, oldest) in [(6, 0), (7, 1), (8, 2), (3600, 3)] {
