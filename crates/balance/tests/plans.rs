@@ -96,7 +96,7 @@ fn two_busy_shards_of_one_leader_are_parted_once_but_not_for_a_burst() {
 }
 
 #[test]
-fn a_busy_shard_is_parted_from_a_busy_partition_of_the_index() {
+fn a_busy_shard_is_parted_from_a_busy_index() {
     let mut cluster = Cluster::new(3, 6);
     cluster.load(&[0, 0, 0, 160_000]);
     cluster.shards[0].load.searches = 9000;

@@ -11,7 +11,7 @@
 //!
 //! Shared packs need a [`Census`] of every shard, and the collectors exchange those through the store, unless it is full.
 //! The collector of the first shard lists the shared packs, and its census tells the others which to count and which to retire.
-//! It alone reads all censuses, from which it learns what other partitions of the index have retired. It alone deletes and compacts.
+//! It alone reads all censuses. It alone deletes and compacts.
 //! Nobody waits for anybody: a late census only makes it later.
 
 use std::time::{Duration, Instant};

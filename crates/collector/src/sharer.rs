@@ -20,6 +20,8 @@ use crate::exchange::is_census;
 
 /// Of one job.
 const CONCURRENT_READS: usize = 16;
+/// Enough for the list of a full pack of source files.
+const USUAL_LIST_BYTES: u32 = 64 << 10;
 /// Whatever is offered, a copy reads no more than this, a megabyte each.
 const MAX_SEGMENTS: usize = 96;
 
@@ -57,7 +59,7 @@ impl Sharer {
     pub fn read_list(&self, pack: PackId, done: impl FnOnce(Option<Vec<Chunk>>) + Send + 'static) {
         let objects = self.0.objects.clone();
         self.0.runtime().spawn(async move {
-            let head = objects.in_time(Contents::read(&objects, pack, shared::MAX_LIST_BYTES)).await;
+            let head = objects.in_time(head_of(&objects, pack)).await;
             // Its list may have outlived its chunks. It was retired, but an override may have given that up.
             // Nor is any new file pointed at bytes that a client could change.
             let list = |head: Contents| {
@@ -89,6 +91,16 @@ impl Sharer {
 
 pub(crate) fn list_in(contents: &Contents) -> Option<Vec<Chunk>> {
     shared::list(&contents.intact_start(shared::MAX_LIST_BYTES))
+}
+
+/// Enough of a shared pack for its list.
+async fn head_of(objects: &Objects, pack: PackId) -> Result<Contents, Failure> {
+    let head = Contents::read(objects, pack, USUAL_LIST_BYTES).await?;
+    if list_in(&head).is_some() {
+        Ok(head)
+    } else {
+        Contents::read(objects, pack, shared::MAX_LIST_BYTES).await
+    }
 }
 
 /// It reads only the segments that have the chunks. One that can't be read costs only those.
@@ -131,38 +143,13 @@ async fn copy(
     }
 }
 
-/// Where the packs of other partitions than that of `pack` have any of the `missing` chunks. The newest are likeliest to.
-async fn spares_abroad(
-    objects: &Objects,
-    pack: PackId,
-    mut missing: BTreeSet<ChunkHash>,
-) -> Result<Vec<(PackId, Chunk)>, StoreError> {
-    let listing = objects.list(PackId::SHARED).await?;
-    let mut others = Vec::from_iter(
-        listing
-            .packs()
-            .into_keys()
-            .filter(|it| it.is_signed() && !is_census(*it) && it.partition() != pack.partition()),
-    );
-    others.sort_by_key(|&other| std::cmp::Reverse(other));
-    let read = |other| async move { (other, Contents::read(objects, other, shared::MAX_LIST_BYTES).await) };
-    let (mut heads, mut spares) = (stream::iter(others).map(read).buffered(CONCURRENT_READS), Vec::new());
-    while !missing.is_empty()
-        && let Some((other, head)) = heads.next().await
-    {
-        let list = head.ok().filter(|it| !it.is_compacted()).and_then(|it| list_in(&it)).unwrap_or_default();
-        spares.extend(list.into_iter().filter(|it| missing.remove(&it.hash)).map(|chunk| (other, chunk)));
-    }
-    Ok(spares)
-}
-
 /// Mending writes a try with all the bytes that were written at first, or nothing. So it may take the place of any other,
 /// whatever collectors, operators and other leaders are doing meanwhile.
 ///
 /// Only the first try is known to be confirmed. Bytes that are found in any other may yet vanish, so they are written again.
 async fn check(
     objects: &Arc<Objects>,
-    Checkup { pack, list, spares, looks_abroad }: Checkup,
+    Checkup { pack, list, spares }: Checkup,
 ) -> Result<Health, StoreError> {
     let contents = remains(objects, pack).await?;
     let own_list = list_in(&contents).unwrap_or_default();
@@ -176,10 +163,7 @@ async fn check(
     }
 
     let mut lacking = missing.clone();
-    let mut spares = Vec::from_iter(spares.into_iter().filter(|(_, chunk)| lacking.remove(&chunk.hash)));
-    if looks_abroad && !lacking.is_empty() {
-        spares.extend(spares_abroad(objects, pack, lacking).await?);
-    }
+    let spares = Vec::from_iter(spares.into_iter().filter(|(_, chunk)| lacking.remove(&chunk.hash)));
     if spares.len() >= missing.len() {
         for source in BTreeSet::from_iter(spares.iter().map(|&(source, _)| source)) {
             let contents = remains(objects, source).await?;
@@ -200,7 +184,7 @@ async fn check(
 
 /// Whether a shared pack is sound in a try that is known to be confirmed. It may write one.
 pub(crate) async fn confirm(objects: &Arc<Objects>, pack: PackId) -> bool {
-    let checkup = Checkup { pack, list: Vec::new(), spares: Vec::new(), looks_abroad: false };
+    let checkup = Checkup { pack, list: Vec::new(), spares: Vec::new() };
     objects.in_time(check(objects, checkup)).await.flatten() == Ok(Health::Sound)
 }
 

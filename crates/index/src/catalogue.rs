@@ -7,25 +7,31 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, Stock, Whereabouts, probe};
+use deputy_proto::{
+    Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, probe,
+};
 use rustc_hash::FxHashMap;
 
 use crate::config::Config;
 use crate::soundness::{Rereads, Soundness};
 
-/// In all partitions together. Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
+/// Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
 const MAX_CHUNKS: usize = 1 << 22;
 /// While clients are being sent to a pack, it is read through this often at most.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Catalogue {
     config: Config,
+    /// That of the event at hand. The ages of reads go by it, and all else by the `now` that is passed.
+    pub(crate) real_time: Instant,
     packs: BTreeMap<PackId, Entry>,
     /// For a hash's prefix, a pack and a place in its list.
     chunks: FxHashMap<u64, (PackId, u32)>,
     /// Packs of earlier leaders, whose lists have yet to be read.
     unread: Vec<PackId>,
     rereads: Rereads,
+    /// Earlier leaders' reads of packs whose lists have yet to be read, each with the time from which its age is counted.
+    inherited: BTreeMap<PackId, (Instant, SoundRead)>,
 }
 
 struct Entry {
@@ -33,6 +39,8 @@ struct Entry {
     /// When most of it was last seen to be in use, or had been asked for.
     useful_at: Instant,
     has_been_in_store: bool,
+    /// According to the latest stock.
+    is_mostly_dead: bool,
 }
 
 enum Stage {
@@ -76,12 +84,12 @@ impl List {
 
 impl Catalogue {
     pub(crate) fn new(config: Config) -> Catalogue {
-        let (packs, chunks, unread, rereads) = Default::default();
-        Catalogue { config, packs, chunks, unread, rereads }
+        let (real_time, packs, chunks, unread, rereads, inherited) = Default::default();
+        Catalogue { config, real_time, packs, chunks, unread, rereads, inherited }
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.chunks.len() >= MAX_CHUNKS / usize::from(self.config.partitions())
+        self.chunks.len() >= MAX_CHUNKS
     }
 
     pub(crate) fn has(&self, hash: &ChunkHash) -> bool {
@@ -99,13 +107,20 @@ impl Catalogue {
             return None;
         };
         let chunk = Some(list.chunks[at as usize].0).filter(|chunk| chunk.hash == *hash)?;
-        if let Some(objection) = list.soundness.objection(now, question, || self.rereads.queue(pack)) {
+        if let Some(objection) =
+            list.soundness.objection(self.real_time, question, || self.rereads.queue(pack))
+        {
             return Some(objection);
         }
         if list.note_asked(at as usize) {
             *useful_at = now;
         }
         Some(Whereabouts::Shared { pack, offset: chunk.offset })
+    }
+
+    /// Such a pack is kept only if half of it is asked for.
+    pub(crate) fn is_mostly_dead(&self, pack: PackId) -> bool {
+        self.packs.get(&pack).is_some_and(|it| it.is_mostly_dead)
     }
 
     /// Like `find`, but it does not count as use.
@@ -133,10 +148,11 @@ impl Catalogue {
     }
 
     /// The roll call with this `number` has found `pack`. Returns whether its questions should wait for a read of that.
-    pub(crate) fn on_present(&mut self, now: Instant, pack: PackId, number: u64, stamp: PackStamp) -> bool {
+    pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) -> bool {
         let Some(Entry { stage: Stage::Open(list), .. }) = self.packs.get_mut(&pack) else { return false };
         list.soundness.on_present(number, stamp);
-        list.soundness.objection(now, number - 1, || self.rereads.queue(pack)) == Some(Whereabouts::Coming)
+        list.soundness.objection(self.real_time, number - 1, || self.rereads.queue(pack))
+            == Some(Whereabouts::Coming)
     }
 
     /// The store has just confirmed `pack`, whose copy `began` then. Roll calls from this `number` on will find it.
@@ -144,6 +160,24 @@ impl Catalogue {
         if let Some(list) = self.open(pack) {
             (list.written_at, list.soundness) = (number, Soundness::of_written(began, number, stamp));
         }
+    }
+
+    /// The ages of these `reads` are counted back from `at`.
+    pub(crate) fn inherit(&mut self, at: Instant, reads: &[SoundRead]) {
+        for &read in reads {
+            match self.open(read.pack) {
+                Some(list) => list.soundness.inherit(at, read),
+                None => _ = self.inherited.entry(read.pack).or_insert((at, read)),
+            }
+        }
+    }
+
+    pub(crate) fn reads(&self, now: Instant) -> Vec<SoundRead> {
+        let read = |(&pack, entry): (&PackId, &Entry)| match &entry.stage {
+            Stage::Open(list) => list.soundness.last_read(now, pack),
+            _ => None,
+        };
+        self.packs.iter().filter_map(read).collect()
     }
 
     /// Whether clients are being sent to `pack`, and it was written before the roll call with this `number` began.
@@ -161,15 +195,17 @@ impl Catalogue {
 
     /// A checkup begins, which does for a scrub too.
     pub(crate) fn on_checking(&mut self, now: Instant, pack: PackId) {
+        let real_time = self.real_time;
         if let Some(list) = self.open(pack) {
             (list.scrubbed_at, list.has_been_used_since) = (now, false);
-            list.soundness.on_reading(now);
+            list.soundness.on_reading(real_time);
         }
     }
 
-    pub(crate) fn on_checked(&mut self, now: Instant, pack: PackId, is_sound: bool) {
+    pub(crate) fn on_checked(&mut self, pack: PackId, is_sound: bool) {
         self.rereads.on_checked(pack);
-        self.open(pack).into_iter().for_each(|list| list.soundness.on_read(now, is_sound));
+        let real_time = self.real_time;
+        self.open(pack).into_iter().for_each(|list| list.soundness.on_read(real_time, is_sound));
     }
 
     /// The pack in use that was read through longest ago, if that is due again, and its size.
@@ -188,7 +224,10 @@ impl Catalogue {
 
     /// `pack` is being written.
     pub(crate) fn expect(&mut self, now: Instant, pack: PackId) {
-        self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
+        self.packs.insert(
+            pack,
+            Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false, is_mostly_dead: false },
+        );
     }
 
     /// Those of `packs` that are news are to be read.
@@ -196,7 +235,12 @@ impl Catalogue {
         for pack in packs {
             self.packs.entry(pack).or_insert_with(|| {
                 self.unread.push(pack);
-                Entry { stage: Stage::Unread, useful_at: now, has_been_in_store: false }
+                Entry {
+                    stage: Stage::Unread,
+                    useful_at: now,
+                    has_been_in_store: false,
+                    is_mostly_dead: false,
+                }
             });
         }
     }
@@ -223,18 +267,20 @@ impl Catalogue {
             entry.stage = Stage::Unread;
             return;
         };
-        for (at, chunk) in (0..).zip(&list).filter(|(_, chunk)| self.config.owns(chunk)) {
+        for (at, chunk) in (0..).zip(&list) {
             self.chunks.entry(chunk.hash.prefix()).or_insert((pack, at));
         }
         let bytes = list.iter().map(|chunk| u64::from(chunk.len)).sum();
         let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
+        let mut soundness = Soundness::default();
+        self.inherited.remove(&pack).into_iter().for_each(|(at, read)| soundness.inherit(at, read));
         let list = List {
             chunks,
             bytes,
             asked_bytes: 0,
             scrubbed_at: now,
             has_been_used_since: false,
-            soundness: Soundness::default(),
+            soundness,
             written_at: 0,
         };
         (entry.stage, entry.useful_at) = (Stage::Open(list), now);
@@ -254,11 +300,13 @@ impl Catalogue {
                 stage: Stage::Unread,
                 useful_at: now,
                 has_been_in_store: true,
+                is_mostly_dead: false,
             });
         }
         self.unread.clear();
         self.packs.retain(|&pack, entry| {
             let is_mostly_dead = stock.get(&pack).copied();
+            entry.is_mostly_dead = is_mostly_dead == Some(true);
             if is_mostly_dead == Some(false) {
                 entry.useful_at = now;
             }

@@ -1,27 +1,22 @@
-//! Which partition of the index this is, and its times.
+//! The index's times.
 
 use std::time::Duration;
 
-use deputy_proto::{Chunk, ShardId, partition_of, partitions};
+use deputy_proto::Instant;
+
+/// The present, by two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Times {
+    /// It stands still while the leader is stalled or paused. Waits go by it, so that a stall makes no client look silent.
+    pub serving: Instant,
+    /// The age of a read goes by this, since a pack can rot while the leader is paused.
+    pub real: Instant,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    pub partition: ShardId,
-    /// In the cluster.
-    pub shards: u16,
     /// For how long a shared pack may be of little use before it is withdrawn.
     pub grace: Duration,
     /// For how long a dead or stalled uploader may keep others waiting.
     pub patience: Duration,
-}
-
-impl Config {
-    pub(crate) fn partitions(&self) -> u16 {
-        partitions(self.shards)
-    }
-
-    /// Whether clients ask this partition about `chunk`. Packs of format 6 have those of all partitions.
-    pub(crate) fn owns(&self, chunk: &Chunk) -> bool {
-        partition_of(chunk.len, self.shards) == self.partition
-    }
 }

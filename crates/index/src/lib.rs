@@ -1,5 +1,5 @@
-//! One [partition](deputy_proto::partition_of) of the index of hashes: which bytes the cluster has, and where. A shard's leader keeps
-//! it, in memory alone. It writes shared packs of its own, and needs no other partition.
+//! The index of hashes: which bytes the cluster has, and where. The first shard's leader keeps the [`Index`], in memory alone.
+//! The leader of each other shard keeps an [`IndexCopy`], which spares the index most of the hashes that its clients ask about.
 //!
 //! It touches no socket, file, thread or clock. Of the shard it knows only its leader's number, and that it can [retire](Output::Retire) packs.
 //!
@@ -16,8 +16,10 @@
 
 mod catalogue;
 mod config;
+mod copy;
 mod deferrals;
 mod messages;
+mod places;
 mod repairs;
 mod roll_calls;
 mod sightings;
@@ -29,22 +31,24 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Health, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, Stock,
+    Checkup, Chunk, ChunkHash, Health, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, SoundRead, Stock,
     Whereabouts,
 };
 
 use self::catalogue::Catalogue;
-pub use self::config::Config;
+pub use self::config::{Config, Times};
+pub use self::copy::{CopyOutput, IndexCopy};
 use self::deferrals::Deferrals;
-pub use self::messages::{Event, IndexJob, Output};
+pub use self::messages::{Event, IndexJob, Origin, Output};
 use self::repairs::Repairs;
 use self::roll_calls::{Question, RollCalls};
 use self::sightings::Sightings;
 use self::uploaders::Uploaders;
 
-const MAX_JOBS: usize = 16;
-/// Each holds a pack in the server's memory, and that may have all partitions.
-const MAX_COPIES: usize = 4;
+/// Most are a new leader's reads of lists, which all uploads wait for.
+const MAX_JOBS: usize = 128;
+/// Each holds a pack in the server's memory.
+const MAX_COPIES: usize = 16;
 /// While a copy is under way, the next begins this much later, and takes all offers that fit. That makes for fewer packs.
 const COPY_INTERVAL: Duration = Duration::from_millis(100);
 /// Each pack lengthens roll calls and censuses. So for a crowd, copies begin this far apart for each pack that there is, up to a limit.
@@ -59,7 +63,6 @@ const MAX_READING: Duration = Duration::from_secs(10);
 
 /// Call [`poll_output`](Index::poll_output) until it returns `None`, after `new` and after each event.
 pub struct Index {
-    config: Config,
     sightings: Sightings,
     uploaders: Uploaders,
     catalogue: Catalogue,
@@ -68,6 +71,8 @@ pub struct Index {
     repairs: Repairs,
     jobs: Vec<Job>,
     copied_at: Instant,
+    /// By the real clock.
+    started_at: Instant,
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
     reading: Option<Reading>,
@@ -79,6 +84,7 @@ struct Job {
     pack: PackId,
     /// The private packs that are being copied to it.
     from: Vec<PackId>,
+    /// By the real clock.
     began: Instant,
 }
 
@@ -91,12 +97,11 @@ struct Reading {
 impl Index {
     /// For the shard's `leader`th leader. It numbers its packs from `base` on, which must differ widely between two histories
     /// that both have such a leader.
-    pub fn new(now: Instant, leader: u64, base: u64, config: Config) -> Index {
+    pub fn new(Times { serving: now, real }: Times, leader: u64, base: u64, config: Config) -> Index {
         let first_number = FIRST_NUMBER + base.next_multiple_of(1000);
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
         Index {
-            config,
-            sightings: Sightings::new(config.partitions()),
+            sightings: Sightings::default(),
             uploaders: Uploaders::new(config.patience),
             catalogue: Catalogue::new(config),
             roll_calls: RollCalls::new(leader),
@@ -104,15 +109,17 @@ impl Index {
             repairs: Repairs::default(),
             jobs: Vec::new(),
             copied_at: now,
-            next_name: PackId::shared_in(config.partition, leader as u32, first_number).signed(),
+            started_at: real,
+            next_name: PackId::shared(leader as u32, first_number).signed(),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
         }
     }
 
-    pub fn handle(&mut self, now: Instant, event: Event<'_>) {
+    pub fn handle(&mut self, Times { serving: now, real }: Times, event: Event<'_>) {
+        self.catalogue.real_time = real;
         match event {
-            Event::Find { conn, asker, hashes } => self.find(now, (conn, asker), hashes),
+            Event::Find { origin, asker, hashes } => self.find(now, (origin, asker), hashes),
             Event::Offer { pack, chunks } => {
                 self.uploaders.on_offered(now, pack.whole());
                 self.offer(pack, chunks)
@@ -124,6 +131,10 @@ impl Index {
             Event::Checked { pack, health } => self.on_checked(now, pack, health),
             Event::Called { number, stamps } => self.on_called(now, number, stamps),
             Event::Timed { number } => self.uploaders.on_tested(now, number),
+            Event::Inherited { leader, reads } if leader == self.next_name.session.0.into() => {
+                self.catalogue.inherit(self.started_at, reads)
+            }
+            Event::Inherited { .. } => {}
             Event::Tick => {
                 self.uploaders.forget_the_silent(now);
                 self.answer_deferred(now, None);
@@ -140,6 +151,11 @@ impl Index {
     /// Whether the job under way for `pack` is to write it.
     pub fn is_writing(&self, pack: PackId) -> bool {
         self.jobs.iter().any(|job| job.pack == pack && !job.from.is_empty())
+    }
+
+    /// For a copy, which keeps them for the next leader. That could not read all packs in use again before writers give up.
+    pub fn reads(&self, real_time: Instant) -> Vec<SoundRead> {
+        self.catalogue.reads(real_time)
     }
 
     /// The server is short of memory.
@@ -162,8 +178,9 @@ impl Index {
         self.reading.is_some()
     }
 
-    fn find(&mut self, now: Instant, (conn, asker): (ConnId, PackId), hashes: &[ChunkHash]) {
-        let question = Question { number: self.roll_calls.next_number(), conn, asker, hashes: hashes.into() };
+    fn find(&mut self, now: Instant, (origin, asker): (Origin, PackId), hashes: &[ChunkHash]) {
+        let question =
+            Question { number: self.roll_calls.next_number(), origin, asker, hashes: hashes.into() };
         if self.is_reading(now) && !hashes.iter().all(|hash| self.catalogue.has(hash)) {
             return self.put_off(question);
         }
@@ -183,18 +200,22 @@ impl Index {
         }
     }
 
-    fn put_off(&mut self, Question { conn, asker, hashes, .. }: Question) {
+    fn put_off(&mut self, Question { origin, asker, hashes, .. }: Question) {
         self.outputs.push_back(Output::Found {
-            conn,
+            origin,
             asker,
             whereabouts: vec![Whereabouts::Unread; hashes.len()],
+            little_used: Vec::new(),
         });
     }
 
-    fn answer(&mut self, now: Instant, Question { number, conn, asker, hashes }: Question) {
+    fn answer(&mut self, now: Instant, Question { number, origin, asker, hashes }: Question) {
         let mut has_claimed = false;
-        let find = |hash| {
+        let find = |(at, hash)| {
             self.catalogue.find(now, number, hash).unwrap_or_else(|| {
+                if at < origin.samples() {
+                    return Whereabouts::Unknown;
+                }
                 let is_uploading = |batch| self.uploaders.is_worth_waiting_for(now, batch);
                 let (answer, is_claim) = self.sightings.ask(asker, hash, is_uploading);
                 has_claimed |= is_claim;
@@ -205,11 +226,18 @@ impl Index {
                 }
             })
         };
-        let whereabouts = hashes.iter().map(find).collect();
+        let whereabouts = Vec::from_iter(hashes.iter().enumerate().map(find));
         if has_claimed {
             self.uploaders.on_claimed(now, asker);
         }
-        self.outputs.push_back(Output::Found { conn, asker, whereabouts });
+        let mut little_used = Vec::new();
+        if matches!(origin, Origin::Copy { .. }) {
+            little_used.extend(whereabouts.iter().filter_map(|it| it.pack()));
+            little_used.sort_unstable();
+            little_used.dedup();
+            little_used.retain(|&pack| self.catalogue.is_mostly_dead(pack));
+        }
+        self.outputs.push_back(Output::Found { origin, asker, whereabouts, little_used });
     }
 
     fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
@@ -218,9 +246,7 @@ impl Index {
         let mut unread = BTreeSet::new();
         for (pack, stamp) in packs.into_iter().zip(stamps) {
             match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
-                Some(stamp) => {
-                    unread.extend(self.catalogue.on_present(now, pack, number, stamp).then_some(pack))
-                }
+                Some(stamp) => unread.extend(self.catalogue.on_present(pack, number, stamp).then_some(pack)),
                 None if self.catalogue.should_be_in(pack, number) => {
                     probe::reached("a roll call missed a shared pack");
                     self.repairs.suspect(pack);
@@ -244,7 +270,7 @@ impl Index {
     }
 
     fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
-        chunks.retain(|chunk| self.config.owns(chunk) && !self.catalogue.has(&chunk.hash));
+        chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
         if pack.is_resident() {
             return self.sightings.disclaim(pack, &chunks);
         }
@@ -264,7 +290,7 @@ impl Index {
         while self.jobs.len() < MAX_JOBS
             && let Some(pack) = self.catalogue.next_unread()
         {
-            self.jobs.push(Job { pack, from: Vec::new(), began: now });
+            self.jobs.push(Job { pack, from: Vec::new(), began: self.catalogue.real_time });
             self.outputs.push_back(Output::Job(IndexJob::ReadList(pack)));
         }
         if !self.is_reading(now) {
@@ -296,11 +322,10 @@ impl Index {
     /// Its list is `known` if it has been found damaged.
     fn check(&mut self, now: Instant, pack: PackId, known: Option<Vec<Chunk>>) {
         self.catalogue.on_checking(now, pack);
-        let looks_abroad = known.iter().flatten().any(|chunk| !self.config.owns(chunk));
         let list = known.unwrap_or_else(|| self.catalogue.list(pack));
         let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
         let spares = spares.filter(|&(other, _)| other != pack).collect();
-        self.outputs.push_back(Output::Check(Checkup { pack, list, spares, looks_abroad }));
+        self.outputs.push_back(Output::Check(Checkup { pack, list, spares }));
     }
 
     /// Returns false if there is nothing to copy.
@@ -326,7 +351,11 @@ impl Index {
         let to = self.next_name;
         (self.next_name.batch, self.copied_at) = (to.batch.next(), now);
         self.catalogue.expect(now, to);
-        self.jobs.push(Job { pack: to, from: from.iter().map(|&(source, _)| source).collect(), began: now });
+        self.jobs.push(Job {
+            pack: to,
+            from: from.iter().map(|&(source, _)| source).collect(),
+            began: self.catalogue.real_time,
+        });
         self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
         true
     }
@@ -348,7 +377,7 @@ impl Index {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
-        self.catalogue.on_checked(now, pack, health == Health::Sound);
+        self.catalogue.on_checked(pack, health == Health::Sound);
         self.repairs.on_checked(pack, &health, |chunk| self.catalogue.has(&chunk.hash));
         if let Health::Damaged(list) = health {
             self.on_damaged(now, pack, list);
@@ -357,8 +386,7 @@ impl Index {
     }
 
     fn on_damaged(&mut self, now: Instant, pack: PackId, list: Vec<Chunk>) {
-        let is_mixed = list.iter().any(|chunk| !self.config.owns(chunk));
-        self.repairs.note_damaged(now, pack, list, is_mixed);
+        self.repairs.note_damaged(pack, list);
         self.catalogue.condemn(now, pack);
     }
 

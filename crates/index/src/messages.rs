@@ -1,13 +1,30 @@
 //! What the index is told, and what it asks for.
 
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Health, PackId, PackStamp, Retired, RollCall, Stock, Whereabouts,
+    Checkup, Chunk, ChunkHash, ConnId, Health, PackId, PackStamp, Retired, RollCall, ShardId, SoundRead,
+    Stock, Whereabouts,
 };
+
+/// Where a question has come from, and its answer goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A client of the index's own shard.
+    Client(ConnId),
+    /// The copy that the leader of `shard` keeps, which has sent a [`deputy_proto::IndexNote::Find`].
+    Copy { shard: ShardId, number: u64, samples: u32, takes_detour: bool },
+}
+
+impl Origin {
+    /// So many of the question's first hashes only stand for their packs.
+    pub(crate) fn samples(self) -> usize {
+        if let Origin::Copy { samples, .. } = self { samples as usize } else { 0 }
+    }
+}
 
 #[derive(Debug)]
 pub enum Event<'a> {
     /// A client asks where these bytes are, for its batch `asker`. It gets one [`Output::Found`].
-    Find { conn: ConnId, asker: PackId, hashes: &'a [ChunkHash] },
+    Find { origin: Origin, asker: PackId, hashes: &'a [ChunkHash] },
     /// A client says that it has stored these `chunks` in `pack`.
     Offer { pack: PackId, chunks: Vec<Chunk> },
     /// A client says that this batch is still uploading, so many `bytes`.
@@ -24,9 +41,11 @@ pub enum Event<'a> {
     Called { number: u64, stamps: Option<Vec<Option<PackStamp>>> },
     /// Ends an [`Output::TimeStore`], whether or not that has worked.
     Timed { number: u64 },
+    /// A copy has answered the [`deputy_proto::IndexNote::Started`] of this `leader`.
+    Inherited { leader: u64, reads: &'a [SoundRead] },
     /// Time has passed.
     Tick,
-    /// All of this partition's packs that a collector has found in the store. Without this none is ever retired.
+    /// All shared packs that a collector has found in the store. Without this none is ever retired.
     Stock { stock: &'a [Stock], retired: &'a Retired },
 }
 
@@ -35,9 +54,11 @@ pub enum Event<'a> {
 pub enum Output {
     /// The answer to an [`Event::Find`].
     Found {
-        conn: ConnId,
+        origin: Origin,
         asker: PackId,
         whereabouts: Vec<Whereabouts>,
+        /// For a copy: the packs in the answer that it must not remember.
+        little_used: Vec<PackId>,
     },
     Job(IndexJob),
     ListSharedPacks,

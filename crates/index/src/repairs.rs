@@ -12,11 +12,8 @@ use deputy_proto::{Chunk, ChunkHash, Health, Instant, PackId, probe};
 /// Beyond these, more reports are ignored, and the oldest damaged pack is left as it is.
 const MAX_SUSPECTS: usize = 1024;
 const MAX_DAMAGED: usize = 256;
-/// What scrubbing may read, in each partition. A small pack counts as this much too.
+/// What scrubbing may read. A small pack counts as this much too.
 const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
-/// No word comes when other partitions share the chunks of a damaged pack. So it is checked again, ever less often.
-const MIN_RETRY: Duration = Duration::from_secs(5);
-const MAX_RETRY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Repairs {
@@ -33,9 +30,6 @@ struct Damaged {
     prefixes: BTreeSet<u64>,
     /// It has been reported again, or its checkup has failed.
     is_due: bool,
-    found_at: Instant,
-    /// Only if it has chunks of other partitions.
-    retry_at: Option<Instant>,
 }
 
 impl Damaged {
@@ -78,12 +72,7 @@ impl Repairs {
         if now < self.scrub_at {
             return None;
         }
-        let retry = self.damaged.iter_mut().find(|(_, it)| it.retry_at.is_some_and(|at| at <= now));
-        let retry = retry.map(|(&pack, it)| {
-            it.retry_at = Some(now + (now.since(it.found_at) / 2).clamp(MIN_RETRY, MAX_RETRY));
-            (pack, it.list.iter().map(|chunk| u64::from(chunk.len)).sum())
-        });
-        let (pack, bytes) = retry.or_else(due).unzip();
+        let (pack, bytes) = due().unzip();
         self.scrub_at = now + Duration::from_secs(bytes.unwrap_or(1).div_ceil(SCRUBBED_BYTES_PER_SECOND));
         pack
     }
@@ -104,18 +93,10 @@ impl Repairs {
         }
     }
 
-    /// It `is_mixed` if its list has chunks of other partitions.
-    pub(crate) fn note_damaged(&mut self, now: Instant, pack: PackId, list: Vec<Chunk>, is_mixed: bool) {
+    pub(crate) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
         if !list.is_empty() {
             let prefixes = list.iter().map(|chunk| chunk.hash.prefix()).collect();
-            let retry_at = is_mixed.then_some(now + MIN_RETRY);
-            self.damaged.entry(pack).or_insert(Damaged {
-                list,
-                prefixes,
-                is_due: false,
-                found_at: now,
-                retry_at,
-            });
+            self.damaged.entry(pack).or_insert(Damaged { list, prefixes, is_due: false });
         }
         if self.damaged.len() > MAX_DAMAGED
             && let Some((oldest, _)) = self.damaged.pop_first()

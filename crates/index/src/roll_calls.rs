@@ -9,7 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{ChunkHash, ConnId, Instant, PackId, RollCall};
+use deputy_proto::{ChunkHash, Instant, PackId, RollCall};
+
+use crate::Origin;
 
 /// They overlap, and the first to end answers all before it. So one that is slow holds nobody up.
 const MAX_UNDER_WAY: usize = 16;
@@ -20,8 +22,8 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
 const CROWD: usize = 8;
 const LATEST_QUESTIONS: usize = 32;
 /// In all questions that wait, each of which counts for a few more. Past this, clients are told to ask again.
-const MAX_HASHES: usize = 1 << 20;
-const QUESTION_WEIGHT: usize = 8;
+pub(crate) const MAX_HASHES: usize = 1 << 20;
+pub(crate) const QUESTION_WEIGHT: usize = 8;
 
 pub(crate) struct RollCalls {
     /// It numbers questions, roll calls and whatever else must be put in order with those.
@@ -34,17 +36,25 @@ pub(crate) struct RollCalls {
     under_way: BTreeMap<u64, Vec<PackId>>,
     /// The last one's number, and when a crowd may have the next.
     latest: Option<(u64, Instant)>,
-    askers: VecDeque<ConnId>,
+    askers: VecDeque<(u16, u64)>,
 }
 
 pub(crate) struct Question {
     pub(crate) number: u64,
-    pub(crate) conn: ConnId,
+    pub(crate) origin: Origin,
     pub(crate) asker: PackId,
     pub(crate) hashes: Vec<ChunkHash>,
 }
 
 impl Question {
+    /// Tells clients apart: by their connections, or behind a copy by their sessions.
+    fn client(&self) -> (u16, u64) {
+        match self.origin {
+            Origin::Client(conn) => (0, conn.0),
+            Origin::Copy { shard, .. } => (shard.0, self.asker.session.0.into()),
+        }
+    }
+
     pub(crate) fn weight(&self) -> usize {
         QUESTION_WEIGHT + self.hashes.len()
     }
@@ -75,14 +85,14 @@ impl RollCalls {
 
     pub(crate) fn hold(&mut self, question: Question, packs: Vec<PackId>) {
         self.askers.truncate(LATEST_QUESTIONS - 1);
-        self.askers.push_front(question.conn);
+        self.askers.push_front(question.client());
         self.awaited.extend(packs.into_iter().map(|pack| (pack, question.number)));
         self.weight += question.weight();
         self.questions.push_back(question);
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
-        BTreeSet::from_iter(self.askers.iter().map(|conn| conn.0)).len() >= CROWD
+        BTreeSet::from_iter(&self.askers).len() >= CROWD
     }
 
     pub(crate) fn start(&mut self, now: Instant) -> Option<RollCall> {
@@ -119,9 +129,9 @@ mod tests {
             let packs = Vec::from_iter((1..=thousands).map(|it| PackId::shared(1, 1000 * it)));
             let (mut calls, mut listings) = (RollCalls::new(1), 0);
             for millis in 0..4000 {
-                for conn in (0..CROWD as u64).map(ConnId) {
+                for origin in (0..CROWD as u64).map(deputy_proto::ConnId).map(Origin::Client) {
                     let question =
-                        Question { number: calls.next_number(), conn, asker: packs[0], hashes: Vec::new() };
+                        Question { number: calls.next_number(), origin, asker: packs[0], hashes: Vec::new() };
                     calls.hold(question, packs.clone());
                 }
                 if let Some(call) = calls.start(Instant::default() + Duration::from_millis(millis)) {

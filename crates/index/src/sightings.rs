@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use deputy_proto::{Chunk, ChunkHash, PackId, Whereabouts};
 
-/// In all partitions together. A generation takes about 100 bytes for each.
+/// A generation takes about 100 bytes for each.
 const CHUNKS_PER_GENERATION: usize = 1 << 19;
 /// A server that is full keeps no more than this share of a generation.
 const FEW: usize = 16;
 /// After so many claims or offers have come to nothing, nobody waits for the chunk. They might all have to upload it in turn.
 const MAX_LETDOWNS: u8 = 3;
 
+#[derive(Default)]
 pub(crate) struct Sightings {
-    generation_chunks: usize,
     newer: Generation,
     older: Generation,
 }
@@ -64,11 +64,6 @@ struct Offer {
 }
 
 impl Sightings {
-    pub(crate) fn new(partitions: u16) -> Sightings {
-        let (newer, older) = Default::default();
-        Sightings { generation_chunks: CHUNKS_PER_GENERATION / usize::from(partitions), newer, older }
-    }
-
     /// Whether the chunk may be coming from any batch but `asker`. If it is on offer, it is wanted from now on.
     pub(crate) fn may_come(&mut self, asker: PackId, hash: &ChunkHash) -> bool {
         self.latest(hash).is_some_and(|it| it.pack.whole() != asker && (it.is_claim || self.want(it.pack)))
@@ -168,7 +163,7 @@ impl Sightings {
 
     /// Only new sightings push out old ones, and none come while writes fail for want of memory.
     pub(crate) fn forget_if_many(&mut self) {
-        if self.newer.chunks() + self.older.chunks() > self.generation_chunks / FEW {
+        if self.newer.chunks() + self.older.chunks() > CHUNKS_PER_GENERATION / FEW {
             (self.newer, self.older) = Default::default();
         }
     }
@@ -182,7 +177,7 @@ impl Sightings {
     }
 
     fn note(&mut self, hash: &ChunkHash, sighting: Sighting) {
-        if self.newer.chunks() >= self.generation_chunks {
+        if self.newer.chunks() >= CHUNKS_PER_GENERATION {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.latest.insert(hash.prefix(), sighting);
@@ -195,7 +190,7 @@ mod tests {
 
     #[test]
     fn a_full_server_forgets_them_only_if_they_take_much_memory() {
-        let (mut sightings, hash) = (Sightings::new(1), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
+        let (mut sightings, hash) = (Sightings::default(), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
         for (count, is_kept) in [(100, true), (2 * CHUNKS_PER_GENERATION / FEW, false)] {
             for n in 0..count {
                 sightings.ask(PackId::shared(1, 0), &hash(n), |_| true);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Instant, PackId, PackStamp, SHARING_WINDOW, Whereabouts};
+use deputy_proto::{Instant, PackId, PackStamp, SHARING_WINDOW, SoundRead, Whereabouts};
 
 /// From the start of a read. The rest of the window is for a result that is an earlier leader's: no read takes over a minute.
 const TRUSTED_FOR: Duration = SHARING_WINDOW.saturating_sub(Duration::from_secs(60));
@@ -35,8 +35,16 @@ pub(crate) struct Soundness {
 #[derive(Clone, Copy)]
 struct Read {
     began: Instant,
+    /// An inherited read began so long before that, which may be before this server's clock did.
+    earlier: Duration,
     /// What had been listed before that.
     stamp: PackStamp,
+}
+
+impl Read {
+    fn age(self, now: Instant) -> Duration {
+        now.since(self.began).saturating_add(self.earlier)
+    }
 }
 
 #[derive(Default)]
@@ -54,10 +62,21 @@ impl Soundness {
     /// For a pack that a server `began` to copy then. The `stamp` that it saw afterwards is as good as a roll call with this `number`.
     pub(crate) fn of_written(began: Instant, number: u64, stamp: PackStamp) -> Soundness {
         Soundness {
-            last_read: Some(Read { began, stamp }),
+            last_read: Some(Read { began, earlier: Duration::ZERO, stamp }),
             listed: Some((number, stamp)),
             ..Soundness::default()
         }
+    }
+
+    /// An earlier leader's `read`, whose age is counted back from `at`, is as good as this leader's.
+    pub(crate) fn inherit(&mut self, at: Instant, read: SoundRead) {
+        self.last_read.get_or_insert(Read { began: at, earlier: read.age, stamp: read.stamp });
+    }
+
+    /// The last that found this `pack` sound, if it still counts.
+    pub(crate) fn last_read(&self, now: Instant, pack: PackId) -> Option<SoundRead> {
+        let read = self.last_read.map(|it| SoundRead { pack, stamp: it.stamp, age: it.age(now) });
+        read.filter(|it| it.age < TRUSTED_FOR)
     }
 
     pub(crate) fn on_present(&mut self, number: u64, stamp: PackStamp) {
@@ -76,7 +95,7 @@ impl Soundness {
         };
         let read = self.last_read.filter(|it| it.stamp == stamp || probe::planted(Bug::IgnoreRollCall));
         let is_read_within =
-            |limit| read.is_some_and(|it| now.since(it.began) < limit || probe::planted(Bug::TrustOldRead));
+            |limit| read.is_some_and(|it| it.age(now) < limit || probe::planted(Bug::TrustOldRead));
         let may_queue = match self.next_read {
             NextRead::Unasked => true,
             NextRead::Queued | NextRead::UnderWay(_) => false,
@@ -101,7 +120,7 @@ impl Soundness {
     /// A checkup begins, for any reason.
     pub(crate) fn on_reading(&mut self, now: Instant) {
         if let Some((_, stamp)) = self.listed.filter(|_| !matches!(self.next_read, NextRead::UnderWay(_))) {
-            self.next_read = NextRead::UnderWay(Read { began: now, stamp });
+            self.next_read = NextRead::UnderWay(Read { began: now, earlier: Duration::ZERO, stamp });
         }
     }
 

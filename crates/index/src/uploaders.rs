@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, PackId, probe};
 
-/// An upload's time is reckoned from this share of its size, since every partition may test a store that is overloaded.
+/// An upload's time is reckoned from this share of its size, since the store may be overloaded.
 const TEST_SHARE: u32 = 8;
 const MAX_TEST_BYTES: u32 = 1 << 20;
 /// A batch beyond these is not waited for.

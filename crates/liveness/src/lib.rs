@@ -239,6 +239,11 @@ impl Liveness {
         self.clock.now()
     }
 
+    /// The server's own time when the clock was last advanced. Unlike [`now`](Self::now), it goes on through stalls and pauses.
+    pub fn real_time(&self) -> Instant {
+        self.clock.read_at()
+    }
+
     pub fn advance_clock(&mut self, now: Instant, shard: &impl ShardView) {
         // Full queues only make for a long wait, and no stall. One client can keep them full for good.
         let stall = self.clock.advance(now, !shard.is_stalled(now), self.wait(now, shard));

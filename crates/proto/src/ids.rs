@@ -151,21 +151,10 @@ impl PackId {
     /// The name of an era takes the 60 below.
     const ADVANCE_SHIFT: u32 = 60;
     pub const MAX_ADVANCES: u8 = 1 << (62 - Self::ADVANCE_SHIFT);
-    const LEADERS_PER_PARTITION: u32 = 100_000_000;
 
-    /// A pack that the `leader`th leader of the index's first partition has had a server write.
+    /// A pack that the `leader`th leader of the index's shard has had a server write.
     pub fn shared(leader: u32, number: u64) -> PackId {
         PackId { shard: Self::SHARED, session: SessionId(leader), batch: Seq(number) }
-    }
-
-    /// The same for any partition.
-    pub fn shared_in(partition: ShardId, leader: u32, number: u64) -> PackId {
-        PackId::shared(u32::from(partition.0) * Self::LEADERS_PER_PARTITION + leader, number)
-    }
-
-    /// The partition of the index that has written this shared pack.
-    pub fn partition(self) -> ShardId {
-        ShardId((self.session.0 / Self::LEADERS_PER_PARTITION) as u16)
     }
 
     /// The thousand shared packs that one listing shows together.

@@ -73,8 +73,8 @@ pub use right::{
     MAX_RELOCATED_ENTRIES, Recall, RecallKind, Span,
 };
 pub use sharing::{
-    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, MAX_CHUNK_BYTES, MAX_CHUNKS, PackStamp, Retired,
-    RollCall, SHARING_WINDOW, Stock, Whereabouts, partition_of, partitions,
+    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, IndexNote, MAX_CHUNK_BYTES, MAX_CHUNKS,
+    PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
 };
 pub use stamp::{Site, Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};

@@ -82,8 +82,8 @@ pub enum Request {
     Reached {
         server: ServerId,
     },
-    /// To the leader of [a partition of the index](crate::partition_of): where the bytes with these hashes are. The client would
-    /// put them in `pack`. It needs no session there. No answer is owed: a client that gets none uploads them.
+    /// To the leader of the shard that `pack` is for: where the bytes with these hashes are. The client would put them in `pack`.
+    /// No answer is owed: a client that gets none uploads them.
     Find {
         pack: PackId,
         hashes: Vec<ChunkHash>,
@@ -391,10 +391,8 @@ pub enum Reply {
         pack: PackId,
         whereabouts: Vec<Whereabouts>,
     },
-    /// Answers any request for the index, from a replica that does not lead.
-    IndexElsewhere {
-        leader: Option<ServerId>,
-    },
+    /// The index has a new leader, which knows nothing of the client's [offers](Request::Offer) to this shard.
+    NewIndex,
     /// `batch` points into a retired pack, or has resident bytes that the shard can't take, and will never be applied in that
     /// form. The shard drops what follows it, in both lanes. The client uploads the batch's whole pack, and sends again all that is not confirmed.
     Bounced {
@@ -668,8 +666,11 @@ pub enum Note {
     Silent {
         mount: Option<MountKey>,
     },
-    /// To a partition of the index: those of its packs that the collector has found. The next round sends another.
-    Stock(Vec<crate::Stock>),
+    /// A note that `takes_detour` also goes by way of another server. Most do not, since they are many and long.
+    Index {
+        note: crate::IndexNote,
+        takes_detour: bool,
+    },
     /// What the sender has logged, to or from the first shard. That one adds the `inheritance` for a shard that it has just counted.
     Shards {
         count: crate::ShardCount,

@@ -100,6 +100,8 @@ pub enum Bug {
     IgnoreRollCall,
     /// Saved: an index sends clients to a shared pack however long ago a server has read it.
     TrustOldRead,
+    /// Saved: a copy of the index sends clients to a pack that it remembers, whatever the index says of that.
+    TrustCopyOfIndex,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
@@ -259,6 +261,7 @@ impl Bug {
         Bug::ShareUnconfirmedPack,
         Bug::IgnoreRollCall,
         Bug::TrustOldRead,
+        Bug::TrustCopyOfIndex,
         Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,

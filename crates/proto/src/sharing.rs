@@ -10,8 +10,8 @@ use crate::{PackId, ShardId};
 
 /// The shard whose leader collects the shared packs.
 pub const CENSUS_SHARD: ShardId = ShardId(0);
-/// A batch asks every partition, and a tree is in the packs of all. So there are no more than it takes to carry the load.
-const MAX_PARTITIONS: u16 = 8;
+/// The shard whose leader keeps the index of hashes. The leader of each other shard keeps a copy of the part that its clients ask for.
+pub const INDEX_SHARD: ShardId = CENSUS_SHARD;
 /// Files are hashed in *chunks*, which end at every multiple of this in the file.
 pub const MAX_CHUNK_BYTES: u32 = 1 << 20;
 /// The most hashes in one question to the index, or in one offer.
@@ -19,21 +19,6 @@ pub const MAX_CHUNKS: usize = 1 << 14;
 
 /// The index spares a writer an upload only for bytes that a server has read and checked within this time.
 pub const SHARING_WINDOW: Duration = Duration::from_secs(5 * 60);
-
-/// The index is in so many *partitions*, which the leaders of the first shards keep.
-///
-/// `shards` is the number that the cluster was founded with. So adding more sends no chunk to a partition that does not know it.
-pub fn partitions(shards: u16) -> u16 {
-    shards.min(MAX_PARTITIONS)
-}
-
-/// The partition that knows of chunks of `len` bytes.
-///
-/// Unlike a hash, that is known before a pack is laid out, so each partition's chunks can lie together. And it keeps a large
-/// file in one piece. The prime spreads lengths that are multiples of a block.
-pub fn partition_of(len: u32, shards: u16) -> ShardId {
-    ShardId((len % 241) as u16 % partitions(shards))
-}
 
 /// The BLAKE3 hash of a chunk. Nobody can find two chunks that have the same.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,7 +47,7 @@ impl fmt::Debug for ChunkHash {
 }
 
 /// `len` bytes of a pack, from `offset`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Chunk {
     pub hash: ChunkHash,
     pub offset: u32,
@@ -70,7 +55,7 @@ pub struct Chunk {
 }
 
 /// What the index knows of one hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Whereabouts {
     /// A server has [lately](SHARING_WINDOW) verified bytes with this hash there, and has seen that pack unchanged since the
     /// question came. So a file may [point](crate::Edit::Point) at them.
@@ -83,6 +68,41 @@ pub enum Whereabouts {
     Wanted,
     /// The index can't say yet: it is a new leader's, or can't list the store. It may know in a moment.
     Unread,
+}
+
+impl Whereabouts {
+    pub fn pack(self) -> Option<PackId> {
+        if let Whereabouts::Shared { pack, .. } = self { Some(pack) } else { None }
+    }
+}
+
+/// Between the index and one of its copies. Any may be lost, which costs a wait or an upload.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IndexNote {
+    /// A client's question, for its batch `asker`. The hashes that the copy knows are left out. In their place the first `samples`
+    /// of the `hashes` stand for one shared pack each, and the batch does not claim those.
+    Find { number: u64, asker: PackId, samples: u32, hashes: Vec<ChunkHash> },
+    /// The answer to the question with that `number`. The copy must not remember the `little_used` packs, because the index counts
+    /// which of their chunks are asked for.
+    Found { number: u64, whereabouts: Vec<Whereabouts>, little_used: Vec<PackId> },
+    /// A client's [offer](crate::Request::Offer).
+    Offer { pack: PackId, chunks: Vec<Chunk> },
+    /// A client's [reminder](crate::Request::StillUploading).
+    StillUploading { batch: PackId, bytes: u32 },
+    /// A new `leader` keeps the index, and knows of no earlier question or offer. The copy answers with the reads that it knows of.
+    Started { leader: u64 },
+    /// From a copy, which keeps the answer for the index's next leader.
+    AskReads { number: u64 },
+    /// Answers either of those, whose `number` it has. The asker counts each age back from when it asked, so no delay makes a read look younger.
+    Reads { number: u64, reads: Vec<SoundRead> },
+}
+
+/// A server has read all of the shared `pack`, which had this `stamp`, and has found it sound. It began `age` ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SoundRead {
+    pub pack: PackId,
+    pub stamp: PackStamp,
+    pub age: Duration,
 }
 
 /// A shared pack that a collector has found in the store.
@@ -100,18 +120,16 @@ pub struct Checkup {
     pub list: Vec<Chunk>,
     /// Where other shared packs have any of those chunks.
     pub spares: Vec<(PackId, Chunk)>,
-    /// Whether to look for more in the lists of other partitions' packs.
-    pub looks_abroad: bool,
 }
 
 /// A digest of what a listing shows of an object. It changes if the object is replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PackStamp(pub u64);
 
 /// Shared packs whose first tries are to be looked for in a listing, before anybody is sent to them.
 #[derive(Debug)]
 pub struct RollCall {
-    /// No other has it, under any leader of its partition.
+    /// No other has it, under any leader.
     pub number: u64,
     /// In order.
     pub packs: Vec<PackId>,
@@ -128,10 +146,9 @@ pub enum Health {
     Unknown,
 }
 
-/// The shared packs that no file may newly point into: all before their partition's *horizon*, except those that are `spared`.
+/// The shared packs that no file may newly point into: all before `horizon`, except those that are `spared`.
 ///
-/// In that form it is as large as the set of packs in use, however many there have been. `horizon` is the first partition's.
-/// That of any other is the last of its packs in `spared`, which keeps the shape that format 6 stored.
+/// In that form it is as large as the set of packs in use, however many there have been.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Retired {
     horizon: Option<PackId>,
@@ -139,23 +156,12 @@ pub struct Retired {
 }
 
 impl Retired {
-    /// Of the partition that `horizon` is in.
     pub fn all_before(horizon: PackId, except: impl IntoIterator<Item = PackId>) -> Retired {
-        let spared = except.into_iter().filter(|&it| it < horizon && it.partition() == horizon.partition());
-        match horizon.partition() {
-            ShardId(0) => Retired { horizon: Some(horizon), spared: spared.collect() },
-            _ => Retired { horizon: None, spared: spared.chain([horizon]).collect() },
-        }
+        Retired { horizon: Some(horizon), spared: except.into_iter().filter(|&it| it < horizon).collect() }
     }
 
     pub fn contains(&self, pack: PackId) -> bool {
-        pack.is_shared()
-            && match pack.partition() {
-                ShardId(0) => Some(pack) < self.horizon && !self.spared.contains(&pack),
-                own => {
-                    self.spared.range(pack..).next().is_some_and(|&it| it != pack && it.partition() == own)
-                }
-            }
+        pack.is_shared() && Some(pack) < self.horizon && !self.spared.contains(&pack)
     }
 
     #[must_use]
@@ -172,33 +178,18 @@ mod tests {
 
     use super::*;
 
-    fn pack(partition: u16, number: u64) -> PackId {
-        PackId::shared_in(ShardId(partition), 1, number)
-    }
-
     fn retired() -> impl Strategy<Value = Retired> {
-        let one =
-            (0..3u16, 0..12u64, prop::collection::vec(0..12u64, 0..8)).prop_map(|(of, horizon, except)| {
-                Retired::all_before(pack(of, horizon), except.into_iter().map(|it| pack(of, it)))
-            });
-        prop::collection::vec(one, 1..4)
-            .prop_map(|all| all.iter().fold(Retired::default(), |a, b| a.union(b)))
-    }
-
-    #[test]
-    fn a_partition_retires_only_its_own_packs() {
-        for own in 0..3 {
-            let retired = Retired::all_before(pack(own, 3), [pack(own, 1)]);
-            let all = (0..15).map(|it| pack(it / 5, (it % 5).into()));
-            assert_eq!(Vec::from_iter(all.filter(|&it| retired.contains(it))), [pack(own, 0), pack(own, 2)]);
-        }
+        let pack = |number| PackId::shared(1, number);
+        (0..12u64, prop::collection::vec(0..12u64, 0..8)).prop_map(move |(horizon, except)| {
+            Retired::all_before(pack(horizon), except.into_iter().map(pack))
+        })
     }
 
     proptest! {
         #[test]
         fn a_union_has_what_either_has(a in retired(), b in retired()) {
             let union = a.union(&b);
-            for pack in (0..39).map(|it| pack(it / 13, (it % 13).into())) {
+            for pack in (0..13).map(|number| PackId::shared(1, number)) {
                 prop_assert_eq!(union.contains(pack), a.contains(pack) || b.contains(pack));
             }
             prop_assert_eq!(union.union(&a), union);

@@ -21,8 +21,13 @@ impl NoteRoutes {
     /// `others` are all servers but this one, which believes that the note's shard has `leader`.
     pub fn choose(&mut self, note: &Note, leader: Option<ServerId>, others: &[ServerId]) -> Vec<ServerId> {
         match leader.filter(|_| is_routine(note)) {
+            // These are too many to send to all. Any one server may know the leader.
+            None if matches!(note, Note::Index { .. }) => {
+                self.rng.choice(others).copied().into_iter().chain([self.own]).collect()
+            }
             None => others.iter().copied().chain([self.own]).collect(),
             Some(leader) if leader == self.own => vec![leader],
+            Some(leader) if matches!(note, Note::Index { takes_detour: false, .. }) => vec![leader],
             Some(leader) => {
                 let detours = Vec::from_iter(others.iter().copied().filter(|&server| server != leader));
                 [leader].into_iter().chain(self.rng.choice(detours)).collect()
@@ -41,6 +46,7 @@ fn is_routine(note: &Note) -> bool {
             | Note::Finished { .. }
             | Note::Removed { .. }
             | Note::Unforwarded { .. }
+            | Note::Index { .. }
     )
 }
 

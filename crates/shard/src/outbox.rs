@@ -73,7 +73,7 @@ impl Outbox {
                 ..
             } => false,
             // The index knows nothing of batches.
-            Output::Reply { reply: Reply::Found { .. }, .. } => false,
+            Output::Reply { reply: Reply::Found { .. } | Reply::NewIndex, .. } => false,
             Output::Reply {
                 conn,
                 reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } | Reply::Bookmark(_),

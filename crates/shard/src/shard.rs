@@ -156,9 +156,6 @@ impl Shard {
         });
         match *request {
             Request::Stranded => None,
-            Request::Find { .. } | Request::Offer { .. } | Request::StillUploading { .. } => {
-                Some(Reply::IndexElsewhere { leader: self.hint })
-            }
             Request::Hello { sent, .. } => Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) }),
             _ => Some(Reply::NotLeader { leader: self.hint, hello: None }),
         }
@@ -214,7 +211,7 @@ impl Shard {
 
     /// Ends an [`Output::ListSharedPacks`], with none if it failed.
     pub fn on_shared_packs(&mut self, mut packs: Vec<PackId>) {
-        packs.retain(|&pack| pack.partition() == self.config.id && !self.state.retired().contains(pack));
+        packs.retain(|&pack| !self.state.retired().contains(pack));
         self.tell_index(Event::SharedPacks(packs));
     }
 
@@ -253,10 +250,10 @@ impl Shard {
         }
     }
 
-    /// Tells the index's partitions of all shared packs in the store. Call it now and then, or none is ever retired.
+    /// Tells the index of all shared packs in the store. Call it now and then, or none is ever retired.
     pub fn take_stock(&mut self, stock: &[Stock]) {
         if let Some(leader) = &mut self.leader {
-            leader.share_out_stock(stock, &self.state, &mut self.outputs);
+            leader.take_stock(stock, &self.state, &mut self.outputs);
         }
     }
 

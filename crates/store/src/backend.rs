@@ -7,7 +7,7 @@
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
 //! <cluster>/<shard>/<session>-<batch>a<n> an advance
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
-//! <cluster>/shared/<leader>-<number>      a shared pack, whose leader has its partition; only servers write here
+//! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those

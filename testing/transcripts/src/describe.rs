@@ -318,7 +318,7 @@ impl Paths {
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
             Note::GaveUp { .. } => "gave up on a mount".to_owned(),
-            Note::Stock(_) => "stock".to_owned(),
+            Note::Index { .. } => "index".to_owned(),
             Note::Damaged { pack } => format!("{pack} may be damaged"),
             Note::Prepared { .. } | Note::Finding { finding: Finding::Vote(Some(_)), .. } => {
                 "vote".to_owned()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Ino, Instant, Intent, Kind, MAX_RELOCATED_ENTRIES, Mode, ShardId, partitions, probe, stable_hash,
+    Answer, Ino, Instant, Intent, Kind, MAX_RELOCATED_ENTRIES, Mode, ShardId, probe, stable_hash,
 };
 
 use super::attempt::Attempt;
@@ -92,10 +92,10 @@ fn ensure_welcome(at: &mut Attempt<'_>, home: ShardId) -> OpResult<bool> {
     Ok(true)
 }
 
-/// A directory that another client made may be one that all use. All ask the index too, so it avoids those shards if there are plenty.
+/// A directory that another client made may be one that all use. It avoids the index's shard, which is busy too, if there are plenty.
 fn hashed_home(sessions: &Sessions, top: Ino, is_anothers: bool) -> ShardId {
     let shards = sessions.open_shards().len() as u16;
-    let first = Some(partitions(shards)).filter(|&it| is_anothers && shards >= 3 * it).unwrap_or(0);
+    let first = u16::from(is_anothers && shards >= 24);
     // A client's numbers come at regular intervals, so this takes a hash that mixes well.
     ShardId(first + (stable_hash(&top.0.to_le_bytes()) % u64::from(shards - first)) as u16)
 }

@@ -1,50 +1,41 @@
 //! Seeing the bytes of sealed batches to the object store, with the help of the index.
 //!
-//! Requests for the index need no session, and none is owed an answer.
+//! Requests for the index go to the leader of the batch's own shard, and none is owed an answer.
 
 use std::time::Duration;
 
-use deputy_proto::{Instant, PackId, Request, Seq, ServerId, ShardId, Whereabouts};
+use deputy_proto::{Instant, PackId, Request, Seq, ShardId, Whereabouts};
 
 use super::Sessions;
 use crate::api::{Event, Hashed, Piece};
 use crate::runtime::{Runtime, Wait};
 use crate::stream::Upload;
 
-/// How often a partition hears that a batch is still uploading the chunks that it has claimed there.
+/// How often the index hears that a batch is still uploading the chunks that it has claimed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
-/// Between two offers that are repeated to one partition.
+/// Between two offers that are repeated.
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Sessions {
     pub(crate) fn on_hashed(&mut self, rt: &mut Runtime, Hashed { pack, chunks }: Hashed) {
         if let Some(stream) = self.sessions[usize::from(pack.shard.0)].stream_of(pack) {
-            stream.on_hashed(pack.batch, chunks, &self.partitions);
+            stream.on_hashed(pack.batch, chunks);
             self.advance_searches(rt, pack.shard);
         }
     }
 
-    pub(super) fn on_found(
-        &mut self,
-        rt: &mut Runtime,
-        (server, partition): (ServerId, ShardId),
-        pack: PackId,
-        whereabouts: Vec<Whereabouts>,
-    ) {
-        self.partitions.on_answer(partition, server, !whereabouts.contains(&Whereabouts::Unread));
+    pub(super) fn on_found(&mut self, rt: &mut Runtime, pack: PackId, whereabouts: Vec<Whereabouts>) {
+        if !whereabouts.contains(&Whereabouts::Unread) {
+            self.index.on_useful_answer();
+        }
         let session = self.sessions.get_mut(usize::from(pack.shard.0));
         if let Some(stream) = session.and_then(|session| session.stream_of(pack)) {
-            if stream.on_found(rt.now(), (pack.batch, partition), whereabouts, &mut self.partitions) {
-                self.reminders.entry((pack, partition)).or_insert(rt.now() + REMINDER_INTERVAL);
+            if stream.on_found(rt.now(), pack.batch, whereabouts, &mut self.index) {
+                self.reminders.entry(pack).or_insert(rt.now() + REMINDER_INTERVAL);
             }
             rt.waiters_mut().wake(Wait::Ready);
             self.advance_searches(rt, pack.shard);
         }
-    }
-
-    /// The partition that knows of chunks of `len` bytes.
-    pub(crate) fn partition_of(&self, len: u32) -> ShardId {
-        self.partitions.of(len)
     }
 
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
@@ -54,7 +45,7 @@ impl Sessions {
             self.resize_batches();
         }
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
-            self.offer(rt, offer);
+            self.offer(rt, pack.shard, offer);
         }
     }
 
@@ -63,14 +54,11 @@ impl Sessions {
     }
 
     fn repeat_offers(&mut self, rt: &mut Runtime) {
-        if self.repeats_offers_at.take_if(|at| *at <= rt.now()).is_none() {
-            return;
-        }
-        for partition in self.partitions.all() {
-            if let Some(offer) = self.offers[usize::from(partition.0)].next_to_repeat() {
-                self.repeats_offers_at = Some(rt.now() + OFFER_INTERVAL);
-                self.send_to_index(rt, partition, offer);
-            }
+        if self.repeats_offers_at.take_if(|at| *at <= rt.now()).is_some()
+            && let Some((shard, offer)) = self.offers.next_to_repeat()
+        {
+            self.repeats_offers_at = Some(rt.now() + OFFER_INTERVAL);
+            self.send_if_attached(rt, shard, offer);
         }
     }
 
@@ -98,38 +86,23 @@ impl Sessions {
         }
     }
 
-    /// Whatever `server` has been sent for this `partition` is lost. It may have named the `leader`.
-    pub(super) fn on_index_lost(
-        &mut self,
-        rt: &mut Runtime,
-        server: ServerId,
-        partition: ShardId,
-        leader: Option<ServerId>,
-    ) {
-        self.partitions.forget_leader(partition, server);
-        if self.partitions.server(partition) == Some(server) && self.partitions.on_moved(partition, leader) {
-            if self.offers[usize::from(partition.0)].on_new_leader() {
-                rt.set_timer(*self.repeats_offers_at.get_or_insert(rt.now() + OFFER_INTERVAL));
-            }
-            if self.oldest_upload().is_some() {
-                rt.set_timer(rt.now());
-            }
-        }
+    /// The session with `shard` has been welcomed, so whatever it had sent for the index may be lost.
+    pub(super) fn resume_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
+        self[shard].ask_index_again(rt);
+        self.offer_again(rt, shard);
     }
 
-    /// `server` leads `shard`, and so has its partition, if there is one.
-    pub(super) fn on_leader_known(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) {
-        if let Some(former) = self.partitions.server(shard).filter(|&it| it != server) {
-            self.on_index_lost(rt, former, shard, Some(server));
+    pub(super) fn offer_again(&mut self, rt: &mut Runtime, shard: ShardId) {
+        if self.offers.doubt(shard) {
+            rt.set_timer(*self.repeats_offers_at.get_or_insert(rt.now() + OFFER_INTERVAL));
         }
     }
 
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
         let found_before = rt.counters().found_bytes;
-        let (questions, offers) =
-            self.sessions[usize::from(shard.0)].advance_searches(rt, &mut self.partitions);
-        questions.into_iter().for_each(|(partition, question)| self.send_to_index(rt, partition, question));
-        offers.into_iter().for_each(|offer| self.offer(rt, offer));
+        let (questions, offers) = self.sessions[usize::from(shard.0)].advance_searches(rt, &mut self.index);
+        questions.into_iter().for_each(|question| self.send_if_attached(rt, shard, question));
+        offers.into_iter().for_each(|offer| self.offer(rt, shard, offer));
         self.remind_index(rt, shard);
         self.repeat_offers(rt);
         self.repeats_offers_at.into_iter().for_each(|at| rt.set_timer(at));
@@ -142,7 +115,7 @@ impl Sessions {
 
     fn remind_index(&mut self, rt: &mut Runtime, shard: ShardId) {
         let mut reminders = std::mem::take(&mut self.reminders);
-        reminders.retain(|&(pack, partition), due| {
+        reminders.retain(|&pack, due| {
             if pack.shard != shard {
                 return true;
             }
@@ -152,7 +125,7 @@ impl Sessions {
             if *due <= rt.now() {
                 *due = rt.now() + REMINDER_INTERVAL;
                 if upload.pack.is_some() {
-                    self.send_to_index(rt, partition, Request::StillUploading { pack, bytes: upload.bytes });
+                    self.send_if_attached(rt, shard, Request::StillUploading { pack, bytes: upload.bytes });
                 }
             }
             rt.set_timer(*due);
@@ -161,22 +134,9 @@ impl Sessions {
         self.reminders = reminders;
     }
 
-    /// Offers each partition its own chunks.
-    fn offer(&mut self, rt: &mut Runtime, offer: Request) {
-        let Request::Offer { pack, mut chunks } = offer else { return };
-        chunks.sort_by_key(|chunk| self.partitions.of(chunk.len));
-        for own in chunks.chunk_by(|a, b| self.partitions.of(a.len) == self.partitions.of(b.len)) {
-            let (partition, offer) =
-                (self.partitions.of(own[0].len), Request::Offer { pack, chunks: own.into() });
-            self.offers[usize::from(partition.0)].push(offer.clone());
-            self.send_to_index(rt, partition, offer);
-        }
-    }
-
-    fn send_to_index(&self, rt: &mut Runtime, partition: ShardId, request: Request) {
-        if let Some(server) = self.partitions.server(partition) {
-            rt.emit(Event::Send { server, shard: partition, request });
-        }
+    fn offer(&mut self, rt: &mut Runtime, shard: ShardId, offer: Request) {
+        self.offers.push(shard, offer.clone());
+        self.send_if_attached(rt, shard, offer);
     }
 
     pub(crate) fn send_if_attached(&self, rt: &mut Runtime, shard: ShardId, request: Request) {

@@ -44,7 +44,7 @@ use self::residences::Residences;
 pub(crate) use self::shard_session::Session;
 use crate::api::{Config, Event, FsError};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
-use crate::stream::{Partitions, SLOW_UPLOAD, Stream, Upload};
+use crate::stream::{IndexView, SLOW_UPLOAD, Stream, Upload};
 
 pub(crate) struct Sessions {
     /// Indexed by shard.
@@ -53,12 +53,11 @@ pub(crate) struct Sessions {
     open_shards: u16,
     config: Config,
     queries: Queries,
-    partitions: Partitions,
-    /// Indexed by partition.
-    offers: Vec<Offers>,
+    index: IndexView,
+    offers: Offers,
     repeats_offers_at: Option<Instant>,
-    /// The batches that have claimed chunks in a partition, and when to tell it next that they are uploading.
-    reminders: BTreeMap<(PackId, ShardId), Instant>,
+    /// The batches that have claimed chunks, and when to tell the index next that they are uploading.
+    reminders: BTreeMap<PackId, Instant>,
     pace: Pace,
     residences: Residences,
     servers: Vec<ServerId>,
@@ -147,8 +146,8 @@ impl Sessions {
             open_shards: config.shards,
             config: config.clone(),
             queries: Queries::default(),
-            partitions: Partitions::new(config),
-            offers: (0..deputy_proto::partitions(config.shards)).map(|_| Offers::default()).collect(),
+            index: IndexView::new(config),
+            offers: Offers::default(),
             repeats_offers_at: None,
             reminders: BTreeMap::new(),
             pace: Pace::new(config),
@@ -193,7 +192,6 @@ impl Sessions {
     }
 
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {
-        self.partitions.set_servers(servers.clone());
         self.servers = servers;
     }
 
@@ -390,7 +388,7 @@ impl Sessions {
                     self[shard].replay(rt)
                 }
                 self.end_holds(rt, shard);
-                self.on_leader_known(rt, server, shard);
+                self.resume_searches(rt, shard);
                 return Some(Inbound::Welcome);
             }
             Reply::Ended { session: id, saved }
@@ -451,8 +449,8 @@ impl Sessions {
                 rt.emit(Event::Refused { server, refusal });
             }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
-            Reply::Found { pack, whereabouts } => self.on_found(rt, (server, shard), pack, whereabouts),
-            Reply::IndexElsewhere { leader } => self.on_index_lost(rt, server, shard, leader),
+            Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
+            Reply::NewIndex => self.offer_again(rt, shard),
             Reply::Shards(count) => self.on_shards(rt, count),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
             Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),
@@ -557,7 +555,6 @@ impl Sessions {
 
     /// Returns whether the session with `shard` was using that connection. If so it must be polled.
     pub(crate) fn on_disconnect(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) -> bool {
-        self.on_index_lost(rt, server, shard, None);
         self.turned_away_at.remove(&server);
         let link = &mut self[shard].link;
         let hint = link.on_disconnect(server, rt.now()).then_some(server);

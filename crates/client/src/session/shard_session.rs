@@ -14,7 +14,7 @@ use super::link::{Link, LinkState};
 use super::numbers::Numbers;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
-use crate::stream::{Diverted, Hold, Partitions, Stream, ToIndex, Window};
+use crate::stream::{Diverted, Hold, IndexView, Stream, ToIndex, Window};
 
 /// No change waits longer for a renewal, however rare those are.
 const LONGEST_TRICKLE: Duration = Duration::from_secs(1);
@@ -194,8 +194,12 @@ impl Session {
         self.stream.hurry(rt, through, reader_since);
     }
 
+    pub(super) fn ask_index_again(&mut self, rt: &mut Runtime) {
+        self.stream.ask_again(rt);
+    }
+
     /// Returns the requests for the index.
-    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, index: &mut Partitions) -> ToIndex {
+    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, index: &mut IndexView) -> ToIndex {
         let questions = self.stream.advance_searches(rt, index);
         self.transmit(rt);
         questions

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Chunk, Instant, PackId, Progress, Record, Request, Resident, ShardId, Whereabouts, decode, encode, probe,
+    Chunk, Instant, PackId, Progress, Record, Request, Resident, Whereabouts, decode, encode, probe,
 };
 
 use super::diversion::{Diversion, Diverted};
+use super::index_view::IndexView;
 use super::lodging::Lodging;
-use super::partitions::Partitions;
 use super::search::{Search, Step, chunks_of};
 use crate::api::{Event, HashJob, PackBytes};
 use crate::runtime::{Runtime, Wait};
@@ -138,12 +138,12 @@ impl Delivery {
         if let Stage::Searching(search) = &mut self.stage { Some(search) } else { None }
     }
 
-    /// Does what is due in the search, and adds its `questions` for partitions of the index. Returns any offer. `records` are the batch's.
+    /// Does what is due in the search, and adds its `questions` for the index. Returns any offer. `records` are the batch's.
     pub(super) fn advance(
         &mut self,
         rt: &mut Runtime,
         records: &Bytes,
-        (index, questions): (&mut Partitions, &mut Vec<(ShardId, Request)>),
+        (index, questions): (&mut IndexView, &mut Vec<Request>),
         lodging: &mut Lodging,
     ) -> Option<Request> {
         loop {
@@ -152,9 +152,7 @@ impl Delivery {
                     rt.set_timer(until?);
                     return None;
                 }
-                Step::Ask(partition, hashes) => {
-                    questions.push((partition, Request::Find { pack: self.own, hashes }))
-                }
+                Step::Ask(hashes) => questions.push(Request::Find { pack: self.own, hashes }),
                 Step::Upload(pack, ranges) => {
                     let parts = ranges.into_iter().flat_map(|range| self.bytes.slices(range)).collect();
                     rt.emit(Event::Upload { pack, parts, was_stored: false });

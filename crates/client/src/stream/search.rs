@@ -1,10 +1,10 @@
 //! Finding out which of a batch's chunks the cluster has already.
 //!
-//! The chunks are hashed, and each partition of the index is asked about its own. It is asked again about those that somebody
+//! The chunks are hashed, and the index is asked, by way of the batch's own shard. It is asked again about those that somebody
 //! else is uploading, for as long as it says so: a slow store makes a batch wait, and not upload. Chunks that the batch has
 //! claimed go to the store meanwhile, as an *advance*. So nobody waits for a batch that is waiting itself.
 //!
-//! The rest is uploaded after all if a partition stays silent, if a sync waits and the client can afford that, or if a
+//! The rest is uploaded after all if the index stays silent, if a sync waits and the client can afford that, or if a
 //! reader has waited long enough. A small batch needs no store to be saved, so it waits little, and makes no advance.
 
 use std::ops::Range;
@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use deputy_proto::{
     Chunk, ChunkHash, Edit, Instant, MAX_CHUNK_BYTES, MAX_CHUNKS, MAX_RESIDENT_BYTES, PackId, Record,
-    ShardId, Whereabouts, probe,
+    Whereabouts, probe,
 };
 
-use super::partitions::{ANSWER_TIMEOUT, Partitions};
+use super::index_view::IndexView;
 
-/// For how long a partition may be silent before a large batch does without it. Its server may be the only one that can't reach the store.
+/// A question that has had no answer for this long is asked again.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For how long the index may be silent before a large batch does without it. Its server may be the only one that can't reach the store.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// However long it has been silent, each question gets this share of that, in case it is back.
 const LAST_CHANCE: u32 = 40;
@@ -36,10 +38,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(400);
 /// A crowd's first answers are slow to come, so each of its batches asks about twice.
 const UNHURRIED_FACTOR: u32 = 8;
 const MAX_UNHURRIED_PAUSE: Duration = Duration::from_secs(1);
-/// So many lost questions are repeated at once, which is enough to find a leader. A small batch repeats no more.
+/// So many lost questions are repeated at once. A small batch repeats no more.
 const PROMPT_REPEATS: u32 = 2;
-/// How long claimed chunks wait for other partitions' answers, to share an advance with theirs.
-const MAX_GATHERING: Duration = Duration::from_millis(500);
 /// A shorter chunk that begins at an odd place in its file is a log's record or a database's page, and won't be found.
 const MIN_UNALIGNED_BYTES: u32 = 64 << 10;
 
@@ -52,8 +52,8 @@ pub(super) struct Search {
     is_hashed: bool,
     /// In the pack's order. Those that are `Coming` are the ones to ask about. Those in an advance are `Shared` there.
     chunks: Vec<(Chunk, Whereabouts)>,
-    /// One for each partition that has chunks that are `Coming`.
-    questions: Vec<Question>,
+    /// Present while any chunk is `Coming`.
+    question: Option<Question>,
     /// Since when it has had claimed chunks that are in no advance.
     claimed_at: Option<Instant>,
     /// Those that are not durable yet, oldest first.
@@ -65,7 +65,6 @@ pub(super) struct Search {
 
 /// Each time that it is asked it has only hashes of the last time, so any answer of its length is about these.
 struct Question {
-    partition: ShardId,
     bytes: u32,
     state: State,
     /// When it was first asked since its last answer of use.
@@ -77,7 +76,7 @@ struct Question {
 #[derive(Clone, Copy)]
 enum State {
     Due { at: Instant },
-    Asked { at: Instant, epoch: u32 },
+    Asked { at: Instant },
 }
 
 pub(super) struct Advance {
@@ -91,7 +90,7 @@ pub(super) enum Step {
     Wait {
         until: Option<Instant>,
     },
-    Ask(ShardId, Vec<ChunkHash>),
+    Ask(Vec<ChunkHash>),
     /// These parts of the batch's own pack, as an advance.
     Upload(PackId, Vec<Range<u32>>),
     Finish,
@@ -125,7 +124,7 @@ impl Search {
             began: now,
             is_hashed: false,
             chunks: Vec::new(),
-            questions: Vec::new(),
+            question: None,
             claimed_at: None,
             advances: Vec::new(),
             advances_made: 0,
@@ -138,16 +137,14 @@ impl Search {
         self.bytes > MAX_RESIDENT_BYTES
     }
 
-    pub(super) fn on_hashed(&mut self, chunks: Vec<Chunk>, index: &Partitions) {
-        let question = |partition| Question {
-            partition,
-            bytes: chunks.iter().map(|chunk| chunk.len).filter(|&len| index.of(len) == partition).sum(),
+    pub(super) fn on_hashed(&mut self, chunks: Vec<Chunk>) {
+        self.question = (!chunks.is_empty()).then(|| Question {
+            bytes: chunks.iter().map(|chunk| chunk.len).sum(),
             state: State::Due { at: self.began },
             open_since: None,
             repeats: 0,
             was_answered: false,
-        };
-        self.questions = index.all().map(question).filter(|it| it.bytes > 0).collect();
+        });
         self.chunks = chunks.into_iter().map(|chunk| (chunk, Whereabouts::Coming)).collect();
         self.is_hashed = true;
     }
@@ -156,13 +153,13 @@ impl Search {
     pub(super) fn on_found(
         &mut self,
         now: Instant,
-        partition: ShardId,
         answers: Vec<Whereabouts>,
-        index: &mut Partitions,
+        index: &mut IndexView,
     ) -> bool {
-        let asked = Vec::from_iter(coming(&mut self.chunks, partition, index));
-        let question = self.questions.iter_mut().find(|it| it.partition == partition);
-        let Some(question) = question.filter(|_| asked.len() == answers.len()) else { return false };
+        let asked = Vec::from_iter(coming(&mut self.chunks));
+        let Some(question) = self.question.as_mut().filter(|_| asked.len() == answers.len()) else {
+            return false;
+        };
         question.state = State::Due { at: now + (now.since(self.began) / 2).clamp(MIN_PAUSE, MAX_PAUSE) };
         if answers.contains(&Whereabouts::Unread) {
             question.repeats = PROMPT_REPEATS + 1;
@@ -186,7 +183,7 @@ impl Search {
             };
         }
         (question.repeats, question.was_answered) = (0, true);
-        self.questions.retain(|question| question.bytes > 0);
+        self.question.take_if(|question| question.bytes == 0);
         index.on_new_bytes(claimed);
         self.claimed_at = self.claimed_at.or((claimed > 0).then_some(now));
         claimed > 0
@@ -195,7 +192,7 @@ impl Search {
     /// Somebody waits for the batch. If that is a reader, it has since `reader_since`. Returns whether that is news.
     pub(super) fn hurry(&mut self, reader_since: Option<Instant>) -> bool {
         let before = (self.is_hurried, self.reader_since);
-        for question in self.questions.iter_mut().filter(|it| !before.0 && it.open_since.is_none()) {
+        for question in self.question.iter_mut().filter(|it| !before.0 && it.open_since.is_none()) {
             question.state = State::Due { at: self.began };
         }
         (self.is_hurried, self.reader_since) =
@@ -203,8 +200,18 @@ impl Search {
         (self.is_hurried, self.reader_since) != before
     }
 
+    /// The session has found its leader anew, so any question that is open is lost.
+    pub(super) fn on_welcome(&mut self, now: Instant) {
+        if let Some(question) = self.question.as_mut().filter(|it| matches!(it.state, State::Asked { .. })) {
+            probe::reached("asked a new index again");
+            question.repeats += 1;
+            let pause = MIN_PAUSE * question.repeats.saturating_sub(PROMPT_REPEATS);
+            question.state = State::Due { at: now + pause.min(MAX_PAUSE) };
+        }
+    }
+
     /// Call it again after anything but `Wait` and `Finish`.
-    pub(super) fn step(&mut self, now: Instant, index: &mut Partitions) -> Step {
+    pub(super) fn step(&mut self, now: Instant, index: &mut IndexView) -> Step {
         let gives_up_at = self.gives_up_at(now, index);
         if gives_up_at.is_some_and(|at| at <= now) {
             if self.reader_since.is_some() {
@@ -212,21 +219,19 @@ impl Search {
             }
             index.on_hasty_bytes(self.missing_bytes());
             self.is_hashed = true;
-            (0..self.questions.len()).for_each(|_| self.abandon(0, index));
+            self.abandon();
         }
         let mut until = gives_up_at.filter(|&at| now < at);
-        for at in 0..self.questions.len() {
-            match self.step_question(now, at, index) {
-                Step::Wait { until: due } => until = until.into_iter().chain(due).min(),
-                Step::Finish => {
-                    probe::reached("gave up on a silent index");
-                    self.abandon(at, index);
-                    return self.step(now, index);
-                }
-                ask => return ask,
+        match self.step_question(now, index) {
+            Step::Wait { until: due } => until = until.into_iter().chain(due).min(),
+            Step::Finish => {
+                probe::reached("gave up on a silent index");
+                self.abandon();
+                return self.step(now, index);
             }
+            ask => return ask,
         }
-        let is_over = self.is_hashed && self.questions.is_empty();
+        let is_over = self.is_hashed && self.question.is_none();
         if is_over && self.advances.is_empty() {
             return Step::Finish;
         }
@@ -238,19 +243,19 @@ impl Search {
 
     /// Those that have been found, or that others are uploading.
     pub(super) fn spared_bytes(&self) -> usize {
-        let coming = self.questions.iter().filter(|it| it.was_answered).map(|it| it.bytes);
+        let coming = self.question.iter().filter(|it| it.was_answered).map(|it| it.bytes);
         (self.found_bytes + coming.sum::<u32>()) as usize
     }
 
     fn missing_bytes(&self) -> u32 {
-        if self.is_hashed { self.questions.iter().map(|question| question.bytes).sum() } else { self.bytes }
+        if self.is_hashed { self.question.iter().map(|question| question.bytes).sum() } else { self.bytes }
     }
 
     /// When it uploads whatever is still missing.
-    fn gives_up_at(&self, now: Instant, index: &Partitions) -> Option<Instant> {
+    fn gives_up_at(&self, now: Instant, index: &IndexView) -> Option<Instant> {
         let excess =
             Some(self.missing_bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(index.budget_bytes());
-        let has_answers = self.is_hashed && self.questions.iter().all(|question| question.was_answered);
+        let has_answers = self.is_hashed && self.question.iter().all(|question| question.was_answered);
         let is_pressed = self.is_hurried || index.may_be_resident(self.bytes) && self.claimed_at.is_some();
         let for_reader = if excess <= FEW_BYTES { BRIEF_READER_WAIT } else { MAX_READER_WAIT };
         let times = [
@@ -261,19 +266,13 @@ impl Search {
         times.into_iter().flatten().min()
     }
 
-    /// `Finish` if the partition is not worth waiting for.
-    fn step_question(&mut self, now: Instant, at: usize, index: &mut Partitions) -> Step {
-        let (is_large, question) = (self.is_large(), &mut self.questions[at]);
-        let partition = question.partition;
-        if matches!(question.state, State::Asked { epoch, .. } if epoch != index.epoch(partition)) {
-            probe::reached("asked a new index again");
-            question.repeats += 1;
-            let pause = MIN_PAUSE * question.repeats.saturating_sub(PROMPT_REPEATS);
-            question.state = State::Due { at: now + pause.min(MAX_PAUSE) };
-        }
+    /// `Finish` if the index is not worth waiting for.
+    fn step_question(&mut self, now: Instant, index: &mut IndexView) -> Step {
+        let is_large = self.is_large();
+        let Some(question) = &mut self.question else { return Step::Wait { until: None } };
         let timeout = if is_large { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
         let ends_at = question.open_since.map(|since| {
-            let silent_since = index.silent_since(partition).map_or(since, |it| it.min(since));
+            let silent_since = index.silent_since().map_or(since, |it| it.min(since));
             (silent_since + timeout).max(since + timeout / LAST_CHANCE)
         });
         if ends_at.is_some_and(|at| at <= now) || !is_large && question.repeats > PROMPT_REPEATS {
@@ -281,7 +280,7 @@ impl Search {
         }
         let due = match question.state {
             State::Due { at } => at,
-            State::Asked { at, .. } => at + ANSWER_TIMEOUT,
+            State::Asked { at } => at + ANSWER_TIMEOUT,
         };
         if now < due {
             return Step::Wait { until: ends_at.into_iter().chain([due]).min() };
@@ -289,18 +288,15 @@ impl Search {
         if question.was_answered {
             probe::reached("waited for somebody else's upload");
         }
-        index.on_asking(now, partition);
+        index.on_asking(now);
         question.open_since.get_or_insert(now);
-        question.state = State::Asked { at: now, epoch: index.epoch(partition) };
-        Step::Ask(
-            partition,
-            coming(&mut self.chunks, partition, index).map(|(chunk, _)| chunk.hash).collect(),
-        )
+        question.state = State::Asked { at: now };
+        Step::Ask(coming(&mut self.chunks).map(|(chunk, _)| chunk.hash).collect())
     }
 
-    fn abandon(&mut self, at: usize, index: &Partitions) {
-        let partition = self.questions.remove(at).partition;
-        coming(&mut self.chunks, partition, index).for_each(|(_, known)| *known = Whereabouts::Unknown);
+    fn abandon(&mut self) {
+        self.question = None;
+        coming(&mut self.chunks).for_each(|(_, known)| *known = Whereabouts::Unknown);
     }
 
     /// When the chunks that are to be uploaded go ahead. If the search `is_over`, only earlier advances keep it from ending.
@@ -311,8 +307,7 @@ impl Search {
         if is_over {
             return self.chunks.iter().any(|&(_, known)| is_to_upload(known)).then_some(now);
         }
-        let expects_more = self.questions.iter().any(|question| !question.was_answered);
-        self.claimed_at.map(|at| if expects_more { at + MAX_GATHERING } else { at })
+        self.claimed_at
     }
 
     fn make_advance(&mut self, now: Instant) -> Step {
@@ -352,14 +347,8 @@ fn is_to_upload(known: Whereabouts) -> bool {
     matches!(known, Whereabouts::Unknown | Whereabouts::Wanted)
 }
 
-fn coming<'a>(
-    chunks: &'a mut [(Chunk, Whereabouts)],
-    partition: ShardId,
-    index: &Partitions,
-) -> impl Iterator<Item = &'a mut (Chunk, Whereabouts)> {
-    chunks
-        .iter_mut()
-        .filter(move |(chunk, known)| *known == Whereabouts::Coming && index.of(chunk.len) == partition)
+fn coming(chunks: &mut [(Chunk, Whereabouts)]) -> impl Iterator<Item = &mut (Chunk, Whereabouts)> {
+    chunks.iter_mut().filter(|(_, known)| *known == Whereabouts::Coming)
 }
 
 #[cfg(test)]
@@ -376,30 +365,25 @@ mod tests {
     }
 
     const OWN: PackId = PackId { shard: SHARD, session: SessionId(1), batch: Seq(1) };
-    const FIRST: ShardId = ShardId(0);
 
     /// It has asked about three chunks of `len` bytes, at time zero.
-    fn asked(len: u32) -> (Search, Partitions) {
-        let mut index = Partitions::new(&crate::api::Config { shards: 1, ..config() });
+    fn asked(len: u32) -> (Search, IndexView) {
+        let mut index = IndexView::new(&config());
         let mut search = Search::new(ms(0), OWN, 3 * len);
-        search.on_hashed(
-            (0..3).map(|at| Chunk { hash: hash(at), offset: u32::from(at) * len, len }).collect(),
-            &index,
-        );
-        assert_eq!(search.step(ms(0), &mut index), Step::Ask(FIRST, vec![hash(0), hash(1), hash(2)]));
+        search
+            .on_hashed((0..3).map(|at| Chunk { hash: hash(at), offset: u32::from(at) * len, len }).collect());
+        assert_eq!(search.step(ms(0), &mut index), Step::Ask(vec![hash(0), hash(1), hash(2)]));
         (search, index)
     }
 
     /// Says that all that it asks for is coming. Returns when it ends, unless that takes a minute.
-    fn keep_waiting(search: &mut Search, index: &mut Partitions) -> Option<Instant> {
+    fn keep_waiting(search: &mut Search, index: &mut IndexView) -> Option<Instant> {
         let mut now = ms(1);
         while now < ms(60_000) {
-            index.on_answer(FIRST, Default::default(), true);
+            index.on_useful_answer();
             match search.step(now, index) {
                 Step::Wait { until } => now = until.unwrap(),
-                Step::Ask(_, hashes) => {
-                    _ = search.on_found(now, FIRST, vec![Whereabouts::Coming; hashes.len()], index)
-                }
+                Step::Ask(hashes) => _ = search.on_found(now, vec![Whereabouts::Coming; hashes.len()], index),
                 Step::Upload(..) => panic!("it has claimed nothing"),
                 Step::Finish => return Some(now),
             }
@@ -429,7 +413,7 @@ mod tests {
         for (len, end) in [(1, Some(ms(2000))), (MIB, None)] {
             let (search, index) = &mut asked(len);
             let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
-            search.on_found(ms(1), FIRST, vec![shared, Whereabouts::Coming, Whereabouts::Coming], index);
+            search.on_found(ms(1), vec![shared, Whereabouts::Coming, Whereabouts::Coming], index);
             assert_eq!((keep_waiting(search, index), search.chunks()[0].1), (end, shared));
         }
     }
@@ -437,19 +421,9 @@ mod tests {
     #[test]
     fn a_batch_uploads_what_it_has_claimed_before_it_waits_and_ends_only_once_that_is_durable() {
         let (search, index) = &mut asked(MIB);
-        search.on_found(
-            ms(1),
-            FIRST,
-            vec![Whereabouts::Unknown, Whereabouts::Coming, Whereabouts::Wanted],
-            index,
-        );
+        search.on_found(ms(1), vec![Whereabouts::Unknown, Whereabouts::Coming, Whereabouts::Wanted], index);
         assert_eq!(search.step(ms(1), index), Step::Upload(OWN.advance(0), vec![0..MIB, 2 * MIB..3 * MIB]));
-        search.on_found(
-            ms(2),
-            FIRST,
-            vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }],
-            index,
-        );
+        search.on_found(ms(2), vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }], index);
         assert_eq!(search.step(ms(2), index), Step::Wait { until: None });
         let offered = search.on_uploaded(OWN.advance(0)).unwrap();
         assert_eq!(offered[1], Chunk { hash: hash(2), offset: MIB, len: MIB });
@@ -465,7 +439,7 @@ mod tests {
             index.on_new_bytes(new_bytes);
             search.hurry(None);
             assert_eq!(search.step(ms(0), index), wait(1000));
-            search.on_found(ms(1), FIRST, vec![Whereabouts::Coming; 3], index);
+            search.on_found(ms(1), vec![Whereabouts::Coming; 3], index);
             assert_eq!(keep_waiting(search, index), end);
             assert_eq!(index.budget_bytes() == 0, end.is_some());
         }
@@ -475,7 +449,7 @@ mod tests {
     fn a_reader_ends_any_wait_within_a_second() {
         let (search, index) = &mut asked(MIB);
         search.hurry(Some(ms(0)));
-        search.on_found(ms(1), FIRST, vec![Whereabouts::Coming; 3], index);
+        search.on_found(ms(1), vec![Whereabouts::Coming; 3], index);
         assert_eq!(keep_waiting(search, index), Some(ms(1000)));
     }
 

@@ -6,8 +6,8 @@ fn pack(batch: Seq) -> PackId {
     PackId { shard: SHARD, session: deputy_proto::SessionId(1), batch }
 }
 
-fn index() -> Partitions {
-    Partitions::new(&Config { shards: 1, ..config() })
+fn index() -> IndexView {
+    IndexView::new(&config())
 }
 
 fn seal_one(stream: &mut Stream, contents: &'static [u8]) {
@@ -102,11 +102,11 @@ fn a_batch_that_bounces_is_uploaded_and_no_release_overtakes_it() {
     stream.open_batch().pack_mut().append("data".into());
     stream.seal(rt, pack(Seq(1)));
     let Some(Event::Hash(job)) = rt.poll_event() else { panic!() };
-    stream.on_hashed(Seq(1), job.run().chunks, &index());
+    stream.on_hashed(Seq(1), job.run().chunks);
     assert_eq!(stream.advance_searches(rt, &mut index()).0.len(), 1);
     stream.on_found(
         ms(0),
-        (Seq(1), ShardId(0)),
+        Seq(1),
         vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }],
         &mut index(),
     );
@@ -151,10 +151,10 @@ fn with_found_bytes() -> (Stream, Runtime) {
     stream.seal(&mut rt, pack(Seq(1)));
     let chunk = |offset, len| Chunk { hash: deputy_proto::ChunkHash([offset as u8; 32]), offset, len };
     while rt.poll_event().is_some() {}
-    stream.on_hashed(Seq(1), vec![chunk(0, 4), chunk(4, 2)], &index());
+    stream.on_hashed(Seq(1), vec![chunk(0, 4), chunk(4, 2)]);
     stream.advance_searches(&mut rt, &mut index());
     let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
-    stream.on_found(ms(0), (Seq(1), ShardId(0)), vec![shared, Whereabouts::Unknown], &mut index());
+    stream.on_found(ms(0), Seq(1), vec![shared, Whereabouts::Unknown], &mut index());
     (stream, rt)
 }
 

@@ -16,7 +16,7 @@ mod sizes;
 mod txn;
 mod volumes;
 
-use deputy_proto::{Ino, MAX_CHUNK_BYTES, Seq, ShardId};
+use deputy_proto::{Ino, Seq, ShardId};
 
 use crate::api::FsError;
 use crate::cache::Cache;
@@ -63,14 +63,7 @@ impl Writeback<'_> {
     }
 
     fn write_out_all(&mut self, shard: ShardId) {
-        let mut modified = self.append(shard).open_batch().take_modified();
-        // Each partition of the index then copies one stretch of the pack. A small one is read whole in any case.
-        if self.append(shard).open_batch().written_bytes() > MAX_CHUNK_BYTES as usize {
-            let first_chunk =
-                |ino| self.cache.get(ino).map_or(0, |node| node.attr().size.min(MAX_CHUNK_BYTES.into()));
-            modified.sort_by_cached_key(|&ino| self.sessions.partition_of(first_chunk(ino) as u32));
-        }
-        for ino in modified {
+        for ino in self.append(shard).open_batch().take_modified() {
             self.write_out(ino);
         }
     }

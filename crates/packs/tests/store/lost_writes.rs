@@ -159,8 +159,7 @@ fn a_shared_pack_is_made_or_mended_only_if_it_can_be_read_whole() {
     site.tamper(shared, |object| *object.last_mut().unwrap() ^= 1);
     let mends = |sharer: &Sharer| {
         let (done, health) = channel();
-        let checkup =
-            Checkup { pack: shared, list: list.clone(), spares: vec![(pack(1), chunk)], looks_abroad: false };
+        let checkup = Checkup { pack: shared, list: list.clone(), spares: vec![(pack(1), chunk)] };
         sharer.check(checkup, move |health| done.send(health).unwrap());
         wait(health) == Health::Sound
     };

@@ -20,7 +20,6 @@ crate::on_each_store!(
     a_census_of_a_history_that_was_given_up_deletes_nothing,
     a_compacted_pack_lists_nothing_to_share,
     a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage,
-    a_pack_with_chunks_of_other_partitions_is_mended_from_theirs,
     a_damaged_pack_is_mended_only_when_all_of_it_can_be,
 );
 
@@ -202,23 +201,6 @@ fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_out
     assert_eq!(call_roll(), None);
 }
 
-/// Those from before format 10 are such.
-fn a_pack_with_chunks_of_other_partitions_is_mended_from_theirs(site: Site) {
-    site.write(pack(1), MIB);
-    let list = share(&site, &[chunk(0, 9000)]).unwrap();
-    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
-    let checkup_beside = |other| {
-        share_as(&site, other, &[chunk(0, 9000)]).unwrap();
-        let ((done, health), sharer) = (channel(), Sharer(site.store()));
-        let checkup = Checkup { pack: shared(), list: list.clone(), spares: Vec::new(), looks_abroad: true };
-        sharer.check(checkup, move |health| done.send(health).unwrap());
-        wait(health)
-    };
-    let unsigned = PackId::shared_in(ShardId(2), 1, 0);
-    assert_eq!(checkup_beside(unsigned), Health::Damaged(list.clone()));
-    assert_eq!((checkup_beside(unsigned.signed()), check(&site, list[0])), (Health::Sound, Ok(())));
-}
-
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     site.write(pack(1), MIB);
     let chunks = [chunk(0, 9000), chunk(9000, 9000), chunk(18_000, 9000)];
@@ -228,9 +210,7 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     let spares = Vec::from_iter(copied.into_iter().map(|chunk| (other, chunk)));
     let checkup = |list: &[Chunk], spares: &[(PackId, Chunk)]| {
         let ((done, health), list, spares) = (channel(), list.into(), spares.into());
-        sharer.check(Checkup { pack: shared(), list, spares, looks_abroad: false }, move |health| {
-            done.send(health).unwrap()
-        });
+        sharer.check(Checkup { pack: shared(), list, spares }, move |health| done.send(health).unwrap());
         wait(health)
     };
     let is_whole =
@@ -267,9 +247,7 @@ fn nothing_rests_on_a_mend_that_the_store_has_not_confirmed() {
     let checkup = |sharer: &Sharer| {
         let ((done, health), spares) = (channel(), vec![(pack(1), chunk(0, 9000))]);
         sharer
-            .check(Checkup { pack: shared(), list: list.clone(), spares, looks_abroad: false }, move |it| {
-                done.send(it).unwrap()
-            });
+            .check(Checkup { pack: shared(), list: list.clone(), spares }, move |it| done.send(it).unwrap());
         wait(health)
     };
     assert_eq!(checkup(&failing), Health::Unknown);

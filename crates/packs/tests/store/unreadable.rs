@@ -194,12 +194,7 @@ fn a_shared_pack_that_the_store_cannot_read_is_mended() {
     let chunk = Chunk { hash: ChunkHash::of([&contents(pack(1), 0, LEN)[..]]), offset: 0, len: LEN };
     let ((done, list), sharer) = (channel(), Sharer(site.store()));
     sharer.copy(vec![(pack(1), vec![chunk])], shared, move |it| done.send(it.unzip().0).unwrap());
-    let checkup = Checkup {
-        pack: shared,
-        list: wait(list).unwrap(),
-        spares: vec![(pack(1), chunk)],
-        looks_abroad: false,
-    };
+    let checkup = Checkup { pack: shared, list: wait(list).unwrap(), spares: vec![(pack(1), chunk)] };
     let (name, (done, health)) = (site.name(shared) + " ", channel());
     let store = breaking_off(&site, move |request| request.contains(&name));
     Sharer(store.clone()).check(checkup, move |health| done.send(health).unwrap());

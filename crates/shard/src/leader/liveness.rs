@@ -101,6 +101,7 @@ impl Leader {
     pub(crate) fn on_disconnect(&mut self, conn: ConnId, state: &State, out: &mut VecDeque<Output>) {
         self.with_liveness(state, out, |liveness, shard| liveness.on_disconnect(conn, shard));
         self.clients.disconnect(conn);
+        self.tell_copy(out, |copy, _| copy.on_disconnect(conn));
     }
 }
 

@@ -21,6 +21,10 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
+        if let Note::Index { note, takes_detour } = note {
+            self.advance_clock(now, state, out);
+            return self.on_index_note((from, takes_detour), note, state, out);
+        }
         // Whoever waits for this shard may really be waiting for a third, and must not be blamed.
         if note == Note::Ping && self.vetting.held_up(self.liveness.now(), state).next().is_some() {
             return;
@@ -31,7 +35,6 @@ impl Leader {
         }
         match note {
             Note::Damaged { pack } => self.suspect(pack, state, out),
-            Note::Stock(stock) => self.take_stock(&stock, state, out),
             Note::Prepared { .. } | Note::Question { .. } | Note::Finding { .. } => {
                 self.on_vetting_note(from, note, state, out)
             }

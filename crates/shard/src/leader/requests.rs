@@ -63,16 +63,17 @@ impl Leader {
                 return None;
             }
             (Request::Find { pack, hashes }, _) => {
-                self.traffic.note_search();
-                self.tell_index(Event::Find { conn, asker: pack, hashes: &hashes }, state, out);
+                self.advance_clock(now, state, out);
+                self.find((conn, pack), hashes, state, out);
                 return None;
             }
             (Request::Offer { pack, chunks }, _) => {
-                self.tell_index(Event::Offer { pack, chunks }, state, out);
+                self.offer((conn, pack), chunks, state, out);
                 return None;
             }
             (Request::StillUploading { pack, bytes }, _) => {
                 self.tell_index(Event::StillUploading { batch: pack, bytes }, state, out);
+                self.tell_copy(out, |copy, now| copy.on_still_uploading(now, pack, bytes));
                 return None;
             }
             (Request::Damaged { pack }, _) => {

@@ -1,10 +1,13 @@
-//! Drives this shard's partition of the index, and has shared packs retired.
+//! Drives the index, or this shard's copy of it, and has shared packs retired.
 
 use std::collections::VecDeque;
 
-use deputy_index::{Config, Event, Index};
+use deputy_index::{Config, CopyOutput, Event, Index, IndexCopy, Origin, Times};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Note, PackId, Reply, Retired, ShardId, Stock, Whereabouts, partitions};
+use deputy_proto::{
+    Chunk, ChunkHash, ConnId, INDEX_SHARD, IndexNote, Instant, Note, PackId, Reply, Retired, ShardId, Stock,
+    Whereabouts,
+};
 
 use super::Leader;
 use crate::entry::Command;
@@ -14,18 +17,102 @@ use crate::state::State;
 impl Leader {
     /// Call once its first entry is applied, which gives it a number to name packs by.
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        let (partition, shards) = (self.config.id, self.config.shards);
-        if partition.0 < partitions(shards) && self.index.is_none() {
-            let (grace, patience) = (self.config.policy.shared_pack_grace, self.config.patience());
-            let config = Config { partition, shards, grace, patience };
-            let (leader, base) =
-                (state.recalls().leader_number(), state.era_names().pack_base(state.era()).0);
-            self.index = Some(Index::new(self.liveness.now(), leader, base, config));
+        let leader = state.recalls().leader_number();
+        if self.config.id != INDEX_SHARD {
+            self.index_copy.get_or_insert_with(|| IndexCopy::new(leader));
+        } else if self.index.is_none() {
+            let config =
+                Config { grace: self.config.policy.shared_pack_grace, patience: self.config.patience() };
+            let base = state.era_names().pack_base(state.era()).0;
+            self.index = Some(Index::new(self.index_times(), leader, base, config));
             self.obey_index(state, out);
+            if leader > 1 {
+                let note = Note::Index { note: IndexNote::Started { leader }, takes_detour: true };
+                out.extend(
+                    (1..state.shards()).map(|to| Output::Note { to: ShardId(to), note: note.clone() }),
+                );
+            }
         }
     }
 
+    pub(super) fn find(
+        &mut self,
+        (conn, asker): (ConnId, PackId),
+        hashes: Vec<ChunkHash>,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        self.traffic.note_search();
+        if self.index_copy.is_some() {
+            self.tell_copy(out, |copy, now| copy.find(now, conn, asker, hashes));
+        } else {
+            self.tell_index(Event::Find { origin: Origin::Client(conn), asker, hashes: &hashes }, state, out);
+        }
+    }
+
+    pub(super) fn offer(
+        &mut self,
+        (conn, pack): (ConnId, PackId),
+        chunks: Vec<Chunk>,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        if self.index_copy.is_some() {
+            self.tell_copy(out, |copy, now| copy.offer(now, conn, pack, chunks));
+        } else {
+            self.tell_index(Event::Offer { pack, chunks }, state, out);
+        }
+    }
+
+    pub(super) fn on_index_note(
+        &mut self,
+        (from, takes_detour): (ShardId, bool),
+        note: IndexNote,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        match note {
+            IndexNote::Find { number, asker, samples, hashes } => {
+                self.traffic.note_search();
+                let origin = Origin::Copy { shard: from, number, samples, takes_detour };
+                self.tell_index(Event::Find { origin, asker, hashes: &hashes }, state, out);
+            }
+            IndexNote::Offer { pack, chunks } => self.tell_index(Event::Offer { pack, chunks }, state, out),
+            IndexNote::StillUploading { batch, bytes } => {
+                self.tell_index(Event::StillUploading { batch, bytes }, state, out)
+            }
+            IndexNote::Found { number, whereabouts, little_used } => {
+                self.tell_copy(out, |copy, now| copy.on_found(now, number, &whereabouts, &little_used))
+            }
+            IndexNote::Started { leader } => self.tell_copy(out, |copy, now| copy.on_started(now, leader)),
+            IndexNote::AskReads { number } => {
+                let Some(index) = &self.index else { return };
+                let note = IndexNote::Reads { number, reads: index.reads(self.liveness.real_time()) };
+                out.push_back(Output::Note { to: from, note: Note::Index { note, takes_detour } });
+            }
+            IndexNote::Reads { number, reads } => {
+                self.tell_index(Event::Inherited { leader: number, reads: &reads }, state, out);
+                self.tell_copy(out, |copy, _| copy.on_reads(number, reads));
+            }
+        }
+    }
+
+    /// Does nothing unless this leader has a copy.
+    pub(super) fn tell_copy(
+        &mut self,
+        out: &mut VecDeque<Output>,
+        tell: impl FnOnce(&mut IndexCopy, Instant),
+    ) {
+        let Some(copy) = &mut self.index_copy else { return };
+        tell(copy, self.liveness.real_time());
+        out.extend(std::iter::from_fn(|| copy.poll_output()).map(|output| match output {
+            CopyOutput::Reply(conn, reply) => Output::Reply { conn, reply },
+            CopyOutput::Note(note) => Output::Note { to: INDEX_SHARD, note },
+        }));
+    }
+
     pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
+        let times = self.index_times();
         match (&mut self.index, event) {
             (Some(index), mut event) => {
                 if let Event::Listed { pack, list: Some(list), .. } = &mut event {
@@ -38,24 +125,26 @@ impl Leader {
                         list.clear();
                     }
                 }
-                index.handle(self.liveness.now(), event);
+                index.handle(times, event);
                 self.obey_index(state, out);
             }
-            (None, Event::Find { conn, asker, hashes }) => {
-                let reply =
-                    Reply::Found { pack: asker, whereabouts: vec![Whereabouts::Unread; hashes.len()] };
-                out.push_back(Output::Reply { conn, reply });
+            (None, Event::Find { origin, asker, hashes }) => {
+                out.push_back(answer(origin, asker, vec![Whereabouts::Unread; hashes.len()], Vec::new()))
             }
             (None, _) => {}
         }
+    }
+
+    fn index_times(&self) -> Times {
+        Times { serving: self.liveness.now(), real: self.liveness.real_time() }
     }
 
     fn obey_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
         use deputy_index::Output as Wish;
         while let Some(wish) = self.index.as_mut().and_then(Index::poll_output) {
             match wish {
-                Wish::Found { conn, asker, whereabouts } => {
-                    out.push_back(Output::Reply { conn, reply: Reply::Found { pack: asker, whereabouts } })
+                Wish::Found { origin, asker, whereabouts, little_used } => {
+                    out.push_back(answer(origin, asker, whereabouts, little_used))
                 }
                 Wish::Job(job) => out.push_back(Output::Index(job)),
                 Wish::ListSharedPacks => out.push_back(Output::ListSharedPacks),
@@ -68,31 +157,30 @@ impl Leader {
     }
 
     pub(crate) fn suspect(&mut self, pack: PackId, state: &State, out: &mut VecDeque<Output>) {
-        if self.config.id == pack.partition() {
+        if self.config.id == INDEX_SHARD {
             self.tell_index(Event::Suspect(pack), state, out);
-        } else if pack.partition().0 < partitions(self.config.shards) {
-            out.push_back(Output::Note { to: pack.partition(), note: Note::Damaged { pack } });
+        } else if pack.is_shared() {
+            out.push_back(Output::Note { to: INDEX_SHARD, note: Note::Damaged { pack } });
         }
     }
 
-    pub(crate) fn share_out_stock(&mut self, all: &[Stock], state: &State, out: &mut VecDeque<Output>) {
-        for to in (0..partitions(self.config.shards)).map(ShardId) {
-            let stock = Vec::from_iter(all.iter().copied().filter(|it| it.pack.partition() == to));
-            if to == self.config.id {
-                self.take_stock(&stock, state, out);
-            } else {
-                out.push_back(Output::Note { to, note: Note::Stock(stock) });
-            }
-        }
-    }
-
-    pub(super) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
+    pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
         self.tell_index(Event::Stock { stock, retired: state.retired() }, state, out);
     }
 
     pub(crate) fn retire(&mut self, packs: Retired, state: &State) {
         if !self.intake.is_full() && state.retired().union(&packs) != *state.retired() {
             self.intake.push(Command::Retire(packs));
+        }
+    }
+}
+
+fn answer(origin: Origin, asker: PackId, whereabouts: Vec<Whereabouts>, little_used: Vec<PackId>) -> Output {
+    match origin {
+        Origin::Client(conn) => Output::Reply { conn, reply: Reply::Found { pack: asker, whereabouts } },
+        Origin::Copy { shard, number, takes_detour, .. } => {
+            let note = IndexNote::Found { number, whereabouts, little_used };
+            Output::Note { to: shard, note: Note::Index { note, takes_detour } }
         }
     }
 }

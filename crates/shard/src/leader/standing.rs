@@ -88,6 +88,9 @@ impl Leader {
 
     /// Tells every client at once if that closes or opens its window.
     pub(crate) fn set_headroom(&mut self, headroom: Headroom, state: &State, out: &mut VecDeque<Output>) {
+        if let Some(copy) = self.index_copy.as_mut().filter(|_| headroom.is_exhausted()) {
+            copy.on_full();
+        }
         if let Some(index) = self.index.as_mut().filter(|_| headroom.is_exhausted()) {
             index.on_full();
         }

@@ -18,7 +18,7 @@ const LEAST_SHARE: u64 = 200;
 pub struct Load {
     pub queries: u64,
     pub changes: u64,
-    /// Questions for its partition of the index.
+    /// Questions for the index, or for its copy of that.
     pub searches: u64,
     /// Directories that could move, and their queries. The shard's busiest stays: its move would stop most writers.
     pub movable: Vec<(Ino, u64)>,

@@ -2,7 +2,7 @@
 //!
 //! Some are made to look replaced, with their bytes as they were, so that the servers must verify them again under faults.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fmt, fs};
 
@@ -11,8 +11,6 @@ const CENSUS_PREFIX: &str = "0-";
 
 /// Every so many packs, one is made to look replaced.
 const REPLACED: usize = 3;
-/// The leader in a pack's name is this many times its partition of the index, and a little more.
-const LEADERS_PER_PARTITION: u32 = 100_000_000;
 
 #[derive(Default)]
 pub(crate) struct SharedPacks(BTreeMap<String, Sizes>);
@@ -55,11 +53,9 @@ impl fmt::Display for SharedPacks {
         let count = |is: fn(&&Sizes) -> bool| self.0.values().filter(is).count();
         let compacted = count(|sizes| sizes.latest.is_some_and(|latest| latest < sizes.first));
         let deleted = count(|sizes| sizes.latest.is_none());
-        let leaders = self.0.keys().filter_map(|name| name.split_once('-')?.0.parse::<u32>().ok());
-        let partitions = BTreeSet::from_iter(leaders.map(|leader| leader / LEADERS_PER_PARTITION)).len();
         write!(
             f,
-            "Saw {} shared packs, of which {compacted} were compacted and {deleted} deleted. They came from {partitions} of the index's partitions.",
+            "Saw {} shared packs, of which {compacted} were compacted and {deleted} deleted.",
             self.0.len()
         )
     }

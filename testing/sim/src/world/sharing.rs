@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use deputy_collector::Census;
-use deputy_proto::{
-    Chunk, ChunkHash, PackId, Principal, Request, Resident, ServerId, ShardId, partition_of, probe,
-};
+use deputy_proto::{Chunk, ChunkHash, PackId, Principal, Request, Resident, ServerId, ShardId, probe};
 use deputy_shard::{ConnId, IndexJob};
 use deputy_store::{BlockSet, Key};
 
@@ -118,13 +116,11 @@ impl World {
     }
 
     /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
-    pub(super) fn lie_about(&mut self, server: ServerId, partition: ShardId, hashes: &[ChunkHash]) {
+    pub(super) fn lie_about(&mut self, server: ServerId, shard: ShardId, hashes: &[ChunkHash]) {
         let (pack, len) = self.store.write_forgery();
-        let len =
-            (1..=len).rfind(|&it| partition_of(it, self.settings.shards) == partition).expect("it is long");
         probe::reached("sim: a client lied about a hash");
         let chunks = hashes.iter().map(|&hash| Chunk { hash, offset: 0, len }).collect();
-        self.with_shard(server, partition, |shard, now| {
+        self.with_shard(server, shard, |shard, now| {
             shard.on_request(now, LIAR, Principal(u128::MAX), Request::Offer { pack, chunks })
         });
     }

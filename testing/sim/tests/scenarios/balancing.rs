@@ -83,7 +83,7 @@ fn empty_directories_spread_as_well_under_a_crowd_as_under_one_writer() {
 }
 
 #[test]
-fn among_many_shards_a_directory_that_another_made_avoids_those_with_the_index() {
+fn among_many_shards_a_directory_that_another_made_avoids_that_of_the_index() {
     let (mut world, maker, writer) = cluster_with(sharded(24), |_| ());
     for dir in 0..12 {
         let ino = must(&mut world, maker, async move |fs| fs.mkdir(&format!("d/{dir}")).await);
@@ -91,7 +91,7 @@ fn among_many_shards_a_directory_that_another_made_avoids_those_with_the_index()
             fs.touch(&format!("d/{dir}/first")).await.and(fs.syncfs().await)
         });
         world.run_for(secs(1));
-        assert!(homes(&mut world, &[ino])[0] >= deputy_proto::partitions(24));
+        assert_ne!(homes(&mut world, &[ino]), [deputy_proto::INDEX_SHARD.0]);
     }
 }
 

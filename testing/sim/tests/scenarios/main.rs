@@ -16,6 +16,7 @@ mod fights;
 mod found;
 mod greetings;
 mod growth;
+mod index_copies;
 mod judges;
 mod limits;
 mod lock_threads;

@@ -1,14 +1,12 @@
 //! A client looks for its bytes in the cluster. That may cost a little time or an upload, and nothing else.
 
 use deputy_client::{Position, SetAttr};
-use deputy_proto::{OpenMode, Reply};
+use deputy_proto::{INDEX_SHARD, OpenMode, Reply};
 use deputy_sim::{millis, place};
 
 use super::*;
 
 const BYTES: usize = 5000;
-/// It has the partition of the index for files of the sizes here.
-const INDEX_SHARD: ShardId = ShardId(0);
 
 fn source() -> Vec<u8> {
     vec![7; BYTES]

@@ -2,15 +2,13 @@
 
 use std::panic::catch_unwind;
 
-use deputy_proto::SHARING_WINDOW;
 use deputy_proto::probe::{self, Bug};
+use deputy_proto::{INDEX_SHARD, SHARING_WINDOW};
 use deputy_sim::millis;
 
 use super::*;
 
 const FILE_BYTES: usize = 5000;
-/// It has the partition of the index for files of that size.
-const INDEX_SHARD: ShardId = ShardId(0);
 
 fn contents(number: u8) -> Vec<u8> {
     vec![number; FILE_BYTES]
@@ -166,10 +164,7 @@ fn retirement_passes_a_client_that_is_paused_at_any_moment() {
 /// A batch is on its way to shard 1 for `span`.
 fn delay_a_batch(seed: u64, span: Duration) {
     let (mut world, a, b, dir) = about_to_retire(seed, 0);
-    let leader = world.leader(ShardId(1)).unwrap();
-    assert_ne!(Some(leader), world.leader(INDEX_SHARD));
     start_unpacking(&mut world, b, &dir);
-    world.cut(b, leader);
     world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
     world.isolate(b);
     world.run_for(span);
@@ -198,7 +193,6 @@ fn a_batch_may_arrive_at_any_step_of_retirement() {
 fn the_late_upload_of_a_batch_that_has_bounced_is_repeated_for_a_reader() {
     let (mut world, a, b, dir) = about_to_retire(0, 0);
     start_unpacking(&mut world, b, &dir);
-    world.cut(b, world.leader(ShardId(1)).unwrap());
     world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
     world.isolate(b);
     world.run_for(millis(3800));
@@ -225,7 +219,8 @@ fn small_batches_that_point_into_a_retired_pack_cost_a_distant_holder_one_bounce
         }
         fs.syncfs().await.and(Ok(files))
     });
-    world.cut(holder, world.leader(ShardId(1)).unwrap());
+    // All answers reach it before its first batch reaches the shard.
+    world.set_distance(holder, millis(100));
     must(&mut world, holder, async move |fs| {
         for (number, file) in files.into_iter().enumerate().rev() {
             fs.append(file, contents(number as u8 % 3)).await?;
@@ -262,7 +257,6 @@ fn a_holder_whose_batch_has_bounced_is_not_evicted_while_the_store_is_away() {
         fs.close(fs.open_in(deputy_proto::OpenMode::WRITE, ino).await?.0).await
     });
     start_unpacking(&mut world, b, &dir);
-    world.cut(b, world.leader(ShardId(1)).unwrap());
     world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
     world.isolate(b);
     must(&mut world, b, async move |fs| fs.close(pinned).await);
@@ -404,6 +398,26 @@ fn let_a_pack_rot_before_a_job() {
 #[test]
 fn a_sync_does_not_rely_on_a_shared_pack_that_has_been_damaged_for_the_whole_window() {
     let_a_pack_rot_before_a_job();
+}
+
+#[test]
+fn a_read_of_a_shared_pack_ages_while_the_servers_are_paused() {
+    let mut world = World::new(0, Settings { servers: 1, shared_pack_grace: secs(180), ..sharded(1) });
+    let client = world.add_client();
+    let job = |world: &mut World, dir: &'static str| {
+        must(world, client, async move |fs| {
+            fs.mkdir(dir).await?;
+            unpack(&fs, dir).await.and(fs.syncfs().await)
+        });
+        world.run_for(secs(1));
+    };
+    ["first", "second"].into_iter().for_each(|dir| job(&mut world, dir));
+    let (server, before) = (world.leader(INDEX_SHARD).unwrap(), world.counters(client).found_bytes);
+    world.pause(server);
+    world.run_for(2 * SHARING_WINDOW);
+    world.resume(server);
+    job(&mut world, "third");
+    assert_eq!((world.checkups(), world.counters(client).found_bytes - before), (1, 3 * FILE_BYTES as u64));
 }
 
 #[test]

@@ -9,7 +9,6 @@ use super::*;
 
 const FILES: u8 = 24;
 
-/// Their sizes put them in all partitions of the index, in turn.
 fn text(file: u8) -> Vec<u8> {
     vec![file; 40_000 + usize::from(file)]
 }
@@ -46,7 +45,7 @@ fn assert_is_whole(world: &mut World, reader: ClientId, writer: ClientId) {
     }
 }
 
-/// Jobs have different parts of the tree, and reach the partitions in different orders. So each has claims that others wait for.
+/// Jobs have different parts of the tree. So each has claims that others wait for.
 #[test]
 fn jobs_that_sync_together_on_a_slow_store_upload_each_chunk_once_and_wait_in_no_circle() {
     for (seed, seconds) in (0..4).flat_map(|seed| [1, 8, 40].map(|it| (seed, it))) {
@@ -124,7 +123,7 @@ fn a_dead_or_stalled_uploader_holds_up_a_sync_for_no_longer_than_a_patience() {
         must(&mut world, healthy, async move |fs| unpack(fs, healthy, 0..FILES).await);
         let took = world.now() - began;
         assert!(took < millis(2200), "{is_dead} {notice:?} {took:?}");
-        assert!(!is_dead || notice > secs(1) || took > secs(1), "it has not waited at all");
+        assert!(!is_dead || notice + took > millis(1500), "it has not waited for the claim to end");
         world.heal();
         assert_is_whole(&mut world, failing, healthy);
         world.audit();
@@ -132,19 +131,19 @@ fn a_dead_or_stalled_uploader_holds_up_a_sync_for_no_longer_than_a_patience() {
 }
 
 #[test]
-fn the_servers_read_no_shared_pack_for_a_job_and_every_partitions_packs_go_with_their_last_file() {
+fn the_servers_read_no_shared_pack_for_a_job_and_its_packs_go_with_their_last_file() {
     let (mut world, clients) = farm(0, 6);
     for &client in &clients {
         must(&mut world, client, async move |fs| unpack(fs, client, 0..FILES).await);
         if client == clients[2] {
-            // A partition's new leader reads its pack once.
+            // The index's new leader reads its pack once.
             assert_eq!(world.checkups(), 0);
             world.shards().for_each(|shard| world.rotate_leader(shard));
         }
         world.run_for(secs(2));
     }
-    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 3));
-    assert!(world.shared_packs().iter().map(|pack| pack.partition().0).eq(0..3));
+    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 1));
+    assert_eq!(world.shared_packs().len(), 1);
     world.run_for(secs(300));
     assert_is_whole(&mut world, clients[0], clients[5]);
     for &client in &clients {
@@ -169,6 +168,6 @@ fn a_pack_that_was_replaced_by_a_sound_copy_is_read_once_and_shared_again() {
         }
         must(&mut world, client, async move |fs| unpack(fs, client, 0..FILES).await);
     }
-    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 3));
+    assert_eq!((world.uploaded_bytes(), world.checkups()), (tree_bytes(), 1));
     world.audit();
 }

@@ -1,0 +1,242 @@
+//! A copy of the index, which a shard's leader keeps for its clients.
+//!
+//! The copy remembers the places that the index has given. It passes each question on with the hashes that it does not know, and
+//! with one *sample* hash for each pack that it knows the others to be in. If the index still gives the sample its place, then that
+//! pack has passed a roll call since the question came, and has lately been read. So the copy decides nothing that bears on safety,
+//! and the index's work follows the new chunks and the packs, not the files.
+//!
+//! The copy also keeps the times of the index's reads of packs, and hands them to its next leader.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{
+    Chunk, ChunkHash, ConnId, IndexNote, Instant, Note, PackId, Reply, SoundRead, Whereabouts,
+};
+
+use crate::places::{Place, Places};
+use crate::roll_calls::{MAX_HASHES, QUESTION_WEIGHT};
+
+/// No client waits longer for an answer.
+const MAX_WAIT: Duration = Duration::from_secs(10);
+/// If the index has owed an answer for so long and has said nothing, the link to its server may be dead.
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(500);
+const DETOURS_FOR: Duration = Duration::from_secs(30);
+/// While its clients find chunks, it asks this often when the index has last read each pack.
+const READS_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Call [`poll_output`](IndexCopy::poll_output) until it returns `None`, after each other call.
+pub struct IndexCopy {
+    places: Places,
+    /// By their numbers, which no other leader of the shard uses.
+    questions: BTreeMap<u64, Question>,
+    last_number: u64,
+    weight: usize,
+    /// The clients that a new index must hear from again.
+    offerers: BTreeSet<u64>,
+    /// For the index's next leader, with the time from which their ages are counted.
+    reads: (Instant, Vec<SoundRead>),
+    /// The number of the last request for those, and its time.
+    reads_asked: Option<(u64, Instant)>,
+    heard_at: Instant,
+    detours_until: Instant,
+    outputs: VecDeque<CopyOutput>,
+}
+
+#[derive(Debug)]
+pub enum CopyOutput {
+    Reply(ConnId, Reply),
+    /// To the index.
+    Note(Note),
+}
+
+/// One that has been passed on.
+struct Question {
+    conn: ConnId,
+    asker: PackId,
+    asked_at: Instant,
+    hashes: Vec<ChunkHash>,
+    /// For each hash, its place if the copy knew that.
+    known: Vec<Option<Whereabouts>>,
+    samples: Vec<Place>,
+}
+
+impl IndexCopy {
+    /// For the shard's `leader`th leader.
+    pub fn new(leader: u64) -> IndexCopy {
+        let (places, questions, weight, offerers, heard_at, detours_until, outputs) = Default::default();
+        IndexCopy {
+            places,
+            questions,
+            last_number: leader << 40,
+            weight,
+            offerers,
+            reads: Default::default(),
+            reads_asked: None,
+            heard_at,
+            detours_until,
+            outputs,
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<CopyOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// A client asks where these bytes are, for its batch `asker`. It gets one answer at most.
+    pub fn find(&mut self, now: Instant, conn: ConnId, asker: PackId, hashes: Vec<ChunkHash>) {
+        self.tick(now);
+        if self.weight >= MAX_HASHES {
+            return self.answer(conn, asker, vec![Whereabouts::Unread; hashes.len()]);
+        }
+        let mut samples = BTreeMap::new();
+        let known = Vec::from_iter(hashes.iter().map(|hash| {
+            let (offset, sample) = self.places.find(hash)?;
+            samples.insert(sample.pack, sample);
+            Some(Whereabouts::Shared { pack: sample.pack, offset })
+        }));
+        let samples = samples.into_values().collect();
+        self.pass_on(now, Question { conn, asker, asked_at: now, hashes, known, samples });
+    }
+
+    pub fn offer(&mut self, now: Instant, conn: ConnId, pack: PackId, chunks: Vec<Chunk>) {
+        self.offerers.insert(conn.0);
+        self.send(now, IndexNote::Offer { pack, chunks });
+    }
+
+    pub fn on_still_uploading(&mut self, now: Instant, batch: PackId, bytes: u32) {
+        self.send(now, IndexNote::StillUploading { batch, bytes });
+    }
+
+    pub fn on_disconnect(&mut self, conn: ConnId) {
+        self.offerers.remove(&conn.0);
+    }
+
+    pub fn on_reads(&mut self, number: u64, reads: Vec<SoundRead>) {
+        if let Some((_, asked_at)) = self.reads_asked.filter(|&(asked, _)| asked == number) {
+            self.reads = (asked_at, reads);
+        }
+    }
+
+    /// The index has a new `leader`.
+    pub fn on_started(&mut self, now: Instant, leader: u64) {
+        let (asked_at, reads) = &self.reads;
+        let aged =
+            |&read: &SoundRead| SoundRead { age: read.age.saturating_add(now.since(*asked_at)), ..read };
+        if !reads.is_empty() {
+            self.send(now, IndexNote::Reads { number: leader, reads: reads.iter().map(aged).collect() });
+        }
+        let offerers = std::mem::take(&mut self.offerers).into_iter();
+        self.outputs.extend(offerers.map(|conn| CopyOutput::Reply(ConnId(conn), Reply::NewIndex)));
+        for number in Vec::from_iter(self.questions.keys().copied()) {
+            self.send(now, self.questions[&number].note(number));
+        }
+    }
+
+    /// The index has answered the question with that `number`.
+    pub fn on_found(&mut self, now: Instant, number: u64, answers: &[Whereabouts], little_used: &[PackId]) {
+        self.heard_at = now;
+        self.tick(now);
+        let Some(question) = self.take(number) else { return };
+        if answers.len() != question.samples.len() + question.misses().count() {
+            return;
+        }
+        if answers.contains(&Whereabouts::Unread) {
+            return self.answer(
+                question.conn,
+                question.asker,
+                vec![Whereabouts::Unread; question.hashes.len()],
+            );
+        }
+        let (of_samples, of_misses) = answers.split_at(question.samples.len());
+        let mut is_refuted = false;
+        for (&Place { pack, offset, .. }, &answer) in question.samples.iter().zip(of_samples) {
+            if answer != (Whereabouts::Shared { pack, offset }) && !probe::planted(Bug::TrustCopyOfIndex) {
+                self.places.forget(pack);
+                self.reads.1.retain(|read| read.pack != pack);
+                is_refuted = true;
+            }
+        }
+        if is_refuted {
+            probe::reached("a copy of the index knew a pack that is no longer shared");
+            // With no sample, it can't be refuted again.
+            let known = vec![None; question.hashes.len()];
+            return self.pass_on(now, Question { known, samples: Vec::new(), ..question });
+        }
+        if !question.samples.is_empty() {
+            probe::reached("a copy of the index answered from memory");
+        }
+        for (&hash, &answer) in question.misses().zip(of_misses) {
+            if let Whereabouts::Shared { pack, offset } = answer
+                && little_used.binary_search(&pack).is_err()
+            {
+                self.places.remember(Place { hash, pack, offset });
+            }
+        }
+        little_used.iter().for_each(|&pack| self.places.forget(pack));
+        if answers.iter().any(|it| it.pack().is_some())
+            && self.reads_asked.is_none_or(|(_, at)| now.since(at) >= READS_INTERVAL)
+        {
+            self.reads_asked = Some((number, now));
+            self.send(now, IndexNote::AskReads { number });
+        }
+        let mut of_misses = of_misses.iter().copied();
+        let whereabouts =
+            question.known.iter().filter_map(|known| known.or_else(|| of_misses.next())).collect();
+        self.answer(question.conn, question.asker, whereabouts);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.places.age(now);
+        while let Some((&number, oldest)) = self.questions.first_key_value() {
+            if now.since(oldest.asked_at.max(self.heard_at)) >= SUSPICIOUS_SILENCE {
+                self.detours_until = now + DETOURS_FOR;
+            }
+            if now.since(oldest.asked_at) < MAX_WAIT {
+                break;
+            }
+            self.take(number);
+        }
+    }
+
+    /// The server is short of memory.
+    pub fn on_full(&mut self) {
+        self.places = Places::default();
+    }
+
+    fn pass_on(&mut self, now: Instant, question: Question) {
+        self.last_number += 1;
+        self.weight += question.weight();
+        self.send(now, question.note(self.last_number));
+        self.questions.insert(self.last_number, question);
+    }
+
+    fn take(&mut self, number: u64) -> Option<Question> {
+        self.questions.remove(&number).inspect(|question| self.weight -= question.weight())
+    }
+
+    fn send(&mut self, now: Instant, note: IndexNote) {
+        self.outputs
+            .push_back(CopyOutput::Note(Note::Index { note, takes_detour: now < self.detours_until }));
+    }
+
+    fn answer(&mut self, conn: ConnId, pack: PackId, whereabouts: Vec<Whereabouts>) {
+        self.outputs.push_back(CopyOutput::Reply(conn, Reply::Found { pack, whereabouts }));
+    }
+}
+
+impl Question {
+    fn weight(&self) -> usize {
+        QUESTION_WEIGHT + self.hashes.len()
+    }
+
+    fn misses(&self) -> impl Iterator<Item = &ChunkHash> {
+        self.hashes.iter().zip(&self.known).filter(|(_, known)| known.is_none()).map(|(hash, _)| hash)
+    }
+
+    fn note(&self, number: u64) -> IndexNote {
+        let hashes = self.samples.iter().map(|it| it.hash).chain(self.misses().copied()).collect();
+        IndexNote::Find { number, asker: self.asker, samples: self.samples.len() as u32, hashes }
+    }
+}

@@ -1,0 +1,160 @@
+//! Clients of any shard but the first ask that shard's copy of the index.
+
+use std::panic::catch_unwind;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{INDEX_SHARD, IndexNote, Note, SHARING_WINDOW};
+use deputy_sim::millis;
+
+use super::*;
+
+const FILES: u8 = 8;
+const FILE_BYTES: usize = 10_000;
+const TREE_BYTES: usize = FILES as usize * FILE_BYTES;
+
+/// A client with a directory on the second shard.
+struct Worker {
+    world: World,
+    client: ClientId,
+    reader: ClientId,
+    dir: String,
+    jobs: u32,
+}
+
+impl Worker {
+    fn new(grace: Duration) -> Worker {
+        let (mut world, client, reader) =
+            cluster_with(Settings { shared_pack_grace: grace, ..sharded(2) }, |_| ());
+        let dir = remote_dir(&mut world, (client, reader));
+        assert_ne!(world.leader(INDEX_SHARD), world.leader(ShardId(1)));
+        Worker { world, client, reader, dir, jobs: 0 }
+    }
+
+    /// The copy knows all of the tree.
+    fn with_known_tree(grace: Duration) -> Worker {
+        let mut worker = Worker::new(grace);
+        assert_eq!([(); 2].map(|()| worker.unpack()), [TREE_BYTES, 0]);
+        worker
+    }
+
+    /// Returns how many bytes it has uploaded.
+    fn unpack(&mut self) -> usize {
+        self.jobs += 1;
+        let (before, prefix) = (self.world.uploaded_bytes(), format!("{}/{}", self.dir, self.jobs));
+        must(&mut self.world, self.client, async move |fs| {
+            for file in 0..FILES {
+                fs.put(&format!("{prefix}-{file}"), vec![file; FILE_BYTES]).await?;
+            }
+            fs.syncfs().await
+        });
+        self.world.uploaded_bytes() - before
+    }
+
+    fn remove(&mut self, job: u32) {
+        let prefix = format!("{}/{job}", self.dir);
+        must(&mut self.world, self.client, async move |fs| {
+            for file in 0..FILES {
+                fs.unlink(&format!("{prefix}-{file}")).await?;
+            }
+            fs.syncfs().await
+        });
+    }
+
+    fn assert_last_tree_is_whole(&mut self) {
+        for file in 0..FILES {
+            let path = format!("{}/{}-{file}", self.dir, self.jobs);
+            assert!(
+                must(&mut self.world, self.reader, async move |fs| fs.cat(&path).await)
+                    == vec![file; FILE_BYTES]
+            );
+        }
+    }
+}
+
+#[test]
+fn the_index_is_asked_for_one_hash_of_a_pack_that_the_copy_knows() {
+    let mut worker = Worker::with_known_tree(secs(180));
+    worker.world.lose_notes(
+        |note| matches!(note, Note::Index { note: IndexNote::Find { hashes, .. }, .. } if hashes.len() > 1),
+    );
+    assert_eq!(worker.unpack(), 0);
+    worker.assert_last_tree_is_whole();
+    worker.world.audit();
+}
+
+fn harm_a_pack_that_the_copy_knows() {
+    for harm in ["lose", "replace", "rot"] {
+        let mut worker = Worker::with_known_tree(secs(180));
+        // This outlasts the scrub that the jobs have made due.
+        worker.world.run_for(secs(70));
+        let [pack] = worker.world.shared_packs()[..] else { panic!("there should be one") };
+        worker.world.damage(pack);
+        match harm {
+            "lose" => worker.world.lose(pack),
+            "replace" => worker.world.replace(pack),
+            _ => worker.world.run_for(SHARING_WINDOW),
+        }
+        assert_eq!(worker.unpack(), TREE_BYTES, "{harm}");
+        worker.assert_last_tree_is_whole();
+    }
+}
+
+#[test]
+fn a_copy_sends_nobody_to_a_pack_that_is_lost_or_replaced_or_has_rotted() {
+    harm_a_pack_that_the_copy_knows();
+    probe::plant(Some(Bug::TrustCopyOfIndex));
+    assert!(catch_unwind(harm_a_pack_that_the_copy_knows).is_err());
+}
+
+#[test]
+fn a_pack_that_no_file_keeps_stays_while_a_copy_is_asked_for_it() {
+    let mut worker = Worker::with_known_tree(secs(20));
+    (1..=2).for_each(|job| worker.remove(job));
+    for _ in 0..12 {
+        worker.world.run_for(secs(10));
+        assert_eq!(worker.unpack(), 0);
+        worker.remove(worker.jobs);
+    }
+    worker.world.run_for(secs(60));
+    assert_eq!((worker.world.shared_packs(), worker.unpack()), (vec![], TREE_BYTES));
+    worker.assert_last_tree_is_whole();
+    worker.world.audit();
+}
+
+#[test]
+fn a_new_index_hears_again_what_was_offered_through_a_copy() {
+    let mut worker = Worker::new(secs(180));
+    assert_eq!(worker.unpack(), TREE_BYTES);
+    worker.world.run_for(millis(100));
+    worker.world.crash(worker.world.leader(INDEX_SHARD).unwrap());
+    worker.world.run_for(secs(5));
+    assert_eq!(worker.unpack(), 0);
+    worker.world.heal();
+    worker.world.audit();
+}
+
+#[test]
+fn a_new_index_goes_by_its_predecessors_reads_for_as_long_as_that_would_have() {
+    for (pause, checkups) in [(secs(1), 0), (SHARING_WINDOW, 1)] {
+        let mut worker = Worker::with_known_tree(secs(180));
+        worker.world.run_for(pause);
+        let before = worker.world.checkups();
+        worker.world.crash(worker.world.leader(INDEX_SHARD).unwrap());
+        worker.world.run_for(secs(5));
+        assert_eq!((worker.unpack(), worker.world.checkups() - before), (0, checkups));
+        worker.world.heal();
+        worker.world.audit();
+    }
+}
+
+#[test]
+fn questions_take_a_detour_while_the_direct_link_to_the_index_loses_them() {
+    let mut worker = Worker::with_known_tree(secs(180));
+    worker.world.lose_notes(|note| matches!(note, Note::Index { takes_detour: false, .. }));
+    for limit in [millis(1100), millis(100)] {
+        let began = worker.world.now();
+        assert_eq!(worker.unpack(), 0);
+        assert!(worker.world.now() - began < limit);
+    }
+    worker.world.audit();
+}
