@@ -26,6 +26,7 @@ mod numbers;
 mod open_modes;
 mod ordering;
 mod outages;
+mod overload;
 mod owners;
 mod parts;
 mod patience;
