@@ -7,6 +7,9 @@ use deputy_client::{NewInode, SetAttr, SetTime, op};
 use deputy_proto::{Attr, Timestamp};
 use deputy_sim::place;
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::*;
 
 fn attr(world: &mut World, client: ClientId) -> Attr {
@@ -308,8 +311,8 @@ fn true_times_come_back_after_a_writer_has_saved_all_and_left_without_a_goodbye(
     assert_eq!(attr(&mut world, b).nlink, 8, "known issue: a writer that has left unheard hides the times");
 }
 
-#[test]
-fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
+/// Two clients write in `d`, and a third makes `d/status`. Returns the links that `d` shows after the two have polled for 30 s.
+fn links_after_polling(poll: impl AsyncFn(Fs, usize) + Copy + 'static) -> u32 {
     let (mut world, a, b) = cluster();
     share(&mut world, [a, b]);
     // As a kernel does, they look each name up before they make it.
@@ -320,13 +323,42 @@ fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
             fs.touch(&path).await
         });
     }
+    let third = world.add_client();
+    must(&mut world, third, async |fs| fs.touch("d/status").await.and(fs.syncfs().await));
     for _ in 0..100 {
-        for (client, path) in [(a, "d/job0-absent"), (b, "d/job1-absent")] {
-            assert!(world.run(client, async move |fs| fs.stat(path).await).is_err());
+        for (number, client) in [a, b].into_iter().enumerate() {
+            world.run(client, async move |fs| poll(fs, number).await);
         }
         world.run_for(Duration::from_millis(300));
     }
-    assert_eq!(attr(&mut world, b).nlink, 8);
+    attr(&mut world, b).nlink
+}
+
+#[test]
+fn true_times_come_back_while_former_writers_poll_for_an_absent_name() {
+    assert_eq!(
+        links_after_polling(async |fs, it| assert!(fs.stat(&format!("d/job{it}-absent")).await.is_err())),
+        8
+    );
+}
+
+#[test]
+fn true_times_come_back_while_former_writers_poll_for_the_same_absent_name() {
+    assert_eq!(links_after_polling(async |fs, _| assert!(fs.stat("d/done").await.is_err())), 8);
+}
+
+#[test]
+fn true_times_come_back_while_a_former_writer_polls_the_file_of_another() {
+    assert_eq!(links_after_polling(async |fs, it| assert!(it == 1 || fs.stat("d/status").await.is_ok())), 8);
+}
+
+#[test]
+fn true_times_come_back_while_former_writers_poll_for_ever_new_absent_names() {
+    static NEXT: AtomicU32 = AtomicU32::new(0);
+    let poll = async |fs: Fs, it| {
+        assert!(fs.stat(&format!("d/wait{it}-{}", NEXT.fetch_add(1, Relaxed))).await.is_err())
+    };
+    assert_eq!(links_after_polling(poll), 8);
 }
 
 /// Seed 151030426 at bdf1f425. The worker changes nothing in `d`, but gets the next name to write, as part of a handover.
