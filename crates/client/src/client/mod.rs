@@ -245,9 +245,10 @@ impl Client {
         let Base { rt, sessions, cache, handles } = &mut self.base;
         sessions.wake_needed(rt);
         sessions.align_renewals(now.instant);
-        sessions.quieten(rt, |shard| {
-            !self.recalls.is_empty() || handles.has_any_on(shard) || cache.has_any_from(shard)
-        });
+        let at_stake =
+            |shard| !self.recalls.is_empty() || handles.has_any_on(shard) || cache.has_any_from(shard);
+        sessions.quieten(rt, at_stake);
+        sessions.retire(rt, |shard| self.losses.any() || at_stake(shard));
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
         self.resume_waiters();
     }

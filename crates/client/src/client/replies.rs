@@ -180,6 +180,7 @@ impl Client {
     /// Forgets a session with all its rights. Its batches after `saved` are lost; without `saved`, any may be.
     fn drop_session(&mut self, shard: ShardId, saved: Option<Seq>) {
         let wb = &mut self.base.writeback();
+        let is_wanted = wb.sessions.is_closing() || wb.sessions[shard].is_retired();
         let mut unlocked = wb.handles.on_session_end(shard, wb.sessions[shard].lease_expires_at());
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
@@ -204,7 +205,7 @@ impl Client {
         wb.rt.counters_mut().lost_locks += loss.locks;
         let loss = Some(loss)
             .filter(|loss| loss.changes + loss.locks > 0 || probe::planted(Bug::LoseAtEveryEviction));
-        if !wb.sessions.is_closing() || loss.as_ref().is_some_and(|loss| loss.changes > 0) {
+        if !is_wanted || loss.as_ref().is_some_and(|loss| loss.changes > 0) {
             wb.rt.counters_mut().evictions += 1;
             wb.rt.emit(Event::Evicted { shard, loss: loss.clone() });
         }

@@ -6,14 +6,42 @@
 //!
 //! It would not notice that its leader or the network has failed. So one session, the *sentry*, always goes on renewing. Its shard
 //! passes on the news of elections, and if it loses touch all wake.
+//!
+//! A session that stays quiet says goodbye, so that mounts which once ran `df` don't fill every shard's table for good.
 
-use deputy_proto::{Attendance, Instant, Request, ShardId, probe};
+use deputy_proto::{Attendance, Ino, Instant, Request, ShardId, probe};
 
 use super::Sessions;
 use super::lease::Duty;
 use crate::runtime::Runtime;
 
+/// A session ends once it has been quiet for so many times as long as it took to go quiet.
+const QUIET_SPELLS: u32 = 20;
+
 impl Sessions {
+    /// Ends the sessions that have long been quiet, unless anything is `at_stake` on their shards.
+    ///
+    /// One that has saved work stays, since only a session hears if its shard gives that work up. So does that with the
+    /// first shard, whose era the caches go by.
+    pub(crate) fn retire(&mut self, rt: &mut Runtime, at_stake: impl Fn(ShardId) -> bool) {
+        let quiet_by = rt.now().before(QUIET_SPELLS * self.quiet_after);
+        for shard in self.shards().filter(|&it| it != Ino::ROOT.origin()) {
+            let session = &self[shard];
+            if matches!(session.lease.duty(), Duty::Quiet { since } if since <= quiet_by)
+                && !session.lease.is_needed_again()
+                && session.lease.expires_at() <= rt.now()
+                && session.link.is_attached()
+                && !session.has_left()
+                && (session.seen.work, session.seen.prepared) == (None, None)
+                && !self.queries.has_any_to(shard)
+                && !at_stake(shard)
+            {
+                probe::reached("ended a session that had long been quiet");
+                self[shard].retire(rt);
+            }
+        }
+    }
+
     /// Lets the idle sessions go quiet whose renewals are due, unless anything else is `at_stake` on their shards.
     pub(crate) fn quieten(&mut self, rt: &mut Runtime, at_stake: impl Fn(ShardId) -> bool) {
         let now = rt.now();

@@ -53,6 +53,8 @@ pub(crate) struct Session {
     space: Option<(Space, Instant)>,
     /// It has said goodbye.
     has_left: bool,
+    /// It did so because it held nothing, so its end is no eviction.
+    is_retired: bool,
     last_repeated: Option<PackId>,
 }
 
@@ -77,6 +79,7 @@ impl Session {
             probe_at: None,
             space: None,
             has_left: false,
+            is_retired: false,
             last_repeated: None,
         }
     }
@@ -405,6 +408,17 @@ impl Session {
         }
     }
 
+    /// A call that comes before the shard's answer gets no lease, and so can do nothing that the end would lose.
+    pub(super) fn retire(&mut self, rt: &mut Runtime) {
+        self.is_retired = true;
+        self.lease.let_run_out();
+        self.send_goodbye(rt);
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.is_retired
+    }
+
     /// The link must be attached.
     pub(crate) fn renew_if_due(&mut self, rt: &mut Runtime, progress: Progress) {
         if self.lease.take_due_renewal(rt.now()) {
@@ -609,6 +623,7 @@ impl Session {
     pub(super) fn reset(&mut self) -> Stream {
         self.link.detach();
         self.early_grants.clear();
+        self.is_retired = false;
         self.seen = Seen {
             work: self.seen.work,
             prepared: self.seen.prepared,

@@ -183,3 +183,60 @@ fn quiet_clients_outnumber_one_that_cannot_reach_their_leader() {
     assert!(!world.run_until(secs(4), |world| world.leader(FAR) != Some(leader)));
     world.audit();
 }
+
+/// The client has asked four shards for their space, and done nothing else.
+fn after_df() -> (World, ClientId) {
+    let mut world = World::new(0, sharded(4));
+    let client = world.add_client();
+    must(&mut world, client, async |fs| fs.call(Call::StatFs).await);
+    assert_eq!(sessions(&world), 4);
+    (world, client)
+}
+
+fn sessions(world: &World) -> u64 {
+    world.shards().map(|shard| world.shard(shard).status().sessions).sum()
+}
+
+#[test]
+fn sessions_that_hold_nothing_end_after_a_minute_and_that_is_no_eviction() {
+    let (mut world, client) = after_df();
+    world.run_for(secs(55));
+    assert_eq!(sessions(&world), 4);
+    world.run_for(secs(15));
+    assert!(sessions(&world) <= 2, "only the first shard's and the sentry stay");
+    must(&mut world, client, async |fs| fs.call(Call::StatFs).await);
+    assert_eq!((sessions(&world), world.counters(client).evictions, evictions(&mut world)), (4, 0, 0));
+    world.audit();
+}
+
+#[test]
+fn a_session_that_has_saved_work_stays_to_hear_if_that_is_given_up() {
+    let (mut world, ..) = quiet_client();
+    let before = sessions(&world);
+    world.run_for(secs(90));
+    assert_eq!(sessions(&world), before);
+    world.audit();
+}
+
+#[test]
+fn a_change_that_meets_the_goodbye_of_its_session_is_not_lost() {
+    for moment in every_moment().step_by(4) {
+        let (mut world, a, b) = cluster_with(sharded(4), |_| ());
+        let dirs = [1, 2].map(|shard| dir_on(&mut world, (a, b), ShardId(shard), &format!("on{shard}-")));
+        let late = world.add_client_with(|config| config.quiet_after = millis(100));
+        must(&mut world, late, async |fs| fs.call(Call::StatFs).await);
+        probe::take_reached();
+        world.await_that("a session ended", |_| {
+            probe::take_reached().contains_key("ended a session that had long been quiet")
+        });
+        world.run_for(moment);
+        must(&mut world, late, async move |fs| {
+            for dir in dirs {
+                fs.put(&format!("{dir}/late"), "late").await?;
+            }
+            fs.syncfs().await
+        });
+        assert_eq!((world.counters(late).evictions, evictions(&mut world)), (0, 0));
+        world.audit();
+    }
+}
