@@ -4,7 +4,7 @@
 //! shrink with the window, so that room comes a little at a time.
 //!
 //! But a store may be slow from too many requests, and smaller batches would then only make more. So they keep an *economical* size, an eighth of a full one,
-//! unless the store is very slow.
+//! unless uploads are very slow. Those shrink further if that makes them quicker, and otherwise grow.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,17 +27,39 @@ pub(super) struct Pace {
     window: usize,
     believed_until: Instant,
     full_batch_bytes: usize,
-    /// What the store has lately taken in [`LONGEST_UPLOAD`].
-    affordable_bytes: usize,
-    /// When each ended, and its size.
-    recent: VecDeque<(Instant, u32)>,
+    /// A batch is at least this large, however small the window is.
+    economical_bytes: usize,
+    /// The latest is first.
+    recent: VecDeque<Upload>,
+}
+
+#[derive(Clone, Copy)]
+struct Upload {
+    ended: Instant,
+    bytes: u32,
+    took: Duration,
+    /// Its bytes, and those of the other uploads that ended meanwhile.
+    taken: f64,
+}
+
+impl Upload {
+    fn taken_in(&self, time: Duration) -> usize {
+        (self.taken * time.div_duration_f64(self.took)) as usize
+    }
+
+    /// Whether the times of the two grow at least as the square root of their sizes. Below that, the larger gains more in
+    /// throughput than it loses in delay. `None` if their sizes are too alike to tell.
+    fn depends_on_size(&self, other: &Upload) -> Option<bool> {
+        let (sizes, times) = (self.taken / other.taken, self.took.div_duration_f64(other.took));
+        (sizes.max(sizes.recip()) >= 1.5).then(|| times.ln() / sizes.ln() >= 0.5)
+    }
 }
 
 impl Pace {
     pub(super) fn new(config: &Config) -> Pace {
         let (window, full_batch_bytes) = (usize::MAX, config.batch_bytes);
-        let (believed_until, affordable_bytes, recent) = Default::default();
-        Pace { window, believed_until, full_batch_bytes, affordable_bytes, recent }
+        let (believed_until, economical_bytes, recent) = Default::default();
+        Pace { window, believed_until, full_batch_bytes, economical_bytes, recent }
     }
 
     /// Whether writers must wait while so many bytes are sealed. An economical batch takes its room out of the window.
@@ -51,7 +73,7 @@ impl Pace {
     }
 
     pub(super) fn batch_bytes(&self) -> usize {
-        self.share_of_window().max(self.affordable_bytes.min(self.full_batch_bytes / 8))
+        self.share_of_window().max(self.economical_bytes)
     }
 
     fn share_of_window(&self) -> usize {
@@ -66,17 +88,33 @@ impl Pace {
     /// An upload that began `since` then has ended.
     pub(super) fn on_uploaded(&mut self, now: Instant, since: Instant, bytes: u32) {
         self.recent.truncate(REMEMBERED_UPLOADS - 1);
-        self.recent.push_front((now, bytes));
-        let meanwhile = self.recent.iter().filter(|&&(at, _)| at > since || at == now);
-        let (taken, took) = (meanwhile.map(|&(_, bytes)| f64::from(bytes)).sum::<f64>(), now.since(since));
-        let taken_in = |time: Duration| (taken * time.div_duration_f64(took)) as usize;
-        self.affordable_bytes = taken_in(LONGEST_UPLOAD);
+        let meanwhile = self.recent.iter().filter(|it| it.ended > since || it.ended == now);
+        let taken = meanwhile.map(|it| it.bytes).chain([bytes]).map(f64::from).sum();
+        let upload = Upload { ended: now, bytes, took: now.since(since), taken };
+        self.economical_bytes = self.economical_after(&upload);
+        self.recent.push_front(upload);
         // Otherwise any split of the store among its clients would last. The same little more for each evens it out.
-        let window = taken_in(TARGET).saturating_add(self.smallest_batch_bytes());
+        let window = upload.taken_in(TARGET).saturating_add(self.smallest_batch_bytes());
         // A quick upload may have had the store to itself for a moment, so the window follows it only by steps.
         let grown = window.clamp(self.window(now), self.window(now).saturating_add(bytes as usize / 4));
-        self.window = if took > TARGET { window } else { grown };
+        self.window = if upload.took > TARGET { window } else { grown };
         self.believed_until = now + BELIEVED_FOR;
+    }
+
+    fn economical_after(&self, upload: &Upload) -> usize {
+        let affordable = upload.taken_in(LONGEST_UPLOAD).min(self.full_batch_bytes / 8);
+        if upload.took <= LONGEST_UPLOAD {
+            return affordable;
+        }
+        // Only slow uploads tell why uploads are slow.
+        let mut slow = self.recent.iter().take_while(|it| it.took > LONGEST_UPLOAD);
+        let can_shrink = upload.bytes as usize > 2 * self.smallest_batch_bytes();
+        match slow.find_map(|earlier| upload.depends_on_size(earlier)) {
+            None if can_shrink => affordable,
+            // Times are noisy, so one comparison undoes only one step of growth.
+            Some(true) => affordable.max(self.batch_bytes() / 2),
+            None | Some(false) => (2 * self.batch_bytes()).min(self.full_batch_bytes),
+        }
     }
 
     /// So many bytes have been found, and need no upload. A client that finds them all would otherwise never speed up again.
@@ -99,6 +137,35 @@ mod tests {
             pace.on_uploaded(ms(now), ms(since), bytes as u32);
         }
         pace.batch_bytes()
+    }
+
+    /// The MB a second and the mean seconds of an upload, in ten minutes of 4,000 clients that each have one on its way.
+    /// The store takes so many requests a second in turn, and then shares so many MB a second equally. Times vary by a third.
+    fn crowd(requests: f64, megabytes: f64) -> (u64, f64) {
+        const CLIENTS: f64 = 4000.0;
+        let (mut pace, mut rng) =
+            (Pace::new(&Config { batch_bytes: 8 << 20, ..config() }), fastrand::Rng::with_seed(1));
+        let (mut now, mut total, mut uploads) = (0, 0, 0);
+        while now < 600_000 {
+            let (bytes, since) = (pace.batch_bytes(), now);
+            let seconds = CLIENTS * (1.0 / requests).max(bytes as f64 / 1e6 / megabytes);
+            now += (seconds * (667.0 + 667.0 * rng.f64())) as u64;
+            pace.on_uploaded(ms(now), ms(since), bytes as u32);
+            (total, uploads) = (total + bytes as u64, uploads + 1);
+        }
+        (total * CLIENTS as u64 / now / 1000, now as f64 / 1e3 / f64::from(uploads))
+    }
+
+    #[test]
+    fn a_store_that_is_short_of_requests_gets_large_batches() {
+        let (megabytes, _) = crowd(450.0, 2000.0);
+        assert!(megabytes > 1000, "{megabytes}");
+    }
+
+    #[test]
+    fn a_store_that_is_short_of_bandwidth_gets_small_batches() {
+        let (_, seconds) = crowd(100_000.0, 200.0);
+        assert!(seconds < 5.0, "{seconds}");
     }
 
     #[test]
