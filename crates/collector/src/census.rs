@@ -6,14 +6,14 @@
 //! But a new era may have given up the retirement, or removals. So a census counts only until its shard begins another.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{PackId, Retired};
+use deputy_proto::{Moment, PackId, Retired, ShardId};
 use deputy_store::{BlockSet, shared};
 use serde::{Deserialize, Serialize};
 
 use crate::Tally;
+use crate::rewrite::MAX_REWRITE_BYTES;
 
 /// What one snapshot of a shard says of some shared packs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,16 @@ pub struct Census {
     term: u64,
     retired: Retired,
     /// It says nothing of a pack that is not here.
+    used: BTreeMap<PackId, BlockSet>,
+    /// `None` if the shard has never borrowed.
+    borrowing: Option<Borrowing>,
+}
+
+/// Under the loans before `horizon` the shard adds no pointer any more. So this is all that it will ever need of what they have brought.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Borrowing {
+    horizon: Moment,
+    /// With [`Census::used`], every pack in use that another shard keeps.
     used: BTreeMap<PackId, BlockSet>,
 }
 
@@ -35,13 +45,22 @@ pub struct Usage {
 impl Census {
     /// `tally` must be of the snapshot that `term` and `retired` come from.
     pub(crate) fn new(term: u64, retired: Retired, packs: Vec<PackId>, tally: &Tally) -> Census {
-        // A client may point anywhere, but can't make a set large.
-        let within = |range: Range<u32>| range.start.min(shared::MAX_BYTES)..range.end.min(shared::MAX_BYTES);
-        Census {
-            term,
-            retired,
-            used: packs.into_iter().map(|pack| (pack, tally.live(pack).map(within).collect())).collect(),
-        }
+        let used = packs.into_iter().map(|pack| (pack, blocks_in_use(tally, pack))).collect();
+        Census { term, retired, used, borrowing: None }
+    }
+
+    /// Adds what `shard` has of other shards' packs, if it has a `horizon` of loans.
+    pub(crate) fn with_borrowing(mut self, shard: ShardId, horizon: Option<Moment>, tally: &Tally) -> Census {
+        let others = tally.packs().filter(|pack| pack.shard != shard && !self.used.contains_key(pack));
+        let used = || others.map(|pack| (pack, blocks_in_use(tally, pack))).collect();
+        self.borrowing = horizon.map(|horizon| Borrowing { horizon, used: used() });
+        self
+    }
+
+    /// What its shard will ever need of another's `pack` under the loans up to `loan`. `None` if it is too early to say.
+    pub(crate) fn borrowed(&self, pack: PackId, loan: Moment) -> Option<BlockSet> {
+        let borrowing = self.borrowing.as_ref().filter(|it| has_ended(loan, Some(it.horizon)))?;
+        Some(self.used.get(&pack).or(borrowing.used.get(&pack)).cloned().unwrap_or_default())
     }
 
     pub(crate) fn term(&self) -> u64 {
@@ -67,4 +86,14 @@ impl Census {
         }
         Some(usage)
     }
+}
+
+pub(crate) fn has_ended(loan: Moment, horizon: Option<Moment>) -> bool {
+    horizon.is_some_and(|horizon| loan < horizon || probe::planted(Bug::SettleOpenLoans))
+}
+
+/// A client may point anywhere, but can't make a set large. No pack is rewritten that reaches beyond the limit, but it must not seem unused.
+fn blocks_in_use(tally: &Tally, pack: PackId) -> BlockSet {
+    let limit = if pack.is_shared() { shared::MAX_BYTES } else { MAX_REWRITE_BYTES as u32 };
+    tally.live(pack).map(|range| range.start.min(limit - 1)..range.end.min(limit)).collect()
 }

@@ -8,6 +8,7 @@ mod collector;
 mod damage;
 mod endorser;
 mod exchange;
+mod holds;
 mod noticeboard;
 mod rewrite;
 mod round;

@@ -13,14 +13,20 @@
 //! The collector of the first shard lists the shared packs, and its census tells the others which to count and which to retire.
 //! It alone reads all censuses. It alone deletes and compacts.
 //! Nobody waits for anybody: a late census only makes it later.
+//!
+//! A clone points a file at bytes that are live already, so the live part still only shrinks. But no snapshot or census need show
+//! that file yet. `holds.rs` sees to those.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Reference, Retired, ShardId, Stock};
 use deputy_store::listing::{Listing, Stored, TempFile};
 use deputy_store::{BlockSet, Key};
 use rustc_hash::FxHashMap;
 
+use crate::holds::{Borrowers, holds_on};
 use crate::{Census, Tally, Usage};
 
 /// What a round needs of the object store. The simulator has one of its own.
@@ -47,6 +53,9 @@ pub trait ShardSnapshot {
     /// that has changed since the source's last snapshot.
     fn is_whole(&self) -> bool;
     fn references(&self) -> impl Iterator<Item = Reference>;
+    fn holds(&self) -> Arc<PackHolds>;
+    /// Its references have all that the loans before this have brought. `None` if the shard has never borrowed.
+    fn loan_horizon(&self) -> Option<Moment>;
 }
 
 /// What the collector needs of a replica.
@@ -64,6 +73,10 @@ pub trait Source {
     fn retire(&mut self, packs: &Retired);
     /// Tells the index of every shared pack.
     fn take_stock(&mut self, stock: Vec<Stock>);
+    /// Whether the shard has ever borrowed, or has holds on its packs.
+    fn has_loans(&mut self) -> bool;
+    /// Logs the end of those holds, and returns all that are left at some moment after this call began. `None` if it can't tell.
+    fn end_holds(&mut self, ended: PackHolds) -> Option<Arc<PackHolds>>;
 }
 
 /// Which private packs a round looks at.
@@ -122,37 +135,59 @@ pub fn delete_dead_packs<S: Shelves>(
         source.retire(first.retired());
     }
     let (mut settled, mut census, mut shards) = (FxHashMap::default(), None, 0);
-    if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() {
+    let (mut holds, mut horizon) = Default::default();
+    if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() || source.has_loans() {
         let Some(snapshot) = source.snapshot() else { return Ok(None) };
-        shards = snapshot.shards();
+        (shards, holds, horizon) = (snapshot.shards(), snapshot.holds(), snapshot.loan_horizon());
         update(tally, &snapshot);
+        // Only the borrowers see those shrink.
+        tally.revisit(holds.keys().map(|&(pack, _)| pack));
         settled = match reach {
-            Reach::All => {
-                timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.packs()), tally))
-            }
-            Reach::Shrunk => mark(&snapshot, tally.take_shrunk(), tally),
+            Reach::All => timed(&mut round.listing_time, || {
+                mark(shard, &snapshot, tally.on_listed(private.packs()), tally)
+            }),
+            Reach::Shrunk => mark(shard, &snapshot, tally.take_shrunk(), tally),
         };
-        let count = || Census::new(snapshot.term(), snapshot.retired().clone(), to_count.clone(), tally);
-        census = (!to_count.is_empty()).then(|| timed(&mut round.census_time, count));
+        let count = || {
+            Census::new(snapshot.term(), snapshot.retired().clone(), to_count.clone(), tally)
+                .with_borrowing(shard, horizon, tally)
+        };
+        census = (!to_count.is_empty() || horizon.is_some()).then(|| timed(&mut round.census_time, count));
     }
+    // What is said of these rests on other shards' censuses.
+    let mut lent: SettledPacks =
+        settled.extract_if(|&pack, _| holds_on(pack, &holds).next().is_some()).collect();
     settled.iter().filter(|(_, it)| it.live.is_empty()).for_each(|(&pack, _)| tally.forget_size(pack));
-    delete_unused(store, source, (shard, private), &mut settled, round)?;
+    delete_unused(store, source, (shard, &private), &mut settled, round)?;
 
     store.replace_census(shard, census.as_ref())?;
+    let counted = (0..if shared.is_empty() { 0 } else { shards }).map(ShardId);
+    let wanted = BTreeSet::from_iter(counted.clone().chain(holds.keys().map(|&(_, borrower)| borrower)));
+    // The store may have a later leader's census, which has retired packs that a shard added since still uses.
+    let current = |id| {
+        let latest = if id == shard { census.clone() } else { store.census(id)? };
+        Ok((id, latest.filter(|census| census.term() >= source.era_of(id))))
+    };
+    let censuses: BTreeMap<_, _> = wanted.into_iter().map(current).collect::<Result<_, _>>()?;
     if shard == CENSUS_SHARD {
-        let shards = if shared.is_empty() { 0..0 } else { 0..shards };
-        // The store may have a later leader's census, which has retired packs that a shard added since still uses.
-        let current = |id| {
-            let latest = if id == shard { census.clone() } else { store.census(id)? };
-            Ok(latest.filter(|census| census.term() >= source.era_of(id)))
-        };
-        let censuses: Vec<_> = shards.map(ShardId).map(current).collect::<Result<_, _>>()?;
+        let censuses = Vec::from_iter(counted.map(|id| censuses[&id].clone()));
         let retired = censuses.iter().flatten().fold(Retired::default(), |all, it| all.union(it.retired()));
-        if census.is_some_and(|own| *own.retired() != retired) {
+        if census.is_some_and(|own| !shared.is_empty() && *own.retired() != retired) {
             source.retire(&retired);
         }
-        source.take_stock(settle_shared(&shared, &censuses, &mut settled, round));
-        delete_unused(store, source, (PackId::SHARED, shared), &mut settled, round)?;
+        source.take_stock(settle_shared(&shared, &censuses, &mut lent, round));
+    }
+    let borrowers = Borrowers { keeper: shard, tally, horizon, censuses };
+    let ended = borrowers.ended(&holds);
+    if !(lent.is_empty() && ended.is_empty())
+        && let Some(holds) = source.end_holds(ended)
+    {
+        lent.retain(|&pack, it| borrowers.add_to(&mut it.live, pack, &holds));
+        lent.iter().filter(|(_, it)| it.live.is_empty()).for_each(|(&pack, _)| tally.forget_size(pack));
+        for listed in [(shard, &private), (PackId::SHARED, &shared)] {
+            delete_unused(store, source, listed, &mut lent, round)?;
+        }
+        settled.extend(lent);
     }
     Ok(Some(settled))
 }
@@ -171,8 +206,14 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 }
 
 /// Those of `packs` that no batch can point a file into any more, with the blocks that files use.
-fn mark(snapshot: &impl ShardSnapshot, packs: Vec<(PackId, Stored)>, tally: &Tally) -> SettledPacks {
-    let settled = packs.into_iter().filter(|(id, _)| !snapshot.may_yet_claim(*id));
+fn mark(
+    shard: ShardId,
+    snapshot: &impl ShardSnapshot,
+    packs: Vec<(PackId, Stored)>,
+    tally: &Tally,
+) -> SettledPacks {
+    // The tally also has the packs that this shard has borrowed.
+    let settled = packs.into_iter().filter(|(id, _)| id.shard == shard && !snapshot.may_yet_claim(*id));
     settled.map(|(id, stored)| (id, Settled { stored, live: tally.live(id).collect() })).collect()
 }
 
@@ -196,22 +237,23 @@ fn settle_shared(
     stock
 }
 
-/// Takes the packs that no file uses out of `settled`, and out of the store. Later tries that are not in the `listing` of `dir`
+/// Takes the packs of `dir` that no file uses out of `settled`, and out of the store. Later tries that are not in the `listing` of `dir`
 /// wait for one that has them.
 fn delete_unused<S: Shelves>(
     store: &mut S,
     source: &mut impl Source,
-    (dir, listing): (ShardId, Listing),
+    (dir, listing): (ShardId, &Listing),
     settled: &mut SettledPacks,
     round: &mut Round,
 ) -> Result<(), S::Error> {
-    let dead: FxHashMap<_, _> = settled.extract_if(|_, pack| pack.live.is_empty()).collect();
-    let temp_files = listing.temp_files.into_iter().filter(|it| dead.contains_key(&it.pack));
+    let dead: FxHashMap<_, _> =
+        settled.extract_if(|id, pack| id.shard == dir && pack.live.is_empty()).collect();
+    let temp_files = listing.temp_files.iter().filter(|it| dead.contains_key(&it.pack)).cloned();
     if !dead.is_empty() {
         if !source.has_no_rival() {
             return Ok(());
         }
-        let later = listing.objects.into_iter().map(|(key, _)| key).filter(|key| !key.is_first());
+        let later = listing.objects.iter().map(|&(key, _)| key).filter(|key| !key.is_first());
         let keys =
             dead.keys().map(|&pack| Key::first(pack)).chain(later.filter(|it| dead.contains_key(&it.pack)));
         store.delete(dir, keys.collect(), temp_files.collect())?;

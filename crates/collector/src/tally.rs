@@ -70,6 +70,11 @@ impl Tally {
         }
     }
 
+    /// Those that are in use.
+    pub(crate) fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.steps.keys().copied()
+    }
+
     /// The bytes of `pack` that files have, in order.
     pub fn live(&self, pack: PackId) -> impl Iterator<Item = Range<u32>> {
         let (mut count, mut start) = (0, 0);

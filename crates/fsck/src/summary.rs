@@ -139,7 +139,8 @@ impl Summary {
                 pack if snapshot.keeps(pack) => {
                     matches!(snapshot.read_resident(extent.source()), Residence::Here(_))
                 }
-                pack => pack.is_shared() || pack.shard == self.shard && !snapshot.may_yet_claim(pack),
+                pack if pack.shard == self.shard => !snapshot.may_yet_claim(pack),
+                pack => pack.is_shared() || snapshot.has_borrowed() && !pack.is_resident(),
             };
             if !is_claimed || extent.offset.saturating_add(extent.len.into()) > inode.attr.size {
                 self.report(Violation::BadExtent { ino, extent });

@@ -59,6 +59,7 @@ impl Collector for Figures {
             ("evictions", "Sessions that were ended against this mount's will", core.evictions),
             ("hashed_bytes", "Contents that were looked for in the cluster", core.hashed_bytes),
             ("found_bytes", "Contents that the cluster had already", core.found_bytes),
+            ("borrowed_bytes", "Contents that were copied without being moved", core.borrowed_bytes),
             ("uploaded_bytes", "Contents sent to the object store", packs.uploaded_bytes),
             ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
             ("loaded_bytes", "Contents read from the disk cache", packs.loaded_bytes),

@@ -15,6 +15,7 @@ mod growth;
 mod hash;
 mod ids;
 mod leaf;
+mod loan;
 mod lock;
 mod lock_table;
 mod message;
@@ -50,6 +51,7 @@ pub use ids::{
     ClusterIdentity, ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId,
     SessionId, ShardId, TxnId,
 };
+pub use loan::{MAX_PACKS_TO_HOLD, PackHolds};
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;
 pub use message::{

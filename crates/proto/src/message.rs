@@ -293,6 +293,14 @@ pub enum Query {
         ino: Ino,
         children: Vec<Ino>,
     },
+    /// Begins a [loan](crate::PackHolds). It lasts until the session does, or [ends](Record::EndLoans) it.
+    Loan,
+    /// To their keeper: these `packs` must stay whole until `borrower` has accounted for that `loan`.
+    HoldPacks {
+        borrower: ShardId,
+        loan: Moment,
+        packs: Vec<PackId>,
+    },
 }
 
 /// From a shard to a client.
@@ -500,6 +508,9 @@ pub enum Answer {
     Accounts(Vec<Account>),
     /// `None` if the shard does not have it.
     Located(Option<Location>),
+    Loan(Moment),
+    /// The holds are in the log.
+    Held,
 }
 
 impl Answer {

@@ -24,6 +24,10 @@ pub enum Bug {
     CommitUnprepared,
     /// Prefix: a client that relocates a directory forgets that the files in it have become remote.
     ForgetFilesLeftBehind,
+    /// Saved: a collector takes no notice of the holds on its packs.
+    IgnorePackHolds,
+    /// Saved: a collector goes by a borrower's census from before a loan had ended.
+    SettleOpenLoans,
     /// Fresh: a client shows changes whose transaction may have been lost on another shard.
     ShowAbortedChanges,
     /// Fresh: a shard answers a reader without recalling the writer.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Birth, Charge, Extent, Ino, Kind, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq,
-    Settings, ShardId, Span, Target, Timestamp, TxnId, Volume, Xattrs,
+    Attr, Birth, Charge, Extent, Ino, Kind, Lock, LockOwner, Moment, Name, OpenMode, PackId, RecallId,
+    Resident, Seq, Settings, ShardId, Span, Target, Timestamp, TxnId, Volume, Xattrs,
 };
 
 /// The longest target that a symlink may have.
@@ -144,6 +144,10 @@ pub enum Record {
         ino: Ino,
         birth: Birth,
     },
+    /// No later batch [borrows](Edit::Borrow) under the session's loans up to this one.
+    EndLoans {
+        through: Moment,
+    },
 }
 
 impl Record {
@@ -203,6 +207,7 @@ impl Record {
             | Record::Stamp { .. }
             | Record::Charge { .. }
             | Record::Birth { .. }
+            | Record::EndLoans { .. }
             | Record::Change(_)
             | Record::BeginCustody { .. }
             | Record::Part(..)
@@ -362,13 +367,15 @@ pub enum Edit {
     Put { offset: u64, len: u32, pack_offset: u32 },
     /// Points into a shared pack, or at the [remainder](PackId::remainder) or the [`Resident`] bytes of this record's batch.
     Point(Extent),
+    /// Points at another file's bytes, in a pack that is [held](crate::PackHolds) under one of the session's open loans.
+    Borrow(Extent),
 }
 
 impl Edit {
     /// Whether it could add an extent to a file that ends up with this `size`.
     pub fn grows(&self, size: u64) -> bool {
         match *self {
-            Edit::Put { .. } | Edit::Point(_) => true,
+            Edit::Put { .. } | Edit::Point(_) | Edit::Borrow(_) => true,
             // A hole in the middle cuts an extent in two.
             Edit::Clear { end, .. } => end < size,
         }
@@ -379,7 +386,7 @@ impl Edit {
         match *self {
             Edit::Clear { .. } => None,
             Edit::Put { offset, len, pack_offset } => Some(Extent { offset, len, pack: own, pack_offset }),
-            Edit::Point(extent) => Some(extent),
+            Edit::Point(extent) | Edit::Borrow(extent) => Some(extent),
         }
     }
 }

@@ -1,13 +1,14 @@
 //! Joins a shard's replica to the collector of its packs.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_admin::Twin;
 use deputy_collector::{Collector, ShardSnapshot, Source, Sweeper};
-use deputy_proto::{CENSUS_SHARD, PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
@@ -17,6 +18,8 @@ use crate::shared::Shared;
 
 /// How often to ask for a survey that waits for a commit, or for a reading of the marks.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A round that does not see its command applied within this leaves the packs that are held or shared to the next.
+const FENCE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// One for each shard that this server has led. That of the census runs on every server, where it also looks for the roll of endorsements.
 #[derive(Default)]
@@ -49,6 +52,17 @@ struct ReplicaSource {
 impl ReplicaSource {
     fn new(own: Handle<Shard>, server: &Arc<Shared>) -> ReplicaSource {
         ReplicaSource { own, all: server.shards.clone(), server: Arc::downgrade(server), taken: None }
+    }
+
+    /// `None` unless its replica leads.
+    fn ask_leader<T: Send + 'static>(&self, ask: impl FnOnce(&mut Shard) -> T + Send + 'static) -> Option<T> {
+        let (answer, answered) = mpsc::channel();
+        self.own.with(move |replica| {
+            if replica.is_leading() {
+                drop(answer.send(ask(replica.machine_mut())));
+            }
+        });
+        answered.recv().ok()
     }
 }
 
@@ -107,6 +121,22 @@ impl Source for ReplicaSource {
     fn take_stock(&mut self, stock: Vec<Stock>) {
         self.own.with(move |replica| replica.machine_mut().take_stock(&stock));
     }
+
+    fn has_loans(&mut self) -> bool {
+        self.ask_leader(|shard| shard.has_loans()).unwrap_or(false)
+    }
+
+    fn end_holds(&mut self, ended: PackHolds) -> Option<Arc<PackHolds>> {
+        let (fence, deadline) = (RandomState::new().hash_one(()), std::time::Instant::now() + FENCE_PATIENCE);
+        self.ask_leader(move |shard| shard.end_holds(ended, fence))?.then_some(())?;
+        while std::time::Instant::now() < deadline {
+            sleep(POLL_INTERVAL);
+            if let Some(holds) = self.ask_leader(move |shard| shard.holds_behind(fence))? {
+                return Some(holds);
+            }
+        }
+        None
+    }
 }
 
 /// Only committed entries are applied, so this is never ahead of the truth.
@@ -142,5 +172,13 @@ impl ShardSnapshot for Applied {
 
     fn references(&self) -> impl Iterator<Item = Reference> {
         self.survey.references()
+    }
+
+    fn holds(&self) -> Arc<PackHolds> {
+        self.survey.holds().clone()
+    }
+
+    fn loan_horizon(&self) -> Option<Moment> {
+        self.survey.loan_horizon()
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use deputy_proto::{
     Batch, Charge, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening,
-    PackId, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId,
-    ShardId, Span, Target, Timestamp,
+    PackHolds, PackId, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq,
+    SessionId, ShardId, Span, Target, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -228,6 +228,22 @@ pub(crate) enum Command {
     Repaired {
         era: u64,
     },
+    Loan {
+        session: SessionId,
+        query: QueryId,
+    },
+    HoldPacks {
+        session: SessionId,
+        query: QueryId,
+        borrower: ShardId,
+        loan: Moment,
+        packs: Vec<PackId>,
+    },
+    /// The borrowers have accounted for these, and use nothing of their packs. The collector knows its own command by the `fence`.
+    EndHolds {
+        ended: PackHolds,
+        fence: u64,
+    },
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next,
@@ -317,6 +333,8 @@ impl Command {
                 | Command::Vetted { batch, .. }
                 | Command::Handback { handback: Handback { batch, .. }, .. } => batch.records.len(),
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
+                Command::HoldPacks { packs, .. } => size_of_val(&packs[..]),
+                Command::EndHolds { ended, .. } => ended.len() * size_of::<(PackId, ShardId, Moment)>(),
                 Command::Extend { abandoned, .. } => size_of_val(&abandoned[..]),
                 _ => 0,
             }

@@ -1,6 +1,7 @@
 //! A shard's interface to the replica that runs it: requests and committed entries in, proposals and replies out.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use deputy_index::Event;
@@ -8,8 +9,8 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Format, Health, Ino, Instant, Mode, Moment, Note, PackId, PackStamp, Principal, Reply,
-    Request, Retired, ServerId, SessionId, ShardCount, ShardId, Span, Stock, decode, encode,
+    Chunk, Extent, Format, Health, Ino, Instant, Mode, Moment, Note, PackHolds, PackId, PackStamp, Principal,
+    Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -262,6 +263,30 @@ impl Shard {
         if let Some(leader) = &mut self.leader {
             leader.retire(packs, &self.state);
         }
+    }
+
+    /// Whether it has ever borrowed, or has holds on its packs.
+    pub fn has_loans(&self) -> bool {
+        !self.state.loans().is_unused()
+    }
+
+    /// Logs the end of those holds, and a `fence` that must be new. Returns false if this replica does not lead, or is too busy.
+    pub fn end_holds(&mut self, ended: PackHolds, fence: u64) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.end_holds(ended, fence))
+    }
+
+    /// Which shard it is, and how far it has got.
+    pub fn position(&self) -> (ShardId, deputy_proto::Moment) {
+        (self.config.id, self.state.moment())
+    }
+
+    pub fn holds(&self) -> &Arc<PackHolds> {
+        self.state.loans().holds()
+    }
+
+    /// The same, once that `fence` has been applied. Then none is missing that was confirmed before it was logged.
+    pub fn holds_behind(&self, fence: u64) -> Option<Arc<PackHolds>> {
+        (self.state.loans().fence() == Some(fence)).then(|| self.holds().clone())
     }
 
     pub fn on_disconnect(&mut self, conn: ConnId) {

@@ -13,6 +13,7 @@ mod forfeit;
 mod growth;
 mod history;
 mod lease_bound;
+mod loans;
 mod locks;
 mod numbers;
 mod openings;
@@ -56,6 +57,7 @@ pub(crate) use self::events::{Closing, Event, Events};
 use self::growth::Growth;
 use self::history::{COLD_ERAS, History};
 use self::lease_bound::LeaseBound;
+use self::loans::Loans;
 use self::locks::Locks;
 use self::numbers::Pool;
 use self::openings::Openings;
@@ -139,6 +141,8 @@ pub(crate) struct State {
     retired: Arc<Retired>,
     #[serde(skip)]
     confirmed_packs: Arc<ConfirmedPacks>,
+    #[serde(skip)]
+    loans: Loans,
     residents: Residents,
     /// No later entry has relied on an object in the store. It is not stored, and no verdict depends on it.
     #[serde(skip)]
@@ -270,6 +274,10 @@ impl State {
         &self.confirmed_packs
     }
 
+    pub(crate) fn loans(&self) -> &Loans {
+        &self.loans
+    }
+
     pub(crate) fn retired(&self) -> &Retired {
         &self.retired
     }
@@ -351,6 +359,7 @@ impl State {
             txns: Txns::default(),
             retired: Arc::default(),
             confirmed_packs: Arc::default(),
+            loans: Loans::default(),
             residents: Residents::default(),
             last_upload: Moment::default(),
             totals: Totals::default(),
@@ -505,6 +514,17 @@ impl State {
                 let account = self.tree.account(top).into();
                 self.answer(session, query, Answer::Account { account, exits, saved }, events);
             }
+            Command::Loan { session, query } if self.sessions.is_live(session) => {
+                let answer = self.loans.begin(session, self.history.next_moment());
+                self.answer(session, query, answer, events);
+            }
+            Command::HoldPacks { session, query, borrower, loan, packs }
+                if self.sessions.is_live(session) =>
+            {
+                let answer = self.loans.hold(borrower, loan, &packs);
+                self.answer(session, query, answer, events);
+            }
+            Command::EndHolds { ended, fence } => self.loans.end_holds(&ended, fence),
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {
@@ -557,7 +577,10 @@ impl State {
                 }
                 self.format = self.format.max(format);
             }
-            Command::Lock { .. } | Command::Audit { .. } => {}
+            Command::Lock { .. }
+            | Command::Audit { .. }
+            | Command::Loan { .. }
+            | Command::HoldPacks { .. } => {}
         }
     }
 
@@ -571,6 +594,7 @@ impl State {
             if self.format >= Format::V8 {
                 self.era_names.enter(era, started);
                 if eras > COLD_ERAS {
+                    self.loans.end_all();
                     self.kept_through = Some(*sessions.end());
                     self.kept_batches =
                         Arc::new(self.sessions.iter().map(|(id, it)| (id, it.saved())).collect());
@@ -739,6 +763,7 @@ impl State {
             self.away.remove(&id);
             self.locks.drop_session(id);
             self.pins.drop_session(id);
+            self.loans.end_all_of(id);
             self.recalls.close_all(id);
             events.push(|| Event::Ended(id));
         }

@@ -38,6 +38,7 @@ impl Listing {
 
 /// The temporary file of a write, `<key>#<number>`, or a directory for tries with nothing in it. That write may or may not
 /// still be going on.
+#[derive(Clone)]
 pub struct TempFile {
     pub pack: PackId,
     pub name: String,

@@ -426,7 +426,8 @@ impl Store {
 
     /// Drops every byte of a private pack that `snapshot` shows to be dead. It may be old, or a follower's.
     pub(crate) fn collect(&mut self, shard: ShardId, snapshot: &Snapshot) {
-        let settled = |id: &PackId| id.shard == shard && !snapshot.may_yet_claim(*id);
+        let held = BTreeSet::from_iter(snapshot.holds().keys().map(|&(pack, _)| pack));
+        let settled = |id: &PackId| id.shard == shard && !snapshot.may_yet_claim(*id) && !held.contains(id);
         let mut live: BTreeMap<_, _> =
             self.packs().into_iter().filter(settled).map(|id| (id, Vec::new())).collect();
         for extent in snapshot.extents() {

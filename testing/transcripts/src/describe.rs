@@ -128,6 +128,8 @@ impl Paths {
             },
             Query::Announce { ino, .. } => format!("announce the size of {}", self.path(*ino)),
             Query::Resident(_) => "resident bytes".to_owned(),
+            Query::Loan => "a loan".to_owned(),
+            Query::HoldPacks { packs, .. } => format!("hold {} packs", packs.len()),
             Query::Space => "space".to_owned(),
             Query::Account(top) => format!("the account of {}", self.path(*top)),
             Query::Accounts { .. } => "accounts".to_owned(),
@@ -198,6 +200,7 @@ impl Paths {
             Record::Stamp { volume, inodes } => {
                 format!("put {} inodes into the volume of {}", inodes.len(), self.path(volume.top))
             }
+            Record::EndLoans { .. } => "end its loans".to_owned(),
             Record::Birth { ino, .. } => format!("date the birth of {}", self.path(*ino)),
             Record::Charge { charge, inodes } => {
                 format!("charge {} inodes to {} quotas", inodes.len(), charge.tops().len())

@@ -93,6 +93,8 @@ pub struct Counters {
     /// Bytes of contents that were looked for in the cluster, and those of them that it had.
     pub hashed_bytes: u64,
     pub found_bytes: u64,
+    /// Bytes of contents that copies share with their originals.
+    pub borrowed_bytes: u64,
     /// Bytes of contents that went to a shard, in place of an upload.
     pub resident_bytes: u64,
     /// All contents that were still there when their batch was sealed.

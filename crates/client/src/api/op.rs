@@ -9,7 +9,8 @@ use super::CallId;
 use super::args::{self, Allocation, Handle, NewInode, Position, Victim, XattrChange};
 use super::loss::{LossId, Losses};
 use super::results::{
-    Created, Departure, Done, Found, FromDone, Hindrance, Listing, LookupResult, Opened, Piece, Stat, Unnamed,
+    Created, Departure, Done, Found, FromDone, Hindrance, Listing, LookupResult, Opened, Piece, Shared, Stat,
+    Unnamed,
 };
 
 /// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
@@ -108,6 +109,11 @@ operations! {
     /// `None` if the file ends first.
     Seek { handle: Handle, offset: u64, sought: args::Sought } -> Option<u64>;
     Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();
+    /// Copies up to `len` bytes of one file to another without moving them, or else changes nothing.
+    Share { from: Handle, offset: u64, to: Handle, to_offset: u64, len: u64 } -> Shared;
+    /// Makes a file that shares the bytes of `original`, and gives it `set`. It changes nothing, and returns `None`, unless the original
+    /// still has `attr`, all its bytes can be shared, and neither has extended attributes. The caller must be permitted to read it.
+    CloneFile { original: Ino, attr: Box<deputy_proto::Attr>, place: Place, set: Box<args::SetAttr> } -> Option<Ino>;
     /// Gives the result of `close`. It does not wait for changes to be saved, only for an expired lease to be renewed.
     Flush { handle: Handle } -> ();
     /// `fsync` on a file or a directory.

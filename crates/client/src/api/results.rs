@@ -82,6 +82,15 @@ pub struct Unnamed {
     pub has_links_left: bool,
 }
 
+/// What has come of a copy that was to move no bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shared {
+    /// It is short only at the end of the original.
+    Copied(u64),
+    /// Only so many of the first bytes can be shared in one call. At zero, the next have to be read and written.
+    AtMost(u64),
+}
+
 /// Why a tree can't be claimed. Each path leads from its top.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Hindrance {
@@ -153,6 +162,7 @@ results! {
     Data(Vec<Piece>),
     Conflict(Option<Lock>),
     Offset(Option<u64>),
+    Shared(Shared),
     Space(Space),
     Losses(Losses),
     Claimed(Option<Hindrance>),

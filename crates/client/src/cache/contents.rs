@@ -24,6 +24,8 @@ struct Dirty {
     bytes: BTreeMap<u64, Bytes>,
     /// The sum of their lengths.
     len: usize,
+    /// Those of the file's extents that it has from other files, and that the shard has yet to hear of.
+    borrowed: Extents,
 }
 
 impl Contents {
@@ -94,6 +96,27 @@ impl Contents {
         }
     }
 
+    /// `extents` lie within `range`. Up to `old_size`, the rest of that has to be made a hole.
+    pub(super) fn borrow(&mut self, range: Range<u64>, extents: Extents, old_size: u64) {
+        self.clear(range.start..range.end.min(old_size));
+        let dirty = self.dirty.get_or_insert_default();
+        for target in [&mut self.extents, &mut dirty.borrowed] {
+            match target.count() {
+                0 => *target = extents.clone(),
+                _ => extents.iter().for_each(|extent| target.put(extent)),
+            }
+        }
+    }
+
+    pub(super) fn extents(&self) -> &Extents {
+        &self.extents
+    }
+
+    /// The offset of the first dirty byte in `range`.
+    pub(super) fn first_dirty(&self, range: &Range<u64>) -> Option<u64> {
+        self.dirty.as_ref()?.touching(range).last().map(|(offset, _)| offset.max(range.start))
+    }
+
     /// Pieces that cover `range` exactly.
     pub(super) fn read(&self, range: Range<u64>) -> Vec<Piece> {
         let packed = self.extents.within(range.clone());
@@ -127,6 +150,7 @@ impl Contents {
         let Some(dirty) = self.dirty.take() else { return Edits::new() };
         let mut edits: Edits =
             dirty.cleared.iter().map(|range| Edit::Clear { start: range.start, end: range.end }).collect();
+        edits.extend(dirty.borrowed.iter().map(Edit::Borrow));
         for (at, bytes) in dirty.bytes {
             let (added, pack_offset) = (bytes.len() as u32, pack.append(bytes));
             match edits.last_mut() {
@@ -152,6 +176,7 @@ impl Dirty {
     }
 
     fn cut(&mut self, range: &Range<u64>) {
+        self.borrowed.clear(range.clone());
         let touched: Vec<(u64, Bytes)> =
             self.touching(range).map(|(at, bytes)| (at, bytes.clone())).collect();
         for (offset, bytes) in touched {

@@ -313,6 +313,16 @@ impl Node {
         }
     }
 
+    /// Without the dirty bytes.
+    pub(crate) fn extents(&self) -> Option<&Extents> {
+        if let Body::File(contents) = &self.body { Some(contents.extents()) } else { None }
+    }
+
+    /// The offset of the first byte in `range` that is in no pack yet.
+    pub(crate) fn first_dirty(&self, range: &Range<u64>) -> Option<u64> {
+        if let Body::File(contents) = &self.body { contents.first_dirty(range) } else { None }
+    }
+
     /// Only for naming another place that has the same bytes.
     pub(crate) fn extents_mut(&mut self) -> Option<&mut Extents> {
         self.contents_mut().map(Contents::extents_mut)
@@ -353,6 +363,14 @@ impl Node {
         let end = offset + data.len() as u64;
         self.contents_mut().expect("it is a file").write(offset, data);
         (self.attr.size, self.attr.mtime, self.attr.ctime) = (self.attr.size.max(end), time, time);
+    }
+
+    /// Like a write of `range`, with the bytes of `extents` and zeros between them.
+    pub(crate) fn borrow(&mut self, range: Range<u64>, extents: Extents, time: Timestamp) {
+        self.drop_capabilities();
+        let (old_size, end) = (self.attr.size, range.end);
+        self.contents_mut().expect("it is a file").borrow(range, extents, old_size);
+        (self.attr.size, self.attr.mtime, self.attr.ctime) = (old_size.max(end), time, time);
     }
 
     pub(crate) fn allocate(&mut self, range: Range<u64>, how: Allocation, time: Timestamp) {

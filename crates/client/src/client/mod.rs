@@ -240,6 +240,7 @@ impl Client {
         self.base.rt.on_timer();
         self.reclaimer.on_timer(&mut self.base.writeback(), &mut self.prefixes);
         self.base.writeback().give_up_idle_custody();
+        self.base.writeback().end_due_loans();
         recall::regain_suspended(&mut self.base.writeback());
         self.recalls.purges.on_timer(&mut self.base.writeback());
         let Base { rt, sessions, cache, handles } = &mut self.base;

@@ -120,6 +120,8 @@ impl Client {
             Subject::Right(ino, _) | Subject::Lock(ino) | Subject::Announcement(ino) => ino,
             Subject::Account(ino) | Subject::Location(ino) => ino,
             Subject::Numbers | Subject::Space | Subject::Resident => Ino::first_of(shard),
+            Subject::Loan => return self.base.writeback().on_loan(shard, &answer),
+            Subject::Holds(asked) => return self.base.writeback().on_holds(&asked, &answer),
         };
         let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
         let wb = &mut self.base.writeback();

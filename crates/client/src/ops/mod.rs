@@ -7,6 +7,7 @@
 mod announce;
 mod attempt;
 mod claims;
+mod clones;
 mod dispatch;
 mod expiry;
 mod files;

@@ -111,6 +111,20 @@ fn is_shared(at: &Attempt<'_>, dir: Ino) -> bool {
 
 /// `place` must be held and free, or else nameless.
 fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
+    let ino = begin_inode_if(at, place, perm, inode, |_, _| Ok(true))?.expect("it was wanted");
+    at.wb.flush_if_full(at.wb.cache[ino].home());
+    Ok(Found { stat: at.wb.cache[ino].stat(ino) })
+}
+
+/// The same, if it still `is_wanted` once its shard is known. Its batch stays open however full.
+#[inline]
+pub(super) fn begin_inode_if(
+    at: &mut Attempt<'_>,
+    place: &Place,
+    perm: u16,
+    inode: &NewInode,
+    is_wanted: impl FnOnce(&mut Attempt<'_>, ShardId) -> OpResult<bool>,
+) -> OpResult<Option<Ino>> {
     let (kind, size, link) = match inode {
         NewInode::File => (Kind::File, 0, Bytes::new()),
         NewInode::Dir => (Kind::Dir, 0, Bytes::new()),
@@ -128,6 +142,9 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     let is_charged = room::ensure_for_entry(at, place.dir)?;
     let is_named = !place.is_nameless();
     let top = if is_named { relocate::spread(at, place.dir, kind)? } else { None };
+    if !is_wanted(at, at.wb.cache[place.dir].home())? {
+        return Ok(None);
+    }
     let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.wall_time() };
     let parent = &at.wb.cache[place.dir];
     let shard = parent.home();
@@ -153,8 +170,7 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     if kind == Kind::Dir {
         at.wb.cache.set_top(ino, top);
     }
-    at.wb.flush_if_full(shard);
-    Ok(Found { stat: at.wb.cache[ino].stat(ino) })
+    Ok(Some(ino))
 }
 
 fn initial_settings(

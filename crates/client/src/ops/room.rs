@@ -35,6 +35,12 @@ pub(super) fn ensure_for_entry(at: &mut Attempt<'_>, dir: Ino) -> OpResult<bool>
     Ok(!charge.tops().is_empty())
 }
 
+/// Makes sure that a held `dir` may get a new file of that `size`.
+pub(super) fn ensure_for_file(at: &mut Attempt<'_>, dir: Ino, size: u64) -> OpResult<()> {
+    let more = Amount { bytes: size.into(), ..Amount::FILE };
+    at.wb.cache.charge_below(dir).tops().iter().try_for_each(|&top| ensure_room(at, top, more))
+}
+
 /// Makes sure that a held `file` may be as long as `size`.
 #[inline]
 pub(super) fn ensure_for_size(at: &mut Attempt<'_>, file: Ino, size: u64) -> OpResult<()> {

@@ -10,6 +10,7 @@ mod spreading;
 mod streak;
 
 pub(crate) use self::findings::Findings;
+pub(crate) use self::neighbours::packs_near;
 pub(crate) use self::prefixes::Prefixes;
 pub(crate) use self::read_ahead::ReadAhead;
 pub(crate) use self::spreading::Spreading;

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use deputy_proto::{Ino, Kind, Mode, ShardId, Target};
+use deputy_proto::{Ino, Kind, MAX_PREFETCH, Mode, PackId, ShardId, Target};
 
 use crate::cache::{Cache, Node};
 
@@ -55,6 +55,31 @@ pub(super) fn lacking(cache: &Cache, path: &[Ino], need: Need, shard: ShardId, c
         }
     }
     search.found
+}
+
+/// The packs of the cached files that a walk of the tree comes to after `file`. One may come many times.
+pub(crate) fn packs_near(cache: &Cache, file: Ino) -> impl Iterator<Item = PackId> {
+    let parent = |ino| cache.parent_of(ino).filter(|&it| it != ino);
+    let (mut below, mut stack) = (file, Vec::new());
+    let next = move || loop {
+        let Some(rest) = stack.last_mut() else {
+            let dir = parent(below)?;
+            let mut rest = entries(cache, dir);
+            rest.by_ref().take(MAX_VISITS as usize).find(|target| target.ino == below);
+            stack.push(rest);
+            below = dir;
+            return Some(dir);
+        };
+        let Some(Target { ino, kind }) = Iterator::next(rest) else {
+            stack.pop();
+            continue;
+        };
+        stack.extend((kind == Kind::Dir).then(|| entries(cache, ino)));
+        return Some(ino);
+    };
+    let files =
+        std::iter::from_fn(next).take(MAX_PREFETCH as usize).filter_map(|ino| cache.get(ino)?.extents());
+    files.flat_map(|extents| extents.iter().map(|extent| extent.pack)).take(MAX_VISITS as usize)
 }
 
 /// Few names are known in a shared directory. But this client's own files there have numbers near each other.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use deputy_proto::{Answer, Bulk, Ino, Intent, MAX_QUERIES, Part, Query, QueryId, Request, ShardId};
+use deputy_proto::{
+    Answer, Bulk, Ino, Intent, MAX_QUERIES, Moment, PackId, Part, Query, QueryId, Request, ShardId,
+};
 
 use crate::runtime::{Runtime, Ticket, Wait};
 
@@ -33,6 +35,9 @@ pub(crate) enum Subject {
     Announcement(Ino),
     Account(Ino),
     Location(Ino),
+    Loan,
+    /// The borrower, its loan and the packs.
+    Holds(Box<(ShardId, Moment, Vec<PackId>)>),
 }
 
 impl OpenQuery {
@@ -71,6 +76,10 @@ impl Queries {
             Query::Space | Query::Accounts { .. } => Subject::Space,
             Query::Account(top) => Subject::Account(*top),
             Query::Locate { ino, .. } => Subject::Location(*ino),
+            Query::Loan => Subject::Loan,
+            Query::HoldPacks { borrower, loan, packs } => {
+                Subject::Holds((*borrower, *loan, packs.clone()).into())
+            }
             Query::Resident(_) => Subject::Resident,
             Query::Announce { ino, .. } => Subject::Announcement(*ino),
         };
@@ -162,6 +171,14 @@ impl Queries {
 
     pub(super) fn find_numbers(&self, shard: ShardId) -> Option<QueryId> {
         self.find(|query| query.shard == shard && matches!(query.subject, Subject::Numbers))
+    }
+
+    pub(crate) fn find_loan(&self, shard: ShardId) -> Option<QueryId> {
+        self.find(|query| query.shard == shard && matches!(query.subject, Subject::Loan))
+    }
+
+    pub(crate) fn has_any_for_holds(&self, borrower: ShardId) -> bool {
+        self.find(|query| matches!(&query.subject, Subject::Holds(asked) if asked.0 == borrower)).is_some()
     }
 
     /// Whether a query may wait at the shard for a lock, and not crowd out those for rights.

@@ -11,6 +11,7 @@ use deputy_proto::{
 use super::greeting::Greeting;
 use super::lease::Lease;
 use super::link::{Link, LinkState};
+use super::loan::Loan;
 use super::numbers::Numbers;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
@@ -37,6 +38,7 @@ pub(crate) struct Session {
     pub(super) link: Link,
     pub(super) lease: Lease,
     pub(super) numbers: Numbers,
+    pub(crate) loan: Option<Box<Loan>>,
     stream: Stream,
     pub(super) seen: Seen,
     /// Those that it has taken, and that may not be in the shard's log. The shard sees to it that they are few.
@@ -69,6 +71,7 @@ impl Session {
             link: Link::new(leader),
             lease: Lease::default(),
             numbers: Numbers::default(),
+            loan: None,
             stream: Stream::new(config),
             seen: Seen::default(),
             early_grants: Vec::new(),
@@ -624,6 +627,7 @@ impl Session {
         self.link.detach();
         self.early_grants.clear();
         self.is_retired = false;
+        self.loan = None;
         self.seen = Seen {
             work: self.seen.work,
             prepared: self.seen.prepared,

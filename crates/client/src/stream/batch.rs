@@ -160,6 +160,11 @@ impl OpenBatch {
         }
     }
 
+    /// Notes so many more edits than those of a modification.
+    pub(crate) fn note_edits(&mut self, count: usize) {
+        self.wire_bytes += count * EDIT_BYTES;
+    }
+
     /// Notes that so many of the bytes that were written have gone with their file.
     pub(crate) fn note_removed(&mut self, bytes: usize) {
         self.written_bytes -= bytes;

@@ -109,7 +109,7 @@ impl Diversion {
             _ => return,
         };
         for edit in std::mem::replace(edits, Edits::new()) {
-            let Some(old) = edit.extent(self.own) else {
+            let Some(old) = edit.extent(self.own).filter(|it| it.pack == self.own) else {
                 edits.push(edit);
                 continue;
             };

@@ -6,6 +6,7 @@
 mod custody;
 mod files;
 mod grants;
+mod loans;
 mod locks;
 mod order;
 mod quotas;

@@ -119,7 +119,7 @@ impl Writeback<'_> {
     }
 
     #[inline]
-    fn record_edit(
+    pub(super) fn record_edit(
         &mut self,
         call: CallId,
         ino: Ino,

@@ -1,14 +1,31 @@
 //! `copy_file_range`. The daemon copies by itself where it can, since the kernel's way may go through the source's pages.
+//! The copy shares the bytes that are in the object store.
 
-use deputy_client::{Handle, Position, op};
+use deputy_client::{Handle, Position, Shared, op};
 use deputy_kernel_cache::Write;
-use deputy_proto::Ino;
+use deputy_proto::{Ino, MAX_CHUNK_BYTES};
 
 use super::pieces::join;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
 use crate::reply::{Cacheable, Receipt};
+
+/// Copies as much of `read` as can be shared, and returns how much that is. `None` if the first bytes have to be moved.
+pub(super) async fn share<F: Future<Output = Result<Shared>>>(
+    read: &op::Read,
+    (to, to_offset): (Handle, u64),
+    call: impl Fn(op::Share) -> F,
+) -> Result<Option<u64>> {
+    let mut len = read.len.into();
+    loop {
+        match call(op::Share { from: read.handle, offset: read.offset, to, to_offset, len }).await? {
+            Shared::Copied(len) => return Ok(Some(len)),
+            Shared::AtMost(0) => return Ok(None),
+            Shared::AtMost(fewer) => len = fewer,
+        }
+    }
+}
 
 impl<H: Host> Filesystem<H> {
     /// Returns how much it has copied. `EOPNOTSUPP` leaves the copy to the kernel, which unlike after `ENOSYS` asks again the next time.
@@ -19,7 +36,9 @@ impl<H: Host> Filesystem<H> {
         (ino, handle, offset): (Ino, Handle, u64),
     ) -> Cacheable<Result<u32>> {
         if self.is_claimed() {
-            return Cacheable::untracked(Err(Errno::OPNOTSUPP));
+            return Cacheable::untracked(
+                self.claimed_copy(origin, (source, read), (ino, handle, offset)).await,
+            );
         }
         let _unstable = self.sizes.unstable(origin, ino);
         let prepared = async {
@@ -56,6 +75,26 @@ impl<H: Host> Filesystem<H> {
         reply
     }
 
+    /// The kernel discards the target's pages in that range afterwards, with any stores. Beyond the last page there can be none.
+    async fn claimed_copy(
+        &self,
+        origin: Origin,
+        (source, read): (Ino, op::Read),
+        (ino, handle, offset): (Ino, Handle, u64),
+    ) -> Result<u32> {
+        let size = self.call(origin, op::GetAttr { ino }).await?.attr.size;
+        if offset < size || !offset.is_multiple_of(self.host.page_bytes()) || self.is_syncing(ino, handle) {
+            return Err(Errno::OPNOTSUPP);
+        }
+        self.save_landed_in(origin, source, read.offset..read.offset.saturating_add(read.len.into())).await?;
+        let call = |call| self.claimed_change(self.as_unflagged_write(origin), ino, call);
+        share(&read, (handle, offset), call).await?.map(|len| len as u32).ok_or(Errno::OPNOTSUPP)
+    }
+
+    fn is_syncing(&self, ino: Ino, handle: Handle) -> bool {
+        self.files.descriptor((ino, handle), |it| it.is_syncing) == Some(true)
+    }
+
     /// A fault during the daemon's copy may have to be refused. But the kernel's copy goes through the source's pages, which
     /// reserves it, and can give zeros beside a truncation. A target that has never been mapped is not worth that.
     fn may_meet_faults(&self, target: Ino) -> bool {
@@ -69,17 +108,16 @@ impl<H: Host> Filesystem<H> {
         (ino, handle, offset): (Ino, Handle, u64),
     ) -> Result<u32> {
         // The kernel would discard the target's pages afterwards, with any stores. Nor does it sync the target.
-        let is_syncing = self.files.descriptor((ino, handle), |it| it.is_syncing) == Some(true);
-        if self.inspect_cache(|cache| cache.may_have_pages(ino)) || is_syncing {
+        if self.inspect_cache(|cache| cache.may_have_pages(ino)) || self.is_syncing(ino, handle) {
             return Err(Errno::OPNOTSUPP);
         }
-        let data = join(self.call(origin, read).await?);
+        let as_write = self.as_unflagged_write(origin);
+        if let Some(len) = share(&read, (handle, offset), |call| self.call(as_write, call)).await? {
+            return Ok(len as u32);
+        }
+        let data = join(self.call(origin, op::Read { len: read.len.min(MAX_CHUNK_BYTES), ..read }).await?);
         let len = data.len() as u32;
-        self.call(
-            self.as_unflagged_write(origin),
-            op::Write { handle, position: Position::At(offset), data },
-        )
-        .await?;
+        self.call(as_write, op::Write { handle, position: Position::At(offset), data }).await?;
         Ok(len)
     }
 

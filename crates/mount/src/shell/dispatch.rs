@@ -67,6 +67,7 @@ const FOR_ACLS: InitFlags =
     InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK).union(InitFlags::FUSE_SETXATTR_EXT);
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
+const MAX_COPY_BYTES: u64 = 1 << 30;
 /// Read-ahead that waits for the store must not hold up other files'.
 const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
@@ -793,7 +794,7 @@ impl Filesystem for Adapter {
         reply: ReplyCopyFileRange,
     ) {
         let (fs, origin) = self.begin(request);
-        let len = len.min(MAX_WRITE_BYTES.into()) as u32;
+        let len = len.min(MAX_COPY_BYTES) as u32;
         let from = (Ino(source.0), op::Read { handle: handle(file), offset, len, fills_pages: false });
         let copied = self.change(request, origin, move |origin| {
             fs.copy(origin, from, (Ino(target.0), handle(target_file), target_offset))

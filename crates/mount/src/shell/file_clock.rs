@@ -57,7 +57,9 @@ impl Bearing {
         match *call {
             Call::Open { .. } => Bearing::Opens,
             Call::Create { .. } => Bearing::Creates,
-            Call::Write { handle, .. } | Call::Allocate { handle, .. } => Bearing::Writes(handle),
+            Call::Write { handle, .. } | Call::Allocate { handle, .. } | Call::Share { to: handle, .. } => {
+                Bearing::Writes(handle)
+            }
             Call::SetAttr { ino, handle, ref set } => match (set.mtime, set.size, handle) {
                 (Some(SetTime::At(_)), ..) => Bearing::SetsMtime(ino),
                 (None, None, _) => Bearing::Changes,

@@ -49,6 +49,14 @@ impl Source for LateLeader {
     fn retire(&mut self, _: &Retired) {}
 
     fn take_stock(&mut self, _: Vec<Stock>) {}
+
+    fn has_loans(&mut self) -> bool {
+        false
+    }
+
+    fn end_holds(&mut self, _: deputy_proto::PackHolds) -> Option<std::sync::Arc<deputy_proto::PackHolds>> {
+        Some(Default::default())
+    }
 }
 
 fn sweep(sweeper: &mut Sweeper, shard: &Shard) -> Round {

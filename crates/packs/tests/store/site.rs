@@ -211,6 +211,14 @@ impl Source for Shard {
     fn take_stock(&mut self, stock: Vec<Stock>) {
         self.stock = stock;
     }
+
+    fn has_loans(&mut self) -> bool {
+        false
+    }
+
+    fn end_holds(&mut self, _: deputy_proto::PackHolds) -> Option<std::sync::Arc<deputy_proto::PackHolds>> {
+        Some(Default::default())
+    }
 }
 
 impl ShardSnapshot for Shard {
@@ -228,6 +236,14 @@ impl ShardSnapshot for Shard {
 
     fn may_yet_claim(&self, pack: PackId) -> bool {
         pack.batch > self.saved
+    }
+
+    fn holds(&self) -> std::sync::Arc<deputy_proto::PackHolds> {
+        Default::default()
+    }
+
+    fn loan_horizon(&self) -> Option<deputy_proto::Moment> {
+        None
     }
 
     fn is_whole(&self) -> bool {

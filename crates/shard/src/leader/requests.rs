@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use deputy_index::Event;
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_TROUBLE_BYTES, Mode, Principal, Query, QueryId,
-    RANGE_SIZE, Refusal, Reply, Request, SessionId,
+    MAX_NAME_BYTES, MAX_PACKS_TO_HOLD, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_SHARDS, MAX_TROUBLE_BYTES, Mode,
+    Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId,
 };
 
 use super::answers::location;
@@ -231,6 +231,10 @@ impl Leader {
                 let is_queued = self.on_announce((session, id), ino, after, state, out);
                 return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
             }
+            Query::Loan => Command::Loan { session, query: id },
+            Query::HoldPacks { borrower, loan, packs } => {
+                Command::HoldPacks { session, query: id, borrower, loan, packs }
+            }
             Query::Space => Command::Usage { session, query: id },
             Query::Account(top) => Command::Account { session, query: id, top },
             Query::Accounts { after } => {
@@ -266,6 +270,13 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
         }
         Request::Query { query: Query::Locate { children, .. }, .. } if children.len() > MAX_ACCOUNTS => {
             Some("the query asks for too many names")
+        }
+        Request::Query { query: Query::HoldPacks { packs, borrower, .. }, .. }
+            if packs.len() > MAX_PACKS_TO_HOLD
+                || borrower.0 >= MAX_SHARDS
+                || packs.iter().any(|it| it.keeper() != state.id()) =>
+        {
+            Some("the query holds too many packs, or another shard's")
         }
         Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
         Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use deputy_index::{Config, CopyOutput, Event, Index, IndexCopy, Origin, Times};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, ChunkHash, ConnId, INDEX_SHARD, IndexNote, Instant, Note, PackId, Reply, Retired, ShardId, Stock,
-    Whereabouts,
+    Chunk, ChunkHash, ConnId, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply, Retired,
+    ShardId, Stock, Whereabouts,
 };
 
 use super::Leader;
@@ -166,6 +166,11 @@ impl Leader {
 
     pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
         self.tell_index(Event::Stock { stock, retired: state.retired() }, state, out);
+    }
+
+    /// Returns whether it will be logged.
+    pub(crate) fn end_holds(&mut self, ended: PackHolds, fence: u64) -> bool {
+        (!self.intake.is_full()).then(|| self.intake.push(Command::EndHolds { ended, fence })).is_some()
     }
 
     pub(crate) fn retire(&mut self, packs: Retired, state: &State) {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use deputy_namespace::{BirthPage, Inode, Namespace, Rows, StampPage};
 use deputy_proto::{
-    Charge, DecodeError, Extent, Format, Ino, Opening, PackId, PackRange, Principal, Residence, Retired, Seq,
-    SessionId, ShardId, Xattrs, decode_next, encode_into, stable_hash,
+    Charge, DecodeError, Extent, Format, Ino, Opening, PackHolds, PackId, PackRange, Principal, Residence,
+    Retired, Seq, SessionId, ShardId, Xattrs, decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ use super::State;
 use super::confirmed::ConfirmedPacks;
 use super::era_names::EraNames;
 use super::growth::Growth;
+use super::loans::Loans;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
@@ -67,6 +68,7 @@ enum Item<'a> {
     Inodes(Rows<'a>),
     Births(u64, Cow<'a, BirthPage>),
     Unrepaired(u64),
+    Loans(Cow<'a, Loans>),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next(u64),
@@ -116,6 +118,15 @@ impl Snapshot {
 
     pub fn retired(&self) -> &Retired {
         self.0.retired()
+    }
+
+    /// Whether its files may point into other shards' packs.
+    pub fn has_borrowed(&self) -> bool {
+        self.0.loans.horizon().is_some()
+    }
+
+    pub fn holds(&self) -> &Arc<PackHolds> {
+        self.0.loans.holds()
     }
 
     /// Whether a batch could still point a file into the private `pack`, after this snapshot.
@@ -196,6 +207,7 @@ impl Snapshot {
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
                     (Item::Unrepaired(era), Some(state)) => state.unrepaired = Some(era),
+                    (Item::Loans(loans), Some(state)) => state.loans = loans.into_owned(),
                     (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
                     (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
                     (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
@@ -249,6 +261,7 @@ impl Snapshot {
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
             .chain(self.0.away.iter().copied().map(Item::Away))
             .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
+            .chain((!self.0.loans.is_unused()).then_some(Item::Loans(Cow::Borrowed(&self.0.loans))))
             .chain(self.0.growth.clone().map(Item::Growth))
             .chain(self.0.revoked.iter().copied().map(Item::Revoked))
             .chain([Item::End { inodes: tree.usage().inodes }])

@@ -1,6 +1,8 @@
 //! What a collector needs to know of a shard, at a cost that does not grow with the tree.
 
-use deputy_proto::{Edit, Extent, PackId, Reference, Retired};
+use std::sync::Arc;
+
+use deputy_proto::{Edit, Extent, Moment, PackHolds, PackId, Reference, Retired};
 use either::Either;
 
 use super::{Snapshot, State};
@@ -26,6 +28,7 @@ impl State {
             sessions: self.sessions.clone(),
             txns: self.txns.clone(),
             retired: self.retired.clone(),
+            loans: self.loans.clone(),
             growth: self.growth.clone(),
             residents: self.residents.clone(),
             kept_through: self.kept_through,
@@ -35,11 +38,12 @@ impl State {
         Survey { snapshot: Snapshot(claims), trail: Some(trail) }
     }
 
-    /// Where prepared batches point into shared and resident packs. They may be applied after those are retired or shelved.
+    /// Where prepared batches point into shared, resident and borrowed packs. They may be applied after those are retired or shelved, or the loan has ended.
     pub(super) fn prepared_extents(&self) -> impl Iterator<Item = Extent> {
         let records = self.txns.prepared().iter().flat_map(|it| it.records());
         records.flat_map(|record| record.edits().to_vec()).filter_map(|edit| match edit {
             Edit::Point(extent) if extent.pack.is_shared() || extent.pack.is_resident() => Some(extent),
+            Edit::Borrow(extent) => Some(extent),
             _ => None,
         })
     }
@@ -64,6 +68,15 @@ impl Survey {
 
     pub fn retired(&self) -> &Retired {
         self.snapshot.retired()
+    }
+
+    pub fn holds(&self) -> &Arc<PackHolds> {
+        self.snapshot.holds()
+    }
+
+    /// Its references have all that the loans before this have brought. `None` if the shard has never borrowed.
+    pub fn loan_horizon(&self) -> Option<Moment> {
+        self.snapshot.0.loans.horizon()
     }
 
     /// Any later shard inherits all of [`retired`](Survey::retired) before it takes a batch.

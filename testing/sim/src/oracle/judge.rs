@@ -25,6 +25,7 @@ pub(super) fn handle_of(call: &Call) -> Option<Handle> {
         Call::Read { handle, .. }
         | Call::Write { handle, .. }
         | Call::Allocate { handle, .. }
+        | Call::Share { to: handle, .. }
         | Call::Flush { handle }
         | Call::Fsync { handle }
         | Call::Lock { handle, .. }
@@ -68,7 +69,8 @@ fn may_add(call: &Call) -> bool {
 impl Oracle {
     /// `clock` is the client's. The pieces of a read must have been fetched and joined.
     pub(crate) fn end(&mut self, now: Time, clock: &Clock, id: CallId, result: &FsResult<Done>) {
-        let Some(pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
+        let Some(mut pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
+        let Some(result) = &self.as_plain_end(id, &mut pending, result) else { return };
         let stamp = self.next_stamp();
         self.finished.note_end(&pending, stamp);
         let written_back =

@@ -6,6 +6,7 @@
 
 mod answers;
 mod claims;
+mod clones;
 mod dir_times;
 mod file_times;
 mod finished;
@@ -176,6 +177,8 @@ pub(crate) struct Oracle {
     sizes: Sizes,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
     pub health: Health,
+    /// How far any replica of each shard has got.
+    pub moments: BTreeMap<ShardId, deputy_proto::Moment>,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
     full_until: Time,
 }
@@ -188,6 +191,7 @@ impl Oracle {
             claimants: BTreeSet::new(),
             quotas: Default::default(),
             open_misses: BTreeMap::new(),
+            moments: BTreeMap::new(),
             stamp,
             history: History::new(),
             calls,
@@ -353,7 +357,11 @@ impl Oracle {
     /// Takes in what a client has done, at the time of day `wall`.
     pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
         match witness {
-            Witness::Recorded { call, made, batch } => self.record(CallId(call), made, batch, wall),
+            Witness::Recorded { call, made, batch } => {
+                if !self.record_clone(CallId(call), made, batch, wall) {
+                    self.record(CallId(call), made, batch, wall)
+                }
+            }
             Witness::Filled { call } => {
                 let op = &self.calls[&CallId(call)].op;
                 let Call::Read { handle, offset, len, .. } = op.call else {
@@ -428,6 +436,8 @@ impl Oracle {
 
     /// Takes in what a replica has done in one round, which left it as `replica`.
     pub(crate) fn witness_shard(&mut self, witnesses: Vec<Witness>, replica: &Shard) {
+        let (shard, moment) = replica.position();
+        self.moments.entry(shard).and_modify(|it| *it = moment.max(*it)).or_insert(moment);
         let mut changed = BTreeSet::new();
         for witness in witnesses {
             match witness {

@@ -147,10 +147,22 @@ impl World {
     fn check_store(&mut self) {
         let mut needed = BTreeSet::new();
         for shard in self.shards() {
-            needed.extend(self.shard(shard).snapshot().extents().map(|extent| extent.pack));
+            for pack in self.shard(shard).snapshot().extents().map(|extent| extent.pack) {
+                let is_borrowed = !pack.is_shared() && pack.shard != shard;
+                if is_borrowed && !self.shard(pack.shard).holds().contains_key(&(pack, shard)) {
+                    broken!(Saved, "shard {shard} uses {pack}, and has no hold on it");
+                }
+                needed.insert(pack);
+            }
         }
         let deadline = self.now() + secs(600);
-        while self.shared_packs().iter().any(|pack| !needed.contains(pack)) && self.now() < deadline {
+        let awaits_censuses = |world: &World| {
+            let led = world.shards().filter(|&shard| world.leader(shard).is_some());
+            let held =
+                Vec::from_iter(led.flat_map(|it| world.shard(it).holds().keys().map(|&(pack, _)| pack)));
+            world.shared_packs().iter().chain(&held).any(|pack| !needed.contains(pack))
+        };
+        while awaits_censuses(self) && self.now() < deadline {
             self.sweep_all();
             self.run_for(millis(100));
         }

@@ -2,10 +2,11 @@
 
 use std::cell::RefCell;
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use deputy_collector::{Census, Reach, Round, ShardSnapshot, Shelves, Source, delete_dead_packs};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{PackId, Reference, Retired, ServerId, ShardId, Stock};
+use deputy_proto::{Moment, PackHolds, PackId, Reference, Retired, ServerId, ShardId, Stock};
 use deputy_shard::Survey;
 use deputy_store::{Key, Listing, TempFile};
 
@@ -108,6 +109,21 @@ impl Source for Collector<'_, '_> {
     fn take_stock(&mut self, stock: Vec<Stock>) {
         self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.take_stock(&stock));
     }
+
+    fn has_loans(&mut self) -> bool {
+        self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.has_loans())
+    }
+
+    /// A round can't wait here. So it gets the holds of a replica that is as far as any has ever been.
+    fn end_holds(&mut self, ended: PackHolds) -> Option<Arc<PackHolds>> {
+        let mut world = self.world.borrow_mut();
+        if !ended.is_empty() {
+            world.with_shard(self.server, self.shard, |shard, _| shard.end_holds(ended, 0));
+        }
+        let latest = world.oracle.moments.get(&self.shard).copied().unwrap_or_default();
+        let replicas = world.servers().into_iter().filter_map(|it| world.replica(it, self.shard));
+        Some(replicas.map(|it| it.machine()).find(|it| it.position().1 >= latest)?.holds().clone())
+    }
 }
 
 /// With how many shards count.
@@ -136,5 +152,13 @@ impl ShardSnapshot for View {
 
     fn references(&self) -> impl Iterator<Item = Reference> {
         self.0.references()
+    }
+
+    fn holds(&self) -> Arc<PackHolds> {
+        self.0.holds().clone()
+    }
+
+    fn loan_horizon(&self) -> Option<Moment> {
+        self.0.loan_horizon()
     }
 }

@@ -8,6 +8,7 @@ mod balancing;
 mod builds;
 mod bulk;
 mod claims;
+mod clones;
 mod custody;
 mod dir_times;
 mod early_grants;

@@ -1,4 +1,4 @@
-//! `deputy clone`, which does what `cp -a` does.
+//! `deputy clone`, which does what `cp -a` does. The copies share the bytes that are in the object store.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -10,6 +10,7 @@ use deputy_proto::{Attr, Entries, Ino, Kind, MAX_CHUNK_BYTES, OpenMode, Place, T
 use futures_util::lock::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::super::copies::share;
 use super::super::pieces::{join, total_length};
 use super::walk::Visitor;
 use super::{Bulk, OpenFile};
@@ -95,7 +96,12 @@ impl<H: Host> Cloner<'_, H> {
     async fn copy(&self, original: Stat, place: &Place) -> Result<Ino> {
         let (bulk, ino) = (self.bulk, original.ino);
         let (perm, inode) = match original.attr.kind {
-            Kind::File => return self.copy_file(ino, place).await,
+            Kind::File => {
+                return match self.clone_at_once(&original, place).await? {
+                    Some(copy) => Ok(copy),
+                    None => Box::pin(self.copy_file(ino, place)).await,
+                };
+            }
             Kind::Symlink => (0o777, NewInode::Symlink(bulk.call(op::ReadLink { ino }).await?)),
             kind => (0o600, NewInode::Special { kind, device: original.attr.size }),
         };
@@ -103,28 +109,45 @@ impl<H: Host> Cloner<'_, H> {
         self.finish(&Twin { original, copy }).await.and(Ok(copy.ino))
     }
 
+    /// One call does for most files.
+    async fn clone_at_once(&self, original: &Stat, place: &Place) -> Result<Option<Ino>> {
+        if original.attr.perm > 0o777 {
+            return Ok(None);
+        }
+        let (attr, set) = (original.attr.into(), self.settings(&original.attr, None).into());
+        let call = op::CloneFile { original: original.ino, attr, place: place.clone(), set };
+        self.bulk.change(Some(place), None, call).await
+    }
+
     async fn copy_file(&self, ino: Ino, place: &Place) -> Result<Ino> {
         let bulk = self.bulk;
         let opened = bulk.call(op::Open { ino, mode: OpenMode::READ }).await?;
         let from = OpenFile { host: &bulk.fs.host, handle: opened.handle, stat: opened.stat };
-        let read = |offset| {
-            bulk.call(op::Read { handle: from.handle, offset, len: MAX_CHUNK_BYTES, fills_pages: false })
-        };
-        // With its first bytes at hand, a small file is made and finished in one batch.
-        let (mut offset, mut pieces) = (0, read(0).await?);
-        let (to, mut written) = (bulk.create(place, 0o600).await?, 0);
-        let size = loop {
-            let end = offset + total_length(&pieces);
-            written = self.write(&to, offset, &pieces).await?.unwrap_or(written);
-            if end < offset + u64::from(MAX_CHUNK_BYTES) || end >= from.stat.attr.size {
-                break end;
-            }
-            match bulk.call(op::Seek { handle: from.handle, offset: end, sought: Sought::Data }).await? {
-                Some(data) => offset = data - data % u64::from(MAX_CHUNK_BYTES),
-                None => break from.stat.attr.size,
-            }
-            pieces = read(offset).await?;
-        };
+        let (to, size) = (bulk.create(place, 0o600).await?, from.stat.attr.size);
+        let (mut offset, mut written) = (0, 0);
+        while offset < size {
+            let Some(data) =
+                bulk.call(op::Seek { handle: from.handle, offset, sought: Sought::Data }).await?
+            else {
+                break;
+            };
+            let read = |len| op::Read { handle: from.handle, offset: data, len, fills_pages: false };
+            let call = |call| bulk.change(None, Some(to.stat.ino), call);
+            let len = match share(&read(u32::MAX), (to.handle, data), call).await? {
+                Some(len) => {
+                    written = data + len;
+                    len
+                }
+                None => {
+                    let rest_of_chunk = MAX_CHUNK_BYTES - (data % u64::from(MAX_CHUNK_BYTES)) as u32;
+                    let pieces = bulk.call(read(rest_of_chunk)).await?;
+                    written = self.write(&to, data, &pieces).await?.unwrap_or(written);
+                    total_length(&pieces)
+                }
+            };
+            // The original has been cut short.
+            offset = if len == 0 { size } else { data + len };
+        }
         let ino = to.stat.ino;
         if written != size {
             let set = SetAttr { size: Some(size), ..SetAttr::default() };
@@ -150,22 +173,26 @@ impl<H: Host> Cloner<'_, H> {
     }
 
     /// What the caller may not keep of the owners is passed over, and takes setuid and setgid with it.
-    async fn finish(&self, Twin { original, copy }: &Twin) -> Result<()> {
-        let (bulk, ino) = (self.bulk, copy.ino);
-        let Attr { kind, perm, uid, gid, atime, mtime, .. } = original.attr;
+    fn settings(&self, original: &Attr, gid_of_copy: Option<u32>) -> SetAttr {
+        let (bulk, &Attr { kind, perm, uid, gid, atime, mtime, .. }) = (self.bulk, original);
         let gives = bulk.can_give_away() && bulk.is_mapped(uid, gid);
         let is_member =
             gid == bulk.who.gid || bulk.who.credentials.groups.iter().flatten().any(|&it| it == gid);
         let (uid, gid) = ((gives || uid == bulk.who.uid).then_some(uid), (gives || is_member).then_some(gid));
-        let keeps_owners = uid.is_some() && (gid.is_some() || copy.attr.gid == original.attr.gid);
+        let keeps_owners = uid.is_some() && gid.or(gid_of_copy) == Some(original.gid);
         let harmless = if kind == Kind::Dir { 0o1777 } else { 0o777 };
         let perm = (kind != Kind::Symlink).then_some(if keeps_owners { perm } else { perm & harmless });
+        let [atime, mtime] = [atime, mtime].map(|it| Some(SetTime::At(it)));
+        SetAttr { perm, uid, gid, size: None, atime, mtime }
+    }
+
+    async fn finish(&self, Twin { original, copy }: &Twin) -> Result<()> {
+        let (bulk, ino) = (self.bulk, copy.ino);
         // A change of the owners would take the capabilities away.
         let changes = self.xattr_changes(original.ino, copy).await?;
         let (last, first): (Vec<_>, _) = changes.into_iter().partition(|it| it.name == Xattrs::CAPABILITIES);
         self.change_xattrs(ino, first).await?;
-        let [atime, mtime] = [atime, mtime].map(|it| Some(SetTime::At(it)));
-        let set = SetAttr { perm, uid, gid, size: None, atime, mtime };
+        let set = self.settings(&original.attr, Some(copy.attr.gid));
         bulk.change(None, Some(ino), op::SetAttr { ino, handle: None, set }).await?;
         self.change_xattrs(ino, last).await
     }

@@ -66,6 +66,9 @@ impl<H: Host> Filesystem<H> {
     async fn admit_claimed(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) -> OpenReply {
         let mode = self.mode_for(opening);
         self.files.opened((ino, handle), origin.request.thread);
+        if opening.has(libc::O_DSYNC) {
+            self.files.descriptor((ino, handle), |it| it.is_syncing = true);
+        }
         if mode.writes {
             self.begin_change(ino).await;
         }
