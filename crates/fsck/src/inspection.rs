@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_namespace::{Inode, Namespace};
+use deputy_namespace::Namespace;
 use deputy_proto::{Charge, Ino, Kind};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ pub(crate) struct Link {
 
 impl Inspection {
     pub fn of(tree: &Namespace, suspects: &BTreeSet<Ino>) -> Inspection {
-        let dir = |ino| tree.get(ino).and_then(Inode::dir);
+        let dir = |ino| tree.dir(ino);
         let entries = |ino| dir(ino).into_iter().flat_map(move |it| Entry::all_in(ino, it));
         let copy = |&ino: &Ino| {
             let (attr, parent) = (tree.get(ino)?.attr, dir(ino).map(|it| it.parent));

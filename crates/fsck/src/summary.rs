@@ -73,10 +73,10 @@ impl Summary {
         }
         let mut names = Tally::default();
         for (ino, inode) in tree.iter() {
-            inode.dir().into_iter().for_each(|dir| summary.check_entries(tree, ino, inode, dir, &mut names));
+            inode.dir().into_iter().for_each(|dir| summary.check_entries(tree, ino, &inode, dir, &mut names));
         }
         for (ino, inode) in tree.iter() {
-            summary.check_inode(snapshot, ino, inode, names.get(ino));
+            summary.check_inode(snapshot, ino, &inode, names.get(ino));
         }
         summary.check_ancestry(tree);
         summary.check_numbers(snapshot);
@@ -150,7 +150,7 @@ impl Summary {
 
     /// Given that every directory has one name, in its parent, only a cycle could cut one off from the root.
     fn check_ancestry(&mut self, tree: &Namespace) {
-        let live = |ino| tree.get(ino).filter(|inode| inode.attr.nlink > 0).and_then(Inode::dir);
+        let live = |ino| tree.get(ino).filter(|inode| inode.attr.nlink > 0).and_then(|it| it.dir());
         let parent_of = |ino| Some(live(ino)?.parent).filter(|&up| ino != Ino::ROOT && live(up).is_some());
         let mut all = Ancestry::new(parent_of);
         for (ino, _) in tree.iter().filter(|(_, inode)| inode.dir().is_some()) {

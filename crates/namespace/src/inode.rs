@@ -1,11 +1,11 @@
-//! An inode as a replica keeps it. There are hundreds of millions, so every byte here counts.
+//! An inode as the rules of the tree see it. A replica keeps most of them as [rows](crate::row).
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use deputy_proto::{
     Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span, Target,
-    Xattrs,
+    Xattrs, encode_into,
 };
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -19,9 +19,54 @@ pub struct Inode {
 
 const _: () = assert!(size_of::<Inode>() == 80);
 
-/// The memory that each thing takes, with its share of the gaps in pages and leaves.
-const INODE_BYTES: u64 = 96;
-const DIR_BYTES: u64 = 256;
+/// An inode of a tree, in whichever form that has it.
+#[derive(Debug)]
+pub enum InodeRef<'a> {
+    Whole(&'a Inode),
+    /// Unpacked for this reader. It is never a directory.
+    Row(Inode),
+}
+
+impl Deref for InodeRef<'_> {
+    type Target = Inode;
+
+    #[inline]
+    fn deref(&self) -> &Inode {
+        match self {
+            InodeRef::Whole(inode) => inode,
+            InodeRef::Row(inode) => inode,
+        }
+    }
+}
+
+/// What these return lasts as long as the tree.
+impl<'a> InodeRef<'a> {
+    #[inline]
+    pub fn dir(&self) -> Option<&'a Dir> {
+        self.whole()?.dir()
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> + use<'a> {
+        self.contents.small().into_iter().chain(self.whole().into_iter().flat_map(Inode::large_extents))
+    }
+
+    pub fn to_inode(&self) -> Inode {
+        Inode::clone(self)
+    }
+
+    #[inline]
+    fn whole(&self) -> Option<&'a Inode> {
+        if let InodeRef::Whole(inode) = *self { Some(inode) } else { None }
+    }
+
+    #[inline]
+    pub(crate) fn into_unpacked(self) -> Option<Inode> {
+        if let InodeRef::Row(inode) = self { Some(inode) } else { None }
+    }
+}
+
+/// The memory that each thing takes.
+const DIR_BYTES: u64 = (size_of::<usize>() + size_of::<Dir>()) as u64;
 const ALLOCATION_BYTES: u64 = 96;
 const EXTENT_BYTES: u64 = 56;
 const XATTR_MAP_BYTES: u64 = 96;
@@ -31,13 +76,10 @@ pub(crate) fn xattr_bytes(xattrs: &Xattrs) -> u64 {
     bytes.reduce(|sum, bytes| sum + bytes).map_or(0, |bytes| XATTR_MAP_BYTES + bytes)
 }
 
-pub(crate) fn entry_bytes(name: &[u8]) -> u64 {
-    (name.len() as u64 + 12) * 3 / 2
-}
-
-/// The part of that which a checkpoint is sure to do without. The rest also covers the few bytes by which a row can exceed its inode.
-pub(crate) fn entry_gap_bytes(name: &[u8]) -> u64 {
-    name.len() as u64 / 2 + 2
+/// The memory that buffers with so many `bytes` take on average, since an allocator has only some sizes.
+#[inline]
+pub(crate) fn with_slack(bytes: usize) -> u64 {
+    (bytes + bytes / 8) as u64
 }
 
 /// The shard's notes on an inode. They are kept here because nearly every inode has a writer.
@@ -112,23 +154,34 @@ impl Inode {
         if let Contents::Dir(dir) = &mut self.contents { Some(Arc::make_mut(dir)) } else { None }
     }
 
-    /// About the memory that it takes, a directory's entries included.
-    pub(crate) fn tree_bytes(&self) -> u64 {
-        INODE_BYTES
-            + match &self.contents {
-                Contents::None | Contents::Small { .. } => 0,
-                Contents::Large(extents) => ALLOCATION_BYTES + EXTENT_BYTES * extents.count() as u64,
-                Contents::Dir(dir) => {
-                    DIR_BYTES + dir.entries.iter().map(|(name, _)| entry_bytes(name)).sum::<u64>()
-                }
-                Contents::Symlink(link) => ALLOCATION_BYTES + link.len() as u64,
-            }
+    #[inline]
+    pub(crate) fn has_row(&self) -> bool {
+        #[cfg(test)]
+        if crate::tests::IS_PLAIN.get() {
+            return false;
+        }
+        matches!(self.contents, Contents::None | Contents::Small { .. })
     }
 
-    pub(crate) fn gap_bytes(&self) -> u64 {
-        self.dir().map_or(0, |dir| {
-            DIR_BYTES + dir.entries.iter().map(|(name, _)| entry_gap_bytes(name)).sum::<u64>()
-        })
+    /// About the memory that its entries, extents or target take outside its page.
+    #[inline]
+    pub(crate) fn outer_bytes(&self) -> u64 {
+        match &self.contents {
+            Contents::None | Contents::Small { .. } => 0,
+            Contents::Large(extents) => ALLOCATION_BYTES + EXTENT_BYTES * extents.count() as u64,
+            Contents::Dir(dir) => DIR_BYTES + with_slack(dir.entries.memory_bytes()),
+            Contents::Symlink(link) => ALLOCATION_BYTES + link.len() as u64,
+        }
+    }
+
+    /// Appends an encoding that, unlike a checkpoint's, is the same for equal inodes however they are kept.
+    pub(crate) fn encode_plainly(&self, out: &mut Vec<u8>) {
+        let Some(dir) = self.dir() else { return encode_into(self, out) };
+        encode_into(&(self.attr, self.access, dir.parent), out);
+        for (name, target) in dir.entries.iter() {
+            encode_into(&(name.len(), target), out);
+            out.extend_from_slice(name);
+        }
     }
 
     /// About what its entries, extents or target take on the wire.
@@ -142,8 +195,12 @@ impl Inode {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.contents.small().into_iter().chain(self.large_extents())
+    }
+
+    fn large_extents(&self) -> impl Iterator<Item = Extent> {
         let large = if let Contents::Large(extents) = &self.contents { Some(extents.iter()) } else { None };
-        self.contents.small().into_iter().chain(large.into_iter().flatten())
+        large.into_iter().flatten()
     }
 
     /// How many of a file's bytes are in no extent.

@@ -7,16 +7,19 @@
 mod cow_map;
 mod effect;
 mod inode;
-mod rows;
+mod page;
+mod row;
 mod stamps;
 mod table;
+#[cfg(test)]
+mod tests;
 mod trail;
 mod tree;
 mod undo;
 
 pub use cow_map::CowMap;
 pub use effect::{Effect, Scope, effects, portion};
-pub use inode::{Access, Dir, Inode};
-pub use rows::Rows;
+pub use inode::{Access, Dir, Inode, InodeRef};
+pub use page::Page as InodePage;
 pub use stamps::StampPage;
 pub use tree::{BirthPage, InvalidChange, Namespace};

@@ -1,95 +1,114 @@
 //! Inodes by number.
 //!
-//! A client uses its numbers in order, so inodes that are made together, and that die together, lie side
-//! by side. A page holds those of 64 consecutive numbers with no gaps and no keys: a file costs its
-//! inode and little else, even when it is the last survivor of its page.
-
-use std::collections::VecDeque;
+//! A client uses its numbers in order, so inodes that are made together, and that die together, lie side by side in a [`Page`].
+//! Nothing above this table knows in which form a page keeps an inode, so each rule of the tree is written once.
 
 use deputy_proto::Ino;
 use triomphe::Arc;
 
-use crate::{CowMap, Inode};
-
-const PAGE_SLOTS: u64 = u64::BITS as u64;
+use crate::page::{Page, SLOTS};
+use crate::{CowMap, Inode, InodeRef};
 
 #[derive(Clone, Default)]
 pub(crate) struct Table {
     pages: CowMap<Arc<Page>>,
+    /// The sums of [`Page::own_bytes`] and of [`Inode::outer_bytes`].
+    page_bytes: u64,
+    outer_bytes: u64,
 }
 
-#[derive(Clone, Default)]
-struct Page {
-    /// A bit for each number that is in use.
-    present: u64,
-    /// One for each bit, in order. `rm` tends to take them from the front.
-    inodes: VecDeque<Inode>,
+#[inline]
+fn locate(ino: Ino) -> (u64, usize) {
+    (ino.0 / SLOTS as u64, ino.0 as usize % SLOTS)
 }
 
-impl Page {
-    /// Where `ino` is in `inodes`, or where it would go.
-    fn find(&self, ino: Ino) -> Result<usize, usize> {
-        let index = (self.present & (bit(ino) - 1)).count_ones() as usize;
-        if self.present & bit(ino) == 0 { Err(index) } else { Ok(index) }
-    }
-}
-
-fn bit(ino: Ino) -> u64 {
-    1 << (ino.0 % PAGE_SLOTS)
+pub(crate) fn inodes_in(number: u64, page: &Page) -> impl Iterator<Item = (Ino, InodeRef<'_>)> {
+    page.iter().map(move |(slot, inode)| (Ino(number.wrapping_mul(SLOTS as u64) + slot as u64), inode))
 }
 
 impl Table {
-    pub(crate) fn get(&self, ino: Ino) -> Option<&Inode> {
-        let page = self.pages.get(ino.0 / PAGE_SLOTS)?;
-        Some(&page.inodes[page.find(ino).ok()?])
+    /// About the memory that it takes, with all entries and extents.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.page_bytes + self.outer_bytes
     }
 
-    pub(crate) fn get_mut(&mut self, ino: Ino) -> Option<&mut Inode> {
-        let page = self.pages.get_mut(ino.0 / PAGE_SLOTS)?;
-        let index = page.find(ino).ok()?;
-        Some(&mut Arc::make_mut(page).inodes[index])
+    pub(crate) fn page_bytes(&self) -> u64 {
+        self.page_bytes
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, ino: Ino) -> bool {
+        let (number, slot) = locate(ino);
+        self.pages.get(number).is_some_and(|page| page.contains(slot))
+    }
+
+    #[inline(always)]
+    pub(crate) fn get(&self, ino: Ino) -> Option<InodeRef<'_>> {
+        let (number, slot) = locate(ino);
+        self.pages.get(number)?.get(slot)
+    }
+
+    /// `None` if the inode is not here.
+    #[inline]
+    pub(crate) fn edit<T>(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        let (number, slot) = locate(ino);
+        let page = Arc::make_mut(self.pages.get_mut(number).filter(|page| page.contains(slot))?);
+        let mut unpacked = page.get(slot).and_then(InodeRef::into_unpacked);
+        let inode = unpacked.as_mut().or_else(|| page.whole_mut(slot))?;
+        self.outer_bytes -= inode.outer_bytes();
+        let outcome = edit(inode);
+        self.outer_bytes += inode.outer_bytes();
+        let (has_row, before) = (inode.has_row(), page.own_bytes());
+        if let Some(inode) = unpacked.or_else(|| has_row.then(|| page.take(slot)).flatten()) {
+            page.put(slot, inode);
+            self.page_bytes = self.page_bytes + page.own_bytes() - before;
+        }
+        Some(outcome)
     }
 
     /// Returns the inode that had this number, if any.
+    #[inline]
     pub(crate) fn insert(&mut self, ino: Ino, inode: Inode) -> Option<Inode> {
-        let page = Arc::make_mut(self.pages.get_or_default(ino.0 / PAGE_SLOTS));
-        match page.find(ino) {
-            Ok(index) => Some(std::mem::replace(&mut page.inodes[index], inode)),
-            Err(index) => {
-                let len = page.inodes.len();
-                if len == page.inodes.capacity() {
-                    page.inodes.reserve_exact((len + 4).min(16).min(PAGE_SLOTS as usize - len));
-                }
-                page.present |= bit(ino);
-                page.inodes.insert(index, inode);
-                None
-            }
-        }
+        let (number, slot) = locate(ino);
+        let page = Arc::make_mut(self.pages.get_or_default(number));
+        let (before, outer_bytes) = (if page.is_empty() { 0 } else { page.own_bytes() }, inode.outer_bytes());
+        let old = page.take(slot);
+        page.put(slot, inode);
+        self.page_bytes = self.page_bytes + page.own_bytes() - before;
+        self.outer_bytes = self.outer_bytes + outer_bytes - old.as_ref().map_or(0, Inode::outer_bytes);
+        old
     }
 
+    #[inline]
     pub(crate) fn remove(&mut self, ino: Ino) -> Option<Inode> {
-        let page = self.pages.get_mut(ino.0 / PAGE_SLOTS)?;
-        let index = page.find(ino).ok()?;
-        let page = Arc::make_mut(page);
-        page.present &= !bit(ino);
-        let inode = page.inodes.remove(index)?;
-        if page.inodes.is_empty() {
-            self.pages.remove(ino.0 / PAGE_SLOTS);
-        } else if page.inodes.capacity() > 4 * page.inodes.len() {
-            page.inodes.shrink_to_fit();
+        let (number, slot) = locate(ino);
+        let page = Arc::make_mut(self.pages.get_mut(number).filter(|page| page.contains(slot))?);
+        let (before, inode) = (page.own_bytes(), page.take(slot)?);
+        self.page_bytes -= before;
+        self.outer_bytes -= inode.outer_bytes();
+        match page.is_empty() {
+            true => drop(self.pages.remove(number)),
+            false => self.page_bytes += page.own_bytes(),
         }
         Some(inode)
     }
 
-    /// The inodes of each page.
-    pub(crate) fn pages(&self) -> impl Iterator<Item = impl Iterator<Item = (Ino, &Inode)>> {
-        self.pages.iter().map(|(number, page)| {
-            let mut left = page.present;
-            page.inodes.iter().map(move |inode| {
-                let ino = Ino(number * PAGE_SLOTS + u64::from(left.trailing_zeros()));
-                left &= !bit(ino);
-                (ino, inode)
-            })
-        })
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Ino, InodeRef<'_>)> {
+        self.pages().flat_map(|(number, page)| inodes_in(number, page))
+    }
+
+    pub(crate) fn pages(&self) -> impl Iterator<Item = (u64, &Page)> {
+        self.pages.iter().map(|(number, page)| (number, &**page))
+    }
+
+    /// Returns false, having changed nothing, if it has that page already or no page can have that number.
+    pub(crate) fn restore(&mut self, number: u64, page: Page) -> bool {
+        let is_new = self.pages.get(number).is_none() && number <= locate(Ino(u64::MAX)).0;
+        if is_new {
+            self.page_bytes += page.own_bytes();
+            self.outer_bytes += page.iter().map(|(_, inode)| inode.outer_bytes()).sum::<u64>();
+            *Arc::make_mut(self.pages.get_or_default(number)) = page;
+        }
+        is_new
     }
 }

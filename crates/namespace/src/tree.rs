@@ -12,18 +12,17 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Amount, Attr, Change, Charge, Edit, Expiry, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES,
     MAX_XATTR_BYTES, PackId, Place, Reference, Removal, SessionId, Settings, ShardId, Target, Timestamp,
-    Usage, Volume, Xattrs,
+    Usage, Volume, Xattrs, stable_hash,
 };
 
 pub use self::births::BirthPage;
 use self::quotas::Quotas;
-use crate::inode::{entry_bytes, entry_gap_bytes, xattr_bytes};
-use crate::rows::Rows;
+use crate::inode::xattr_bytes;
 use crate::stamps::{StampPage, Stamps};
-use crate::table::Table;
+use crate::table::{Table, inodes_in};
 use crate::trail::Trail;
 use crate::undo::{Undo, UndoLog};
-use crate::{Access, CowMap, Effect, Inode, Scope};
+use crate::{Access, CowMap, Dir, Effect, Inode, InodePage, InodeRef, Scope};
 
 /// How far up a move is checked for a cycle. The client checks all the way, across shards.
 const MAX_ANCESTORS: usize = 4096;
@@ -66,8 +65,10 @@ pub struct Namespace {
     /// The directories whose attributes have an [`Expiry`], by when that is due.
     expiries: Arc<BTreeSet<(Option<Timestamp>, Ino)>>,
     births: CowMap<BirthPage>,
+    birth_bytes: u64,
     /// Where directories that were born here have gone.
     forwards: CowMap<ShardId>,
+    /// Its `tree_bytes` leave out `inodes` and `births`, which have counts of their own.
     usage: Usage,
     undo: UndoLog,
     usage_at_savepoint: Usage,
@@ -88,6 +89,7 @@ impl Namespace {
             quotas: None,
             expiries: Arc::default(),
             births: CowMap::default(),
+            birth_bytes: 0,
             forwards: CowMap::default(),
             usage: Usage::default(),
             undo: UndoLog::default(),
@@ -117,27 +119,76 @@ impl Namespace {
     }
 
     pub fn usage(&self) -> Usage {
-        self.usage
+        Usage { tree_bytes: self.usage.tree_bytes + self.inodes.bytes() + self.birth_bytes, ..self.usage }
     }
 
-    pub fn get(&self, ino: Ino) -> Option<&Inode> {
+    /// The part of its [`Usage::tree_bytes`] that a mere change of attributes can add to.
+    pub fn attribute_bytes(&self) -> u64 {
+        self.inodes.page_bytes() + self.birth_bytes
+    }
+
+    #[inline]
+    pub fn contains(&self, ino: Ino) -> bool {
+        self.inodes.contains(ino)
+    }
+
+    #[inline]
+    pub fn get(&self, ino: Ino) -> Option<InodeRef<'_>> {
         self.inodes.get(ino)
     }
 
+    #[inline]
+    pub fn dir(&self, ino: Ino) -> Option<&Dir> {
+        self.inodes.get(ino)?.dir()
+    }
+
     /// Every inode, in an order that differs between replicas.
-    pub fn iter(&self) -> impl Iterator<Item = (Ino, &Inode)> {
-        self.inodes.pages().flatten()
+    pub fn iter(&self) -> impl Iterator<Item = (Ino, InodeRef<'_>)> {
+        self.inodes.iter()
     }
 
-    /// The same for a checkpoint.
-    pub fn rows(&self) -> impl Iterator<Item = Rows<'_>> {
-        self.inodes.pages().map(Rows::of)
+    /// The same for a checkpoint. Equal inodes may be in unequal pages.
+    pub fn inode_pages(&self) -> impl Iterator<Item = (u64, &InodePage)> {
+        self.inodes.pages()
     }
 
-    pub fn access_mut(&mut self, ino: Ino) -> Option<&mut Access> {
-        let inode = self.inodes.get_mut(ino)?;
-        self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
-        Some(&mut inode.access)
+    /// The same for equal inodes, whatever their pages are like.
+    pub fn digest_of_inodes(&self) -> u64 {
+        let mut bytes = Vec::new();
+        self.inode_pages().fold(0, |sum, (number, page)| {
+            bytes.clear();
+            for (ino, inode) in inodes_in(number, page) {
+                bytes.extend(ino.0.to_le_bytes());
+                inode.encode_plainly(&mut bytes);
+            }
+            stable_hash(&bytes).wrapping_add(sum)
+        })
+    }
+
+    /// Returns false if that page is here already, and the tree is then of no use.
+    pub fn restore_inodes(&mut self, number: u64, page: InodePage) -> bool {
+        inodes_in(number, &page).for_each(|(_, inode)| self.count_inode(&inode));
+        self.inodes.restore(number, page)
+    }
+
+    /// Returns whether the inode is here.
+    pub fn edit_access(&mut self, ino: Ino, edit: impl FnOnce(&mut Access)) -> bool {
+        let Some(old) = self.get(ino).map(|inode| inode.access) else { return false };
+        let mut new = old;
+        edit(&mut new);
+        if new != old {
+            self.edit_header(ino, |inode| inode.access = new);
+        }
+        true
+    }
+
+    /// For an `edit` of the attributes or the access, which can be rolled back.
+    #[inline]
+    fn edit_header(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode)) {
+        self.inodes.edit(ino, |inode| {
+            self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
+            edit(inode)
+        });
     }
 
     /// From here to [`commit`](Namespace::commit), every change can be [rolled back](Namespace::roll_back).
@@ -177,21 +228,25 @@ impl Namespace {
             Undo::Inode(ino, Some(inode)) => drop(self.keeping_exits(ino, |it| it.inodes.insert(ino, inode))),
             Undo::Inode(ino, None) => drop(self.keeping_exits(ino, |it| it.inodes.remove(ino))),
             Undo::Header(ino, attr, access) => {
-                let inode = self.inodes.get_mut(ino)?;
-                (inode.attr, inode.access) = (attr, access);
+                self.inodes.edit(ino, |inode| (inode.attr, inode.access) = (attr, access))?
             }
             Undo::Entry(place, target, attr) => {
-                let inode = self.inodes.get_mut(place.dir)?;
-                inode.attr = attr;
-                let undone = inode.dir()?.entries.get(&place.name);
-                inode.dir_mut()?.set_entry(&place.name, target);
+                let undone = self.dir(place.dir)?.entries.get(&place.name);
+                self.inodes.edit(place.dir, |inode| {
+                    inode.attr = attr;
+                    inode.dir_mut().map(|dir| dir.set_entry(&place.name, target))
+                })??;
                 self.on_entry_changed(place.dir, undone, target);
             }
-            Undo::Parent(dir, parent) => self.inodes.get_mut(dir)?.dir_mut()?.parent = parent,
-            Undo::Extents(ino, range, old) => self.inodes.get_mut(ino)?.change_extents(|extents| {
-                extents.clear(range);
-                old.into_iter().for_each(|extent| extents.put(extent));
-            }),
+            Undo::Parent(dir, parent) => {
+                self.inodes.edit(dir, |it| it.dir_mut().map(|it| it.parent = parent))??
+            }
+            Undo::Extents(ino, range, old) => self.inodes.edit(ino, |inode| {
+                inode.change_extents(|extents| {
+                    extents.clear(range);
+                    old.into_iter().for_each(|extent| extents.put(extent));
+                })
+            })?,
             Undo::Xattrs(ino, xattrs) => self.put_xattrs(ino, xattrs),
             Undo::Stamp(ino, volume) => self.stamps.set(ino, volume),
             Undo::Charge(ino, charge) => self.store_charge(ino, charge),
@@ -204,24 +259,20 @@ impl Namespace {
 
     /// Sets all times of the root directory, if that is on this shard.
     pub fn date_root(&mut self, time: Timestamp) {
-        if let Some(Inode { attr, .. }) = self.inodes.get_mut(Ino::ROOT) {
-            (attr.atime, attr.mtime, attr.ctime) = (time, time, time);
-        }
+        self.inodes
+            .edit(Ino::ROOT, |Inode { attr, .. }| (attr.atime, attr.mtime, attr.ctime) = (time, time, time));
     }
 
     pub fn raise_ctime(&mut self, ino: Ino, ctime: Timestamp) {
-        if let Some(inode) = self.inodes.get_mut(ino) {
-            inode.attr.ctime = inode.attr.ctime.max(ctime);
-        }
+        self.inodes.edit(ino, |inode| inode.attr.ctime = inode.attr.ctime.max(ctime));
     }
 
     /// Moves the times of a directory whose entries have just changed past any that were given for the change.
     pub fn postdate(&mut self, dir: Ino) {
-        if let Some(inode) = self.inodes.get_mut(dir) {
-            self.undo.push(|| Undo::Header(dir, inode.attr, inode.access));
+        self.edit_header(dir, |inode| {
             inode.attr.ctime = inode.attr.ctime.next();
             inode.attr.mtime = inode.attr.ctime;
-        }
+        });
     }
 
     /// Puts another version in the place of an inode, with the same entries, and counts the difference for its quotas.
@@ -233,11 +284,7 @@ impl Namespace {
 
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
-        self.usage.inodes += 1;
-        self.usage.tree_bytes += inode.tree_bytes();
-        self.usage.gap_bytes += inode.gap_bytes();
-        self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
-        self.trail.gain(inode.extents());
+        self.count_inode(&inode);
         let old = self.inodes.insert(ino, inode);
         old.iter().for_each(|old| self.uncount(old));
         self.undo.push(|| Undo::Inode(ino, old));
@@ -256,11 +303,16 @@ impl Namespace {
         }
     }
 
+    #[inline]
+    fn count_inode(&mut self, inode: &Inode) {
+        self.trail.gain(inode.extents());
+        self.usage.inodes += 1;
+        self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
+    }
+
     fn uncount(&mut self, inode: &Inode) {
         self.trail.lose(inode.extents());
         self.usage.inodes -= 1;
-        self.usage.tree_bytes -= inode.tree_bytes();
-        self.usage.gap_bytes -= inode.gap_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
     }
 
@@ -274,7 +326,7 @@ impl Namespace {
     }
 
     pub fn set_xattrs(&mut self, ino: Ino, xattrs: &Xattrs, may_grow: bool) -> Result<(), InvalidChange> {
-        require(self.get(ino).is_some(), InvalidChange::Missing(ino))?;
+        require(self.contains(ino), InvalidChange::Missing(ino))?;
         require(may_grow || xattrs.bytes() <= self.xattrs(ino).bytes(), InvalidChange::OutOfRange(ino))?;
         check_xattrs(ino, xattrs)?;
         self.put_xattrs(ino, xattrs.clone());
@@ -307,7 +359,7 @@ impl Namespace {
 
     pub fn stamp(&mut self, inodes: &[Ino], volume: Volume) -> Result<(), InvalidChange> {
         inodes.iter().try_for_each(|&ino| {
-            require(self.get(ino).is_some(), InvalidChange::Missing(ino))?;
+            require(self.contains(ino), InvalidChange::Missing(ino))?;
             self.put_stamp(ino, Some(volume));
             Ok(())
         })
@@ -349,7 +401,7 @@ impl Namespace {
             Some(home) => *tree.forwards.get_or_default(dir.0) = home,
             None => drop(tree.forwards.remove(dir.0)),
         });
-        if home.is_none() && self.get(dir).is_none() {
+        if home.is_none() && !self.contains(dir) {
             self.charge_forward(dir, Charge::default());
         }
     }
@@ -378,7 +430,7 @@ impl Namespace {
         require(is_nameless || place.name.is_entry(), InvalidChange::OutOfRange(place.dir))?;
         check_contents(target, settings, edits)?;
         require(link.len() <= MAX_LINK_BYTES, InvalidChange::OutOfRange(target.ino))?;
-        require(self.get(target.ino).is_none(), InvalidChange::Duplicate(target.ino))?;
+        require(!self.contains(target.ino), InvalidChange::Duplicate(target.ino))?;
 
         let access = Access { writer: pack.session, ..Access::default() };
         let mut inode = Inode::new(Attr::new(target.kind, settings), access, place.dir, link);
@@ -408,7 +460,8 @@ impl Namespace {
         time: Timestamp,
     ) -> bool {
         let Removal { target, retained } = removed;
-        let is_private = |Inode { attr, access, .. }: &Inode| {
+        let is_private = |inode: InodeRef<'_>| {
+            let Inode { attr, access, .. } = &*inode;
             access.writer == session && !access.is_known && attr.nlink == 1 && attr.kind == target.kind
         };
         let is_unlinked = !retained
@@ -431,17 +484,17 @@ impl Namespace {
         time: Timestamp,
     ) -> Result<(), InvalidChange> {
         let &Place { dir: ino, ref name } = place;
-        let inode = self.inodes.get_mut(ino).ok_or(InvalidChange::Missing(ino))?;
-        require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
-        let dir = inode.dir_mut().ok_or(InvalidChange::WrongKind(ino))?;
-        require(dir.entries.exchange(name, was, now), InvalidChange::WrongEntry(ino))?;
-        self.undo.push(|| Undo::Entry(place.clone(), was, inode.attr));
-        let recount = |total, bytes| total + now.map_or(0, |_| bytes) - was.map_or(0, |_| bytes);
-        self.usage.tree_bytes = recount(self.usage.tree_bytes, entry_bytes(name));
-        self.usage.gap_bytes = recount(self.usage.gap_bytes, entry_gap_bytes(name));
-        was.inspect(|old| inode.attr.entry_removed(old.kind, time));
-        now.inspect(|new| inode.attr.entry_added(new.kind, time));
-        note_effect(&mut self.effects, ino, inode);
+        let change = |inode: &mut Inode| {
+            require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
+            let dir = inode.dir_mut().ok_or(InvalidChange::WrongKind(ino))?;
+            require(dir.entries.exchange(name, was, now), InvalidChange::WrongEntry(ino))?;
+            self.undo.push(|| Undo::Entry(place.clone(), was, inode.attr));
+            was.inspect(|old| inode.attr.entry_removed(old.kind, time));
+            now.inspect(|new| inode.attr.entry_added(new.kind, time));
+            note_effect(&mut self.effects, ino, inode);
+            Ok(())
+        };
+        self.inodes.edit(ino, change).ok_or(InvalidChange::Missing(ino))??;
         self.on_entry_changed(ino, was, now);
         Ok(())
     }
@@ -453,25 +506,27 @@ impl Namespace {
         edits: &[Edit],
         pack: PackId,
     ) -> Result<(), InvalidChange> {
-        let inode = self.inodes.get_mut(ino).ok_or(InvalidChange::Missing(ino))?;
-        let old = inode.attr;
-        check_contents(Target { ino, kind: old.kind }, settings, edits)?;
-        require(old.kind == Kind::File || old.size == settings.size, InvalidChange::WrongKind(ino))?;
+        let update = |inode: &mut Inode| {
+            let old = inode.attr;
+            check_contents(Target { ino, kind: old.kind }, settings, edits)?;
+            require(old.kind == Kind::File || old.size == settings.size, InvalidChange::WrongKind(ino))?;
 
-        self.undo.push(|| Undo::Header(ino, old, inode.access));
-        inode.attr.set(settings);
-        if old.kind == Kind::File {
-            self.usage.tree_bytes -= inode.tree_bytes();
-            let gained = edits.iter().filter_map(|edit| edit.extent(pack));
-            self.trail.gain(gained.filter(|_| !probe::planted(Bug::HideGainedExtents)));
-            inode.edit(edits, pack, |extents, range| {
-                self.trail.lose(extents.within(range.clone()));
-                self.undo.push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
-            });
-            self.usage.tree_bytes += inode.tree_bytes();
-            self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
-        }
-        note_effect(&mut self.effects, ino, inode);
+            self.undo.push(|| Undo::Header(ino, old, inode.access));
+            inode.attr.set(settings);
+            if old.kind == Kind::File {
+                let gained = edits.iter().filter_map(|edit| edit.extent(pack));
+                self.trail.gain(gained.filter(|_| !probe::planted(Bug::HideGainedExtents)));
+                inode.edit(edits, pack, |extents, range| {
+                    self.trail.lose(extents.within(range.clone()));
+                    self.undo
+                        .push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
+                });
+                self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
+            }
+            note_effect(&mut self.effects, ino, inode);
+            Ok(old)
+        };
+        let old = self.inodes.edit(ino, update).ok_or(InvalidChange::Missing(ino))??;
         self.recount(ino, || Amount::of(&old));
         if settings.atime != old.atime {
             self.keep_birth(ino, old.atime);
@@ -535,7 +590,7 @@ impl Namespace {
                 if seen.insert(dir) {
                     require(dir != ino, InvalidChange::Cycle(ino))?;
                     above.extend(promised(dir));
-                    above.extend(self.get(dir).and_then(Inode::dir).map(|dir| dir.parent));
+                    above.extend(self.dir(dir).map(|dir| dir.parent));
                 }
             }
             Ok(())
@@ -549,10 +604,8 @@ impl Namespace {
             return;
         }
         for (place, target) in change.named() {
-            if self.get(place.dir).is_none()
-                && let Some(access) = self.access_mut(target.ino)
-            {
-                access.is_remote = true;
+            if !self.contains(place.dir) {
+                self.edit_access(target.ino, |access| access.is_remote = true);
             }
         }
     }
@@ -560,7 +613,7 @@ impl Namespace {
     fn check_effect(&self, effect: &Effect<'_>) -> Result<(), InvalidChange> {
         let ino = effect.subject();
         if matches!(*effect, Effect::Relocated { home, .. } if home == self.shard) {
-            return require(self.get(ino).is_none(), InvalidChange::Duplicate(ino));
+            return require(!self.contains(ino), InvalidChange::Duplicate(ino));
         }
         let inode = self.get(ino).ok_or(InvalidChange::Missing(ino))?;
         let is_nameless = matches!(effect, Effect::Linked { is_first: true, .. });
@@ -603,7 +656,7 @@ impl Namespace {
             } else if dir.origin() == self.shard {
                 self.send_away(dir, home);
                 for (_, target) in entries {
-                    self.access_mut(target.ino).into_iter().for_each(|access| access.is_remote = true);
+                    self.edit_access(target.ino, |access| access.is_remote = true);
                 }
             }
             return;
@@ -612,31 +665,28 @@ impl Namespace {
             return self.change_entry(place, was, now, time).expect("it has been checked");
         }
         let ino = effect.subject();
-        let Some(inode) = self.inodes.get_mut(ino) else { return };
-        self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
-        match *effect {
-            Effect::Linked { is_first: true, time, .. } => {
-                inode.attr.linked(time);
-                note_effect(&mut self.effects, ino, inode);
-                return self.recount(ino, || Amount::NOTHING);
-            }
-            Effect::Linked { time, .. } => inode.attr.linked(time),
-            Effect::Unlinked { time, .. } => {
-                inode.attr.unlinked(time);
-                note_effect(&mut self.effects, ino, inode);
-                let before = Amount::taken_by(&inode.attr);
-                return self.recount(ino, || before);
-            }
-            Effect::Renamed { to, time, .. } => {
-                inode.attr.changed(time);
-                if let Some(dir) = inode.dir_mut() {
-                    self.undo.push(|| Undo::Parent(ino, dir.parent));
-                    dir.parent = to;
+        let apply = |inode: &mut Inode| {
+            self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
+            match *effect {
+                Effect::Linked { time, .. } => inode.attr.linked(time),
+                Effect::Unlinked { time, .. } => inode.attr.unlinked(time),
+                Effect::Renamed { to, time, .. } => {
+                    inode.attr.changed(time);
+                    if let Some(dir) = inode.dir_mut() {
+                        self.undo.push(|| Undo::Parent(ino, dir.parent));
+                        dir.parent = to;
+                    }
                 }
+                Effect::Entry { .. } | Effect::Relocated { .. } => unreachable!("handled above"),
             }
-            Effect::Entry { .. } | Effect::Relocated { .. } => unreachable!("handled above"),
+            note_effect(&mut self.effects, ino, inode);
+            inode.attr
+        };
+        match (self.inodes.edit(ino, apply), effect) {
+            (Some(_), Effect::Linked { is_first: true, .. }) => self.recount(ino, || Amount::NOTHING),
+            (Some(attr), Effect::Unlinked { .. }) => self.recount(ino, || Amount::taken_by(&attr)),
+            _ => {}
         }
-        note_effect(&mut self.effects, ino, inode);
     }
 }
 

@@ -51,7 +51,10 @@ fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
 fn confirm(link: &mut BlockingLink) -> Result<(), LinkError> {
     let ToServer { shard, request } = link.receive(MAX_REQUEST_BYTES, PATIENCE)?;
     let Request::Batch(Batch { seq, records }) = request else { panic!("{request:?}") };
-    link.send(&ToClient::Reply(shard, Reply::Saved { through: seq, credit: records.len() as u32, window: 0 }))
+    link.send(&ToClient::Reply(
+        shard,
+        Reply::Saved { through: seq, credit: records.len() as u32, window: 0, is_overfull: false },
+    ))
 }
 
 fn confirm_all(mut link: BlockingLink) -> Result<(), LinkError> {

@@ -17,7 +17,7 @@ pub enum Kind {
 
 impl Kind {
     /// Every kind, indexed by its discriminant.
-    pub(crate) const ALL: [Kind; 7] =
+    pub const ALL: [Kind; 7] =
         [Kind::File, Kind::Dir, Kind::Symlink, Kind::Fifo, Kind::Socket, Kind::CharDevice, Kind::BlockDevice];
 }
 

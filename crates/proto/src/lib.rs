@@ -22,6 +22,7 @@ mod message;
 mod mode;
 mod name;
 mod open_mode;
+pub mod packing;
 mod parts;
 pub mod probe;
 mod quota;

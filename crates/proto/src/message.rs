@@ -328,6 +328,8 @@ pub enum Reply {
         through: Seq,
         credit: u32,
         window: u32,
+        /// The servers have no room even to [rewrite a file](crate::Change::rewrites_a_file)'s attributes.
+        is_overfull: bool,
     },
     /// `batch` is [prepared](Record::Prepare). It is not saved before its transaction commits.
     Prepared {
@@ -552,10 +554,8 @@ pub struct Usage {
     pub inodes: u64,
     /// The sum of the sizes of files.
     pub bytes: u64,
-    /// About the memory that inodes, names and extents take on each replica.
+    /// About the memory that inodes, names and extents take on each replica. A checkpoint takes less.
     pub tree_bytes: u64,
-    /// So much of that is pointers and gaps, which no checkpoint has.
-    pub gap_bytes: u64,
 }
 
 impl Sum for Usage {
@@ -563,7 +563,6 @@ impl Sum for Usage {
         all.fold(Usage::default(), |sum, each| Usage {
             inodes: sum.inodes.saturating_add(each.inodes),
             bytes: sum.bytes.saturating_add(each.bytes),
-            gap_bytes: sum.gap_bytes.saturating_add(each.gap_bytes),
             tree_bytes: sum.tree_bytes.saturating_add(each.tree_bytes),
         })
     }

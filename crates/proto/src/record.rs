@@ -276,6 +276,11 @@ impl Change {
         }
     }
 
+    /// Whether it gives an inode other than a directory a new ctime, which may take more room, and removes no name in return.
+    pub fn rewrites_a_file(&self) -> bool {
+        self.unlinked().is_none() && self.named().any(|(_, target)| target.kind != Kind::Dir)
+    }
+
     /// The inodes that get a name, each with that name.
     pub fn named(&self) -> impl Iterator<Item = (&Place, Target)> {
         let named = match self {

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
-use deputy_namespace::{Dir, Inode};
+use deputy_namespace::{Dir, InodeRef};
 use deputy_net::{BlockingLink, Credentials, Link, LinkError, Roster};
 use deputy_proto::{Ino, Name, ServerId, ShardId};
 use deputy_replica::{PlaceError, Replica, Role};
@@ -272,7 +272,7 @@ impl Operator<'_> {
     }
 }
 
-fn find(core: &Shard, ino: Ino) -> Result<&Inode, Declined> {
+fn find(core: &Shard, ino: Ino) -> Result<InodeRef<'_>, Declined> {
     if core.is_arriving(ino) {
         return Err(Declined::Busy(format!("inode {ino} is on its way to this shard")));
     }

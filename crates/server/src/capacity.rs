@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use deputy_admin::Room;
-use deputy_proto::{ServerId, ShardId, Usage};
+use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Limits, Role, Status};
 use deputy_replica_host::Handle;
 use deputy_shard::{Headroom, Shard};
@@ -165,8 +165,8 @@ impl Capacity {
             log_sizes.into_iter().for_each(|limits| replica.set_log_sizes(limits));
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();
-            let Usage { tree_bytes: tree, gap_bytes: gaps, .. } = shard.namespace().usage();
-            *sizes[index].lock().unwrap() = Some(Size { tree, gaps, packs: shard.resident_bytes() });
+            let tree = shard.namespace().usage().tree_bytes;
+            *sizes[index].lock().unwrap() = Some(Size { tree, packs: shard.resident_bytes() });
         });
     }
 }

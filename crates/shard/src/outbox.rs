@@ -136,7 +136,7 @@ mod tests {
     }
 
     fn saved(batch: u64) -> (u64, Reply) {
-        (1, Reply::Saved { through: Seq(batch), credit: 1, window: 1 })
+        (1, Reply::Saved { through: Seq(batch), credit: 1, window: 1, is_overfull: false })
     }
 
     #[test]

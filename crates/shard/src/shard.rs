@@ -35,6 +35,7 @@ pub struct Shard {
     hint: Option<ServerId>,
     detour: Option<ServerId>,
     headroom: Headroom,
+    attribute_bytes_when_full: Option<u64>,
     marked_shards: u16,
     /// The log's time when its era began, if this replica has applied that.
     cold_start_at: Option<Instant>,
@@ -66,6 +67,7 @@ impl Shard {
             hint: None,
             detour: None,
             headroom: Headroom::UNLIMITED,
+            attribute_bytes_when_full: None,
             marked_shards: 0,
             cold_start_at: None,
             lookout: Lookout::new(config.liveness()),
@@ -327,10 +329,16 @@ impl Shard {
 
     /// Call often, on every replica: a new leader goes by what it last heard.
     pub fn set_headroom(&mut self, headroom: Headroom) {
-        self.headroom = headroom;
+        let bytes = self.state.tree().attribute_bytes();
+        self.headroom = headroom.after_rewrites(bytes, &mut self.attribute_bytes_when_full);
         if let Some(leader) = &mut self.leader {
-            leader.set_headroom(headroom, &self.state, &mut self.outputs);
+            leader.set_headroom(self.headroom, &self.state, &mut self.outputs);
         }
+    }
+
+    /// Whether even changes of attributes are refused, as of the last [`set_headroom`](Shard::set_headroom).
+    pub fn is_overfull(&self) -> bool {
+        self.headroom.is_overfull
     }
 
     /// The object store has a mark of each of the first so many shards. Call now and then, on every replica.

@@ -317,7 +317,7 @@ impl State {
 
     /// Whether `right` could be given to `session` without a recall.
     pub(crate) fn is_grantable(&self, session: SessionId, right: &Right) -> bool {
-        self.tree.get(right.ino).is_some()
+        self.tree.contains(right.ino)
             && !self.sessions.is_lapsed(session)
             && !self.txns.is_in_doubt(right.ino)
             && self.holders().conflicting(session, right).is_empty()
@@ -439,7 +439,7 @@ impl State {
             Decision::Reveal { ino, name } => {
                 let child = name.and_then(|name| self.tree.get(ino)?.dir()?.entries.get(&name));
                 for ino in child.map(|child| child.ino).into_iter().chain([ino]) {
-                    self.tree.access_mut(ino).into_iter().for_each(|access| access.is_known = true);
+                    self.tree.edit_access(ino, |access| access.is_known = true);
                 }
                 Vec::new()
             }

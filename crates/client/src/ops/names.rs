@@ -391,6 +391,8 @@ fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
     }
     if change.grows() {
         shards.iter().try_for_each(|&shard| at.wb.ensure_space(shard))?;
+    } else if change.rewrites_a_file() {
+        shards.iter().try_for_each(|&shard| at.wb.ensure_can_rewrite(shard))?;
     }
     shards.iter().try_for_each(|&shard| at.wb.ensure_credit(shard))?;
     let (mut earlier, unlinked) = (at.wb.before_change(&change), change.unlinked());

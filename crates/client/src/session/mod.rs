@@ -509,9 +509,9 @@ impl Sessions {
                 session.lease.renew_now(rt.now());
                 return Some(Inbound::TimersChanged);
             }
-            Reply::Saved { through, credit, window } => {
+            Reply::Saved { through, credit, window, is_overfull } => {
                 session.set_crowded(false);
-                session.on_limits(rt, credit, window);
+                session.on_limits(rt, credit, window, is_overfull);
                 session.on_saved(rt, through);
             }
             Reply::Crowded => session.set_crowded(true),

@@ -552,7 +552,7 @@ impl Session {
         }
     }
 
-    pub(super) fn on_limits(&mut self, rt: &mut Runtime, credit: u32, window: u32) {
+    pub(super) fn on_limits(&mut self, rt: &mut Runtime, credit: u32, window: u32, is_overfull: bool) {
         if (window == 0) != (self.stream.window() == Window::Closed) {
             self.space = None;
         }
@@ -561,6 +561,7 @@ impl Session {
             rt.waiters_mut().wake_all();
         }
         self.stream.set_limits(credit, window);
+        self.stream.set_overfull(is_overfull);
         rt.waiters_mut().wake(Wait::Confirmation(self.shard));
     }
 

@@ -174,7 +174,7 @@ fn only_the_attached_server_can_confirm_a_batch() {
             rt,
             ServerId(server),
             SHARD,
-            Reply::Saved { through: Seq(1), credit: 9, window: 9 },
+            Reply::Saved { through: Seq(1), credit: 9, window: 9, is_overfull: false },
         );
         assert_eq!(sessions[SHARD].stream().saved(), Seq(saved));
     }
@@ -286,7 +286,12 @@ fn bytes_that_are_kept_for_one_shard_hold_up_writes_to_that_alone() {
     let pack = upload_a_batch(sessions, rt);
     sessions.on_uploaded(rt, pack);
     assert_eq!([0, 1].map(|it| sessions.has_too_many_dirty_bytes(ms(0), ShardId(it))), [true, false]);
-    sessions.on_reply(rt, ServerId(0), SHARD, Reply::Saved { through: Seq(1), credit: 9, window: 9 });
+    sessions.on_reply(
+        rt,
+        ServerId(0),
+        SHARD,
+        Reply::Saved { through: Seq(1), credit: 9, window: 9, is_overfull: false },
+    );
     assert!(!sessions.has_too_many_dirty_bytes(ms(0), SHARD));
 }
 

@@ -142,6 +142,11 @@ impl Writeback<'_> {
         if self.sessions.is_ahead_of_store(self.rt.now()) { Err(Wait::Ready.into()) } else { Ok(()) }
     }
 
+    /// Fails if the shard has no room for a file's packed attributes to grow. A directory's take a fixed size.
+    pub(crate) fn ensure_can_rewrite(&mut self, shard: ShardId) -> OpResult<()> {
+        if self.stream(shard).is_overfull() { Err(FsError::NoSpace.into()) } else { Ok(()) }
+    }
+
     /// Blocks until the shard's window allows adding to its tree. Fails if the servers are full.
     pub(crate) fn ensure_space(&mut self, shard: ShardId) -> OpResult<()> {
         if self.has_space(shard)? { Ok(()) } else { Err(FsError::NoSpace.into()) }

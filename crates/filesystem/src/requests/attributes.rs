@@ -10,7 +10,7 @@ use crate::host::Host;
 use crate::reply::{AttrReply, Cacheable};
 
 /// What a typical file adds to the servers' tree.
-const TREE_BYTES_PER_FILE: u64 = 135;
+const TREE_BYTES_PER_FILE: u64 = 50;
 /// For servers that have not yet said how much room they have.
 const MAX_FREE_INODES: u64 = 1 << 36;
 /// An object store has no size that it could tell us. What is shown as free is this much for each free inode.

@@ -26,7 +26,7 @@ impl Vandal {
     fn edit(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode)) {
         let tree =
             self.0.iter_mut().map(Snapshot::namespace_mut).find(|tree| tree.get(ino).is_some()).unwrap();
-        let mut inode = tree.get(ino).unwrap().clone();
+        let mut inode = tree.get(ino).unwrap().to_inode();
         edit(&mut inode);
         tree.insert(ino, inode);
     }
@@ -49,7 +49,7 @@ impl Vandal {
     }
 
     fn copy(&mut self, ino: Ino, from: usize) {
-        let inode = self.0[from].namespace().get(ino).unwrap().clone();
+        let inode = self.0[from].namespace().get(ino).unwrap().to_inode();
         self.0[1 - from].namespace_mut().insert(ino, inode);
     }
 }

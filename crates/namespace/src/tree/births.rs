@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{InvalidChange, Namespace};
 use crate::Inode;
+use crate::inode::with_slack;
 use crate::stamps::locate;
 use crate::undo::Undo;
 
@@ -18,6 +19,11 @@ pub struct BirthPage {
 }
 
 impl BirthPage {
+    /// About the memory that it takes.
+    fn bytes(&self) -> u64 {
+        if self.unknown | self.stored == 0 { 0 } else { 64 + with_slack(size_of_val(&self.times[..])) }
+    }
+
     fn index(&self, bit: u64) -> usize {
         (self.stored & (bit - 1)).count_ones() as usize
     }
@@ -56,9 +62,7 @@ impl Namespace {
 
     /// For the inodes of a format that kept no birth times. Nothing rolls this back.
     pub fn forget_births(&mut self) {
-        for (number, bit) in self.inodes.pages().flatten().map(|(ino, _)| locate(ino)) {
-            self.births.get_or_default(number).set(bit, Some(Birth::UNKNOWN));
-        }
+        self.inodes.clone().iter().for_each(|(ino, _)| self.store_birth(ino, Some(Birth::UNKNOWN)));
     }
 
     pub fn birth_pages(&self) -> impl Iterator<Item = (u64, &BirthPage)> {
@@ -66,6 +70,7 @@ impl Namespace {
     }
 
     pub fn restore_births(&mut self, number: u64, page: BirthPage) {
+        self.birth_bytes += page.bytes();
         *self.births.get_or_default(number) = page;
     }
 
@@ -86,7 +91,9 @@ impl Namespace {
     pub(super) fn store_birth(&mut self, ino: Ino, birth: Option<Birth>) {
         let (number, bit) = locate(ino);
         let page = self.births.get_or_default(number);
+        let before = page.bytes();
         page.set(bit, birth);
+        self.birth_bytes = self.birth_bytes + page.bytes() - before;
         if page.unknown | page.stored == 0 {
             self.births.remove(number);
         }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use deputy_proto::{Charge, Ino, ShardId, Target};
 
 use super::Namespace;
-use crate::Inode;
 
 /// How many there are, by their tops and where they lead. None is zero.
 pub(super) type Exits = Arc<BTreeMap<(Ino, ShardId), i64>>;
@@ -50,7 +49,7 @@ impl Namespace {
             && let charge = self.charge_below(ino)
             && !charge.tops().is_empty()
         {
-            let entries = self.get(ino).and_then(Inode::dir).into_iter().flat_map(|dir| dir.entries.iter());
+            let entries = self.dir(ino).into_iter().flat_map(|dir| dir.entries.iter());
             let origins = entries.map(|(_, target)| target.ino.origin()).filter(|&it| it != self.shard);
             let shards = Vec::from_iter(origins.chain(self.forward(ino)));
             self.count_exits(&charge, &shards, more);

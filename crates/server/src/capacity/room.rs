@@ -37,8 +37,6 @@ const MIN_LOG_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Size {
     pub(super) tree: u64,
-    /// The part of that which no checkpoint has.
-    pub(super) gaps: u64,
     /// Its resident packs.
     pub(super) packs: u64,
 }
@@ -48,14 +46,9 @@ impl Size {
         self.tree + self.packs
     }
 
-    /// The most that a checkpoint takes for them. It is usually far less, but calls that add nothing, and so can't be refused, can change that.
-    fn saved_bytes(&self) -> u64 {
-        self.bytes() - self.gaps
-    }
-
-    /// With something for its sessions and rights.
+    /// The most that a checkpoint takes, with something for its sessions and rights.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
-        self.saved_bytes() + (256 << 10)
+        self.bytes() + (256 << 10)
     }
 }
 
@@ -85,12 +78,12 @@ impl Footprint {
     /// The most that the disk would hold if no tree grew, and all were checkpointed at the worst moment.
     fn disk_bytes(&self) -> u64 {
         let peak = |bytes: u64| 2 * bytes + percent(self.checkpoint_after_bytes, LOG_PERCENT).max(bytes / 2);
-        self.shards.iter().map(Size::saved_bytes).map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
+        self.shards.iter().map(Size::bytes).map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
     }
 
     /// Whether the logs must stop growing, for a checkpoint of every shard to fit beside what comes while it is written.
     pub(super) fn is_disk_short(&self, disk_limit: u64, unused_bytes: u64) -> bool {
-        let checkpoints: u64 = self.shards.iter().map(Size::saved_bytes).sum();
+        let checkpoints: u64 = self.shards.iter().map(Size::bytes).sum();
         unused_bytes < checkpoints + 2 * MIN_FREE_DISK_BYTES + percent(disk_limit, RESERVE_PERCENT)
     }
 
@@ -124,6 +117,7 @@ impl Footprint {
             },
             room_bytes: room.bytes().div_ceil(shards),
             reserve_bytes: percent(limit, RESERVE_PERCENT) / shards,
+            ..Headroom::UNLIMITED
         }
     }
 }
@@ -149,7 +143,7 @@ mod tests {
 
     fn footprint(tree_bytes: u64, resident_bytes: u64) -> Footprint {
         Footprint {
-            shards: vec![Size { tree: tree_bytes, gaps: 0, packs: 0 }; 2],
+            shards: vec![Size { tree: tree_bytes, packs: 0 }; 2],
             resident_bytes,
             checkpoint_after_bytes: 64 << 20,
         }
@@ -157,7 +151,7 @@ mod tests {
 
     #[test]
     fn the_backlogs_and_logs_of_all_shards_fit_beside_full_trees() {
-        let shards = [600 << 20, 0, 0, 0, 0, 0, 0, 0].map(|tree| Size { tree, gaps: 0, packs: 0 });
+        let shards = [600 << 20, 0, 0, 0, 0, 0, 0, 0].map(|tree| Size { tree, packs: 0 });
         let footprint = Footprint { shards: shards.into(), resident_bytes: 0, checkpoint_after_bytes: 0 };
         let sizes = |limit| shards.map(|size| footprint.log_sizes(Limits::default(), limit, size));
         assert!(sizes(GIB).iter().map(|it| it.backlog_bytes + it.cached_log_bytes).sum::<u64>() < GIB / 6);
@@ -205,7 +199,7 @@ mod tests {
             let disk = (250 + 100 * shards as u64) << 20;
             let assess = |packs| {
                 let checkpoint_after_bytes = checkpoint_threshold(64 << 20, disk, shards);
-                let shards = vec![Size { tree: 0, gaps: 0, packs }; shards];
+                let shards = vec![Size { tree: 0, packs }; shards];
                 let footprint = Footprint { shards, resident_bytes: 0, checkpoint_after_bytes };
                 let room = footprint.room(u64::MAX, disk, disk);
                 (room.is_full(), footprint.headroom(room).resident_bytes as u64)

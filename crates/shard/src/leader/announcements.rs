@@ -168,7 +168,7 @@ impl Leader {
         let saved = Box::new(Glimpse {
             attr: inode.attr,
             holes: inode.holes(),
-            birth: state.tree().birth(ino, inode),
+            birth: state.tree().birth(ino, &inode),
             xattrs: state.tree().xattrs(ino),
             is_changing: false,
             parent: ino,

@@ -36,7 +36,7 @@ fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) ->
         ino,
         mode,
         attr: inode.attr,
-        birth: state.tree().birth(ino, inode),
+        birth: state.tree().birth(ino, &inode),
         xattrs,
         body,
         span,
@@ -78,7 +78,7 @@ const ATTR_BYTES: usize = 64;
 
 /// About what a grant of `rights` will take. Of the first, no more than one part counts.
 pub(super) fn bytes_of_rights(state: &State, rights: &[Right], part_bytes: usize) -> usize {
-    let body = |right: &Right| state.tree().get(right.ino).map_or(0, Inode::body_bytes);
+    let body = |right: &Right| state.tree().get(right.ino).map_or(0, |it| it.body_bytes());
     let ahead = rights.iter().skip(1).filter(|it| it.span == Span::Whole).map(body);
     ahead.chain(rights.first().map(|it| body(it).min(part_bytes))).sum::<usize>() + rights.len() * ATTR_BYTES
 }

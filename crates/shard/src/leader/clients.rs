@@ -78,9 +78,10 @@ impl Clients {
         self.headroom
     }
 
-    /// Returns whether that closes or opens the clients' windows.
+    /// Returns whether that changes which calls clients must refuse.
     pub(super) fn set_headroom(&mut self, headroom: Headroom) -> bool {
-        std::mem::replace(&mut self.headroom, headroom).is_exhausted() != headroom.is_exhausted()
+        let old = std::mem::replace(&mut self.headroom, headroom);
+        (old.is_exhausted(), old.is_overfull) != (headroom.is_exhausted(), headroom.is_overfull)
     }
 
     /// Whether the servers have room for `batch`, or had promised it.
@@ -106,7 +107,11 @@ impl Clients {
             client.credit = credit;
             client.allowance.extend(through, window);
         }
-        self.send(session, Reply::Saved { through, credit, window }, out);
+        self.send(
+            session,
+            Reply::Saved { through, credit, window, is_overfull: self.headroom.is_overfull },
+            out,
+        );
     }
 
     /// A reply to a session that is not connected is dropped.

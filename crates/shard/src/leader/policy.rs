@@ -215,7 +215,7 @@ impl Chooser {
             self.handed_over.has(ino) && !has_it_alone()
                 || !is_working_through && self.is_widely_read(state, asker, ino)
         };
-        let Some(dir) = state.tree().get(ino).and_then(Inode::dir) else { return true };
+        let Some(dir) = state.tree().dir(ino) else { return true };
         let disturbed = if mode == Mode::Write { Mode::Read } else { Mode::Write };
         dir.entries.len() <= unasked + unasked.saturating_mul(prefetch) / PREFETCH_PER_DOUBLE
             && (is_working_through || dir.entries.wire_bytes() <= PART_BYTES)
@@ -280,9 +280,5 @@ impl Chooser {
 
 /// Or more than one reply should carry.
 fn has_more_entries(state: &State, dir: Ino, range: &NameRange, than: usize) -> bool {
-    state
-        .tree()
-        .get(dir)
-        .and_then(Inode::dir)
-        .is_some_and(|it| it.entries.exceed_within(range, than, PART_BYTES))
+    state.tree().dir(dir).is_some_and(|it| it.entries.exceed_within(range, than, PART_BYTES))
 }

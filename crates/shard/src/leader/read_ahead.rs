@@ -51,7 +51,8 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
         let inode =
             state.tree().get(ino).filter(|_| !is_held && chooser.suits_whole(state, waiter, ino, mode))?;
         let bytes = inode.body_bytes() + state.tree().xattrs(ino).bytes();
-        (bytes_left, items_left) = (bytes_left.checked_sub(bytes)?, items_left.checked_sub(items_in(inode))?);
+        (bytes_left, items_left) =
+            (bytes_left.checked_sub(bytes)?, items_left.checked_sub(items_in(&inode))?);
         Some(Right::whole(ino, mode))
     };
     let child = answers::named_child(state, right.ino, &waiter.intent).map(|child| child.ino);
@@ -60,7 +61,7 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
     if let Some(dir) = taken_dir.filter(|dir| dir.entries.len() <= MAX_ENTRIES_TAKEN) {
         next.extend(dir.entries.iter().filter_map(|(_, target)| take(target.ino)));
     }
-    if let (Span::Names(stretch), Some(dir)) = (&right.span, state.tree().get(right.ino).and_then(Inode::dir))
+    if let (Span::Names(stretch), Some(dir)) = (&right.span, state.tree().dir(right.ino))
         && !stretch.is_single()
     {
         let others = dir.entries.within(stretch).filter(|(_, target)| Some(target.ino) != child);
@@ -79,7 +80,7 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
             let Some(right) = take(ino) else { continue };
             next.push(right);
         }
-        if let Some(dir) = state.tree().get(ino).and_then(Inode::dir).filter(|_| !writes) {
+        if let Some(dir) = state.tree().dir(ino).filter(|_| !writes) {
             let first = stack.len();
             stack.extend(dir.entries.iter().take(count).map(|(_, target)| target.ino));
             stack[first..].reverse();
@@ -122,7 +123,7 @@ pub(super) fn suggestions(
 
 /// A client that removes or renames its own files in a shared directory, one after another, gets their names together.
 fn own_names(state: &State, waiter: &Waiter, dir: Ino, after: &Name) -> Vec<Right> {
-    let Some(entries) = state.tree().get(dir).and_then(Inode::dir).map(|it| &it.entries) else {
+    let Some(entries) = state.tree().dir(dir).map(|it| &it.entries) else {
         return Vec::new();
     };
     let (holders, asker, count) = (state.holders(), waiter.session, waiter.prefetch as usize);

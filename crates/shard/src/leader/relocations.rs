@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_namespace::Inode;
 use deputy_proto::{Ino, Instant, MAX_RELOCATED_ENTRIES, Mode, Reply, SessionId};
 
 use super::queues::Waiter;
@@ -53,7 +52,7 @@ pub(super) enum Preparation {
         has_unwritten: bool,
         written: Vec<(Ino, SessionId)>,
     },
-    Tell(Reply),
+    Tell(Box<Reply>),
 }
 
 impl Relocation {
@@ -64,7 +63,7 @@ impl Relocation {
 
 impl Relocations {
     pub(super) fn may_move(&self, now: Instant, dir: Ino, state: &State) -> bool {
-        let live = state.tree().get(dir).filter(|inode| inode.attr.nlink > 0).and_then(Inode::dir);
+        let live = state.tree().get(dir).filter(|inode| inode.attr.nlink > 0).and_then(|it| it.dir());
         dir != Ino::ROOT
             && dir.origin() == state.id()
             && live.is_some_and(|dir| dir.entries.len() <= MAX_RELOCATED_ENTRIES)
@@ -149,6 +148,6 @@ impl Relocations {
             return Preparation::Mark { has_unwritten, written: others };
         }
         relocation.stage = Stage::Over;
-        Preparation::Tell(Reply::Remote { dir, inodes: remote })
+        Preparation::Tell(Box::new(Reply::Remote { dir, inodes: remote }))
     }
 }

@@ -4,6 +4,9 @@
 //! *window*: it may add to the tree only while it has fewer bytes than that unsaved. The windows together fit into
 //! a reserve that the servers keep. Once there is no other room, every window is closed, and the shard still takes
 //! whatever they allowed, but no more.
+//!
+//! A file's attributes are packed, and can take more room after a `chmod`, a `touch` or a rename. A full shard lets those use the
+//! other half of its reserve. Then it is *overfull*, and clients refuse those calls too. Credit bounds what they have answered by then.
 
 use deputy_proto::{Batch, Record, Seq, encode};
 use serde::{Deserialize, Serialize};
@@ -27,18 +30,33 @@ pub struct Headroom {
     pub reserve_bytes: u64,
     /// The most that resident packs should take. They give way to the tree, since the store can have them.
     pub resident_bytes: usize,
+    /// Each replica [works this out](Headroom::after_rewrites) for itself.
+    #[serde(skip)]
+    pub is_overfull: bool,
 }
 
 impl Headroom {
-    pub const UNLIMITED: Headroom =
-        Headroom { room_bytes: u64::MAX, reserve_bytes: u64::MAX, resident_bytes: usize::MAX };
+    pub const UNLIMITED: Headroom = Headroom {
+        room_bytes: u64::MAX,
+        reserve_bytes: u64::MAX,
+        resident_bytes: usize::MAX,
+        is_overfull: false,
+    };
 
     pub fn least(self, other: Headroom) -> Headroom {
         Headroom {
             room_bytes: self.room_bytes.min(other.room_bytes),
             reserve_bytes: self.reserve_bytes.min(other.reserve_bytes),
             resident_bytes: self.resident_bytes.min(other.resident_bytes),
+            is_overfull: false,
         }
+    }
+
+    /// For a shard whose attributes take `bytes`. `when_full` is what they took when its room ran out, and is kept up to date here.
+    pub(crate) fn after_rewrites(self, bytes: u64, when_full: &mut Option<u64>) -> Headroom {
+        *when_full = self.is_exhausted().then(|| when_full.unwrap_or(bytes));
+        let spent_bytes = when_full.map_or(0, |before| bytes.saturating_sub(before));
+        Headroom { is_overfull: spent_bytes > self.reserve_bytes / RESERVE_FACTOR, ..self }
     }
 
     /// `policy`, with no more resident bytes than there is room for.

@@ -87,8 +87,7 @@ impl State {
             true => mode.intersection(self.pins.mode(ino, id)),
             false => OpenMode::READ,
         };
-        if let Some(access) = self.tree.access_mut(ino) {
-            access.is_known = true;
+        if self.tree.edit_access(ino, |access| access.is_known = true) {
             self.pins.set(ino, id, mode);
         }
     }

@@ -56,7 +56,7 @@ impl State {
             Repair::Gather { name, nameless } => self.gather(name, nameless),
             Repair::Yield { dir, home, entries } => {
                 let stated = entries.iter().map(|(name, target)| (&name[..], *target));
-                let copy = self.tree.get(dir).and_then(Inode::dir).filter(|_| self.check_peer(home).is_ok());
+                let copy = self.tree.dir(dir).filter(|_| self.check_peer(home).is_ok());
                 if copy.is_some_and(|it| it.entries.iter().eq(stated)) {
                     match dir.origin() == self.id {
                         true => self.tree.send_away(dir, home),
@@ -75,7 +75,7 @@ impl State {
         let is_free = self
             .tree
             .get(Ino::ROOT)
-            .and_then(Inode::dir)
+            .and_then(|it| it.dir())
             .is_some_and(|root| root.entries.get(&name).is_none());
         let Some(dir) = is_free.then(|| self.make_private_dir()).flatten() else { return };
         let numbered = |it: Target| {
@@ -94,7 +94,7 @@ impl State {
 
     /// For an inode that has a name on another shard. Nothing changes unless `edit` succeeds.
     pub(super) fn amend(&mut self, ino: Ino, edit: impl FnOnce(&mut Inode) -> Option<()>) {
-        let Some(mut inode) = self.tree.get(ino).cloned() else { return };
+        let Some(mut inode) = self.tree.get(ino).map(|it| it.to_inode()) else { return };
         let was_orphan = inode.attr.nlink == 0;
         if edit(&mut inode).is_some() {
             if was_orphan && inode.attr.nlink > 0 {

@@ -151,13 +151,15 @@ impl Rights {
         right: &Right,
     ) {
         let Right { ino, mode, ref span } = *right;
-        let access = tree.access_mut(ino).expect("rights are given on inodes that exist");
-        access.is_known = true;
-        match (span, mode) {
-            (Span::Whole, Mode::Write) => {
+        let is_here = tree.edit_access(ino, |access| {
+            access.is_known = true;
+            if (span, mode) == (&Span::Whole, Mode::Write) {
                 access.writer = session;
-                self.readers.remove_all(ino);
             }
+        });
+        assert!(is_here, "rights are given on inodes that exist");
+        match (span, mode) {
+            (Span::Whole, Mode::Write) => self.readers.remove_all(ino),
             (Span::Whole, Mode::Read) => self.readers.add(session, ino),
             (Span::Names(range), _) => {
                 let split = self.splits.get_or_default(ino.0);
@@ -316,7 +318,7 @@ impl Rights {
 fn clear_writer(tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
     let is_writer = tree.get(ino).is_some_and(|inode| inode.access.writer == session);
     if is_writer {
-        tree.access_mut(ino).expect("just seen").writer = Access::NOBODY;
+        tree.edit_access(ino, |access| access.writer = Access::NOBODY);
     }
     is_writer
 }

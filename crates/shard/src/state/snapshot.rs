@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deputy_namespace::{BirthPage, Inode, Namespace, Rows, StampPage};
+use deputy_namespace::{BirthPage, Inode, InodePage, Namespace, StampPage};
 use deputy_proto::{
     Charge, DecodeError, Extent, Format, Ino, Opening, PackHolds, PackId, PackRange, Principal, Residence,
     Retired, Seq, SessionId, ShardId, Xattrs, decode_next, encode_into, stable_hash,
@@ -65,7 +65,7 @@ enum Item<'a> {
     Growth(Growth),
     Charges(u64, Cow<'a, StampPage<Charge>>),
     Away(SessionId),
-    Inodes(Rows<'a>),
+    Inodes(u64, Cow<'a, InodePage>),
     Births(u64, Cow<'a, BirthPage>),
     Unrepaired(u64),
     Loans(Cow<'a, Loans>),
@@ -151,7 +151,7 @@ impl Snapshot {
 
     /// The state in pieces. The caller frames and checksums them.
     pub fn chunks(&self) -> impl Iterator<Item = Vec<u8>> {
-        let mut items = self.items();
+        let mut items = self.items(true);
         std::iter::from_fn(move || {
             let mut chunk = Vec::with_capacity(2 * CHUNK_BYTES);
             items.find(|item| {
@@ -180,10 +180,9 @@ impl Snapshot {
                     #[cfg(feature = "next-format")]
                     (Item::Next(welcomes), Some(state)) => state.welcomes = welcomes,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
-                    (Item::Inodes(rows), Some(state)) => {
-                        for row in rows.into_inodes() {
-                            let (ino, inode) = row.ok_or(RestoreError::Incomplete)?;
-                            state.tree.insert(ino, inode);
+                    (Item::Inodes(number, page), Some(state)) => {
+                        if !state.tree.restore_inodes(number, page.into_owned()) {
+                            return Err(RestoreError::Incomplete);
                         }
                     }
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
@@ -223,16 +222,17 @@ impl Snapshot {
     }
 
     /// Equal on replicas at the same log index. A sum, because they keep their rows in different orders.
+    /// They may also pack their inodes differently, so those count in their plain form.
     pub fn digest(&self) -> u64 {
         let mut bytes = Vec::new();
-        self.items().fold(0, |sum: u64, item| {
+        self.items(false).fold(self.0.tree.digest_of_inodes(), |sum: u64, item| {
             bytes.clear();
             encode_into(&item, &mut bytes);
             sum.wrapping_add(stable_hash(&bytes))
         })
     }
 
-    fn items(&self) -> impl Iterator<Item = Item<'_>> {
+    fn items(&self, with_inodes: bool) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, residents, .. } = &self.0;
         let format = [Item::Format(self.0.format)];
         #[cfg(feature = "next-format")]
@@ -240,6 +240,7 @@ impl Snapshot {
             format.into_iter().chain((self.0.format >= Format::Next).then_some(Item::Next(self.0.welcomes)));
         // Until then they depend on which checkpoint a replica began from, and the upgrade forgets them.
         let births = tree.birth_pages().filter(|_| self.0.format >= Format::V10);
+        let pages = with_inodes.then(|| tree.inode_pages()).into_iter().flatten();
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(format)
             .chain((!self.0.era_names.is_empty()).then_some(Item::EraNames(Cow::Borrowed(&self.0.era_names))))
@@ -248,7 +249,7 @@ impl Snapshot {
             .chain(self.0.foretold.map(Item::Foretold))
             .chain(self.0.unrepaired.map(Item::Unrepaired))
             .chain((!self.0.set_back.is_empty()).then(|| Item::SetBack(self.0.set_back.clone())))
-            .chain(tree.rows().map(Item::Inodes))
+            .chain(pages.map(|(number, page)| Item::Inodes(number, Cow::Borrowed(page))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.stamp_pages().map(|(number, page)| Item::Stamps(number, Cow::Borrowed(page))))
             .chain(tree.charge_pages().map(|(number, page)| Item::Charges(number, Cow::Borrowed(page))))
@@ -281,7 +282,7 @@ mod tests {
         let mut settings = replayed.0.tree.get(Ino::ROOT).unwrap().attr.settings();
         settings.atime = Timestamp(7);
         replayed.0.tree.update(Ino::ROOT, &settings, &[], PackId::shared(0, 0)).unwrap();
-        restored.0.tree.insert(Ino::ROOT, replayed.0.tree.get(Ino::ROOT).unwrap().clone());
+        restored.0.tree.insert(Ino::ROOT, replayed.0.tree.get(Ino::ROOT).unwrap().to_inode());
         for (format, is_same) in [(Format::V8, true), (Format::V10, false)] {
             (replayed.0.format, restored.0.format) = (format, format);
             assert_eq!(replayed.digest() == restored.digest(), is_same);

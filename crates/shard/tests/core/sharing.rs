@@ -428,7 +428,7 @@ fn a_batch_that_points_into_a_retired_pack_bounces_with_all_that_follows() {
     let ino = rig.create(0, "file");
     let tree_bytes = rig.shard.namespace().usage().tree_bytes;
     assert!(matches!(rig.stream(0, point(ino, pack)), Some(Reply::Saved { .. })));
-    assert_eq!(rig.shard.namespace().usage().tree_bytes, tree_bytes);
+    assert!(rig.shard.namespace().usage().tree_bytes < tree_bytes + 8, "the extent is in the row");
 
     rig.shard.retire(Retired::all_before(PackId::shared(9, 0), []));
     rig.commit();

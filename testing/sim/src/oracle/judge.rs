@@ -389,6 +389,11 @@ impl Oracle {
             (FsError::NotAtEnd, &Call::Write { position, .. }) => self.may_miss_end(pending, position),
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
             (FsError::Interrupted, _) => pending.signal.is_some(),
+            (FsError::NoSpace, Call::SetAttr { .. } | Call::Rename { .. })
+                if pending.began < self.overfull_until =>
+            {
+                true
+            }
             (FsError::NoSpace, call) => may_add(call) && pending.began < self.full_until,
             (FsError::Exhausted, Call::Lock { lock, .. } | Call::TestLock { lock, .. })
                 if lock.owner.family == LockFamily::Fcntl

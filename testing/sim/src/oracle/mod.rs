@@ -181,6 +181,8 @@ pub(crate) struct Oracle {
     pub moments: BTreeMap<ShardId, deputy_proto::Moment>,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
     full_until: Time,
+    /// The same for a shard whose attributes have used up their part of the reserve.
+    overfull_until: Time,
 }
 
 impl Oracle {
@@ -209,6 +211,7 @@ impl Oracle {
             sizes: Sizes::default(),
             health,
             full_until: Time::ZERO,
+            overfull_until: Time::ZERO,
         }
     }
 
@@ -531,8 +534,10 @@ impl Oracle {
         account.versions.follow(&before, self.history.current(), &change);
     }
 
-    pub(crate) fn note_headroom(&mut self, now: Time, is_full: bool) {
-        self.full_until = if is_full { Time::MAX } else { self.full_until.min(now + secs(1)) };
+    pub(crate) fn note_headroom(&mut self, now: Time, is_full: bool, is_overfull: bool) {
+        for (until, is_so) in [(&mut self.full_until, is_full), (&mut self.overfull_until, is_overfull)] {
+            *until = if is_so { Time::MAX } else { (*until).min(now + secs(1)) };
+        }
     }
 
     /// A client loses its session only if it has failed. Nobody else's trouble shortens that, and distance is no failure.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_namespace::Inode;
+use deputy_namespace::InodeRef;
 use deputy_proto::{Amount, Body, Ino, Kind, ServerId, ShardId, Span};
 use deputy_shard::{Leftovers, Shard};
 
@@ -84,7 +84,7 @@ impl World {
     }
 
     fn check_tree(&self) {
-        let mut inodes: BTreeMap<Ino, (ShardId, &Inode)> = BTreeMap::new();
+        let mut inodes: BTreeMap<Ino, (ShardId, InodeRef<'_>)> = BTreeMap::new();
         for shard in self.shards() {
             for (ino, inode) in self.shard(shard).namespace().iter() {
                 let holders = self.shard(shard).holders(ino);

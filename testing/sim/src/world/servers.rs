@@ -290,15 +290,18 @@ impl World {
     /// Tells every replica that is running how much room there is.
     pub fn set_headroom(&mut self, headroom: Headroom) {
         trace!(self, "FAULT {headroom:?}");
-        self.oracle.note_headroom(self.now(), headroom.room_bytes == 0);
+        let mut is_overfull = false;
         for server in self.servers() {
             for shard in self.shards() {
                 if self.replica(server, shard).is_some() {
-                    self.hosted(server, shard).replica.machine_mut().set_headroom(headroom);
+                    let core = self.hosted(server, shard).replica.machine_mut();
+                    core.set_headroom(headroom);
+                    is_overfull |= core.is_overfull();
                     self.wake(server, shard);
                 }
             }
         }
+        self.oracle.note_headroom(self.now(), headroom.room_bytes == 0, is_overfull);
     }
 
     /// The server that was elected last, if it still thinks that it leads.

@@ -51,6 +51,38 @@ fn what_was_answered_before_the_refusal_arrived_is_saved_even_by_the_next_leader
 }
 
 #[test]
+fn a_full_shard_lets_attributes_grow_by_half_of_its_reserve_and_can_still_be_emptied() {
+    const FULL: Headroom = Headroom { reserve_bytes: 2000, ..NONE };
+    let (mut world, a, _) = cluster();
+    let path = |number: usize| format!("d/{number}");
+    for number in 0..1000 {
+        must(&mut world, a, async move |fs| fs.touch(&path(number)).await);
+    }
+    syncfs(&mut world, a).unwrap();
+    let bytes = |world: &mut World| world.shard(ShardId(0)).namespace().attribute_bytes();
+    let when_full = bytes(&mut world);
+    // Each file gets a mode of its own, so that no page finds a better model.
+    let refused = (0..1000).find(|&number| {
+        world.set_headroom(FULL);
+        world.run(a, async move |fs| fs.chmod(&path(number), number as u16).await.and(fs.syncfs().await))
+            == Err(FsError::NoSpace)
+    });
+    let grown = bytes(&mut world) - when_full;
+    assert!(refused > Some(50) && (1000..1100).contains(&grown), "{refused:?}, {grown}");
+
+    assert_eq!(world.run(a, async |fs| fs.rename("d/999", "d/x").await), Err(FsError::NoSpace));
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.rename("d/999", "d/998").await));
+    for number in 0..100 {
+        must(&mut world, a, async move |fs| fs.unlink(&path(number)).await.and(fs.syncfs().await));
+    }
+    world.set_headroom(FULL);
+    world.run_for(secs(1));
+    must(&mut world, a, async |fs| fs.chmod("d/998", 0o600).await.and(fs.syncfs().await));
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
 fn a_large_directory_that_is_due_to_move_as_the_servers_fill_up_stops_nothing() {
     const FILES: u32 = 1500;
     for job in 0..4 {
