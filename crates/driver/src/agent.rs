@@ -20,6 +20,15 @@ use crate::read::{Attempt, Progress, Read};
 const HASHED_AT_ONCE: usize = 32 << 10;
 const TROUBLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// `DEPUTY_HOME=yes` or `no` decides whether a client goes through a home, however many servers there are.
+pub(crate) fn with_chosen_route(config: Config) -> Config {
+    match std::env::var("DEPUTY_HOME").as_deref() {
+        Ok("yes") => Config { has_home: true, ..config },
+        Ok("no") => Config { has_home: false, ..config },
+        _ => config,
+    }
+}
+
 /// How a call ends.
 pub type CallResult = Result<Done, FsError>;
 

@@ -17,7 +17,7 @@ use deputy_proto::{Ino, Instant, LockCheck, Reply, Request, ServerId, ShardId};
 use deputy_store::{Lookers, Store};
 use rustc_hash::FxHashMap;
 
-use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::agent::{Agent, CallResult, Notice, Output, with_chosen_route};
 use crate::clock::now;
 use crate::mailbox::{Mailbox, Stored};
 use crate::waits::Waits;
@@ -96,24 +96,34 @@ impl Driver {
         packs.relay_through(move |part| address.post(Stored::ToRelay(part)));
         let address = mailbox.address(CLIENT);
         packs.show_tokens_through(move |token, lookers| address.post(Stored::Token(token, lookers)));
-        Driver::spawn(config, (dialer, mailbox), packs, true, notices, on_stakes)
+        Driver::spawn(with_chosen_route(config), (dialer, mailbox), packs, true, notices, on_stakes)
     }
 
     /// For a server's own client, which has the server's `store`. Nothing that it hears changes what that expects.
     pub fn start_in_server(config: Config, dialer: Dialer, store: Store) -> io::Result<Driver> {
         let mailbox = Mailbox::new(dialer.waker());
-        Driver::spawn(config, (dialer, mailbox), Packs::new(store, 0), false, drop, drop)
+        Driver::spawn(
+            Config { has_home: false, ..config },
+            (dialer, mailbox),
+            Packs::new(store, 0),
+            false,
+            drop,
+            drop,
+        )
     }
 
     fn spawn(
         config: Config,
-        (dialer, mailbox): (Dialer, Mailbox),
+        (mut dialer, mailbox): (Dialer, Mailbox),
         packs: Packs,
         follows_servers: bool,
         notices: impl FnMut(Notice) + Send + 'static,
         on_stakes: impl FnMut(Stakes) + Send + 'static,
     ) -> io::Result<Driver> {
         let servers = config.servers.clone();
+        if config.has_home {
+            dialer.use_homes(CLIENT);
+        }
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
         let state = State {
             agent,

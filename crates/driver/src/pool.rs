@@ -13,7 +13,7 @@ use deputy_net::{ClientKey, DialEvent, Dialer};
 use deputy_packs::Packs;
 use deputy_proto::{Instant, Reply, Request, ServerId, ShardId};
 
-use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::agent::{Agent, CallResult, Notice, Output, with_chosen_route};
 use crate::clock::now;
 use crate::mailbox::Mailbox;
 
@@ -67,6 +67,10 @@ impl Pool {
     /// Keys count up from 0.
     pub fn add(&mut self, config: Config) -> ClientKey {
         let client = ClientKey(self.members.len() as u32);
+        let config = with_chosen_route(config);
+        if config.has_home {
+            self.dialer.use_homes(client);
+        }
         let agent = Agent::new(config, self.packs.clone(), self.mailbox.address(client));
         self.members.push(Member { agent, alarm: None, muzzle: Muzzle::Off });
         client

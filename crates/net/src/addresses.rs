@@ -75,26 +75,26 @@ pub fn resolve(name: &str) -> io::Result<SocketAddr> {
 }
 
 /// A `host:port` for an event loop, which must not wait for a name server.
-pub(crate) struct Location {
-    pub(crate) name: String,
+pub struct Location {
+    pub name: String,
     known: Arc<Mutex<Option<SocketAddr>>>,
     lookup: Option<JoinHandle<()>>,
 }
 
 impl Location {
-    pub(crate) fn new(name: String) -> Location {
+    pub fn new(name: String) -> Location {
         let known = Arc::new(Mutex::new(name.parse().ok()));
         let mut location = Location { name, known, lookup: None };
         location.refresh();
         location
     }
 
-    pub(crate) fn address(&self) -> Option<SocketAddr> {
+    pub fn address(&self) -> Option<SocketAddr> {
         *self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Looks the name up again in the background, unless that is under way or needless.
-    pub(crate) fn refresh(&mut self) {
+    pub fn refresh(&mut self) {
         if self.name.parse::<SocketAddr>().is_ok() || self.lookup.as_ref().is_some_and(|t| !t.is_finished()) {
             return;
         }

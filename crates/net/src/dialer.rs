@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use deputy_proto::{Reply, Request, ServerId, ShardId};
 use mio::{Events, Poll, Token};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 use self::budget::Budget;
@@ -87,6 +87,8 @@ impl Waker {
 pub struct Dialer {
     credentials: Credentials,
     servers: Servers,
+    /// The clients whose servers are to act as their homes.
+    with_homes: FxHashSet<ClientKey>,
     round_trip: Duration,
     poll: Poll,
     ready: Events,
@@ -119,6 +121,7 @@ impl Dialer {
         Ok(Dialer {
             credentials: credentials.clone(),
             servers: Servers::new(addresses),
+            with_homes: FxHashSet::default(),
             round_trip,
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
             timer: Timer::new(poll.registry(), TIMER)?,
@@ -142,6 +145,11 @@ impl Dialer {
     /// Each listing takes the place of the addresses that this began with.
     pub fn follow(&mut self, listings: Receiver<Addresses>) {
         self.servers.listings = Some(listings);
+    }
+
+    /// Any server that `client` connects to will forward its requests to the leaders. Call it before the first is sent.
+    pub fn use_homes(&mut self, client: ClientKey) {
+        self.with_homes.insert(client);
     }
 
     pub fn waker(&self) -> Waker {
@@ -270,7 +278,9 @@ impl Dialer {
             .get(&channel.server)
             .ok_or_else(|| io::Error::other("not in the cluster"))?;
         let address = location.address().ok_or_else(|| io::Error::other("the name is not resolved"))?;
-        let mut link = Link::dial(&self.credentials, channel.server, address, Purpose::Sessions)?;
+        let purpose =
+            if self.with_homes.contains(&channel.client) { Purpose::Home } else { Purpose::Sessions };
+        let mut link = Link::dial(&self.credentials, channel.server, address, purpose)?;
         link.register(self.poll.registry(), Token(slot))?;
         channel.open(link);
         Ok(())

@@ -40,10 +40,15 @@ pub struct Outbox(Buffer);
 
 impl Outbox {
     pub fn push<T: Serialize + ?Sized>(&mut self, message: &T) {
+        self.push_with_body(message, &[]);
+    }
+
+    pub(crate) fn push_with_body<T: Serialize + ?Sized>(&mut self, message: &T, body: &[u8]) {
         let bytes = &mut self.0.bytes;
         let header = bytes.len();
         bytes.extend([0; HEADER_BYTES]);
         encode_into(message, bytes);
+        bytes.extend_from_slice(body);
         // If the length overflows, the header says `u32::MAX`, which every receiver refuses.
         let len = u32::try_from(bytes.len() - header - HEADER_BYTES).unwrap_or(u32::MAX);
         bytes[header..][..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());

@@ -23,6 +23,10 @@ pub enum Purpose {
     Admin,
     /// One roster, from a server that is too new to be known as a peer.
     Introduction,
+    /// Requests and replies for all shards, which the server forwards as the client's home.
+    Home,
+    /// What a home forwards.
+    Trunk,
 }
 
 #[derive(Serialize)]

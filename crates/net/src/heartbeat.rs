@@ -66,6 +66,7 @@ impl Liveness {
 }
 
 /// When to tick each of a table of links: a slice at a time, so that heartbeats don't leave in one burst.
+#[derive(Clone)]
 pub struct TickSchedule {
     due: Instant,
     slice: usize,

@@ -22,7 +22,7 @@ mod route_watch;
 mod signatures;
 mod version;
 
-pub use addresses::{Addresses, Roster, resolve};
+pub use addresses::{Addresses, Location, Roster, resolve};
 pub use authority::Authority;
 pub use blocking::BlockingLink;
 pub use credentials::{CredentialError, Credentials};

@@ -86,7 +86,7 @@ impl Link {
         purpose: Purpose,
     ) -> Result<Link, LinkError> {
         let mut link = Link::dial_ungreeted(credentials, server, address)?;
-        link.liveness.may_idle = matches!(purpose, Purpose::Sessions);
+        link.liveness.may_idle = matches!(purpose, Purpose::Sessions | Purpose::Home);
         link.send(&Greeting::new(credentials.cluster(), purpose));
         Ok(link)
     }
@@ -236,6 +236,12 @@ impl Link {
         self.outbox.push(message);
     }
 
+    /// One frame, in which `body` follows `header` as it is.
+    pub fn send_with_body<T: Serialize + ?Sized>(&mut self, header: &T, body: &[u8]) {
+        self.liveness.on_message_queued();
+        self.outbox.push_with_body(header, body);
+    }
+
     pub fn send_all(&mut self, frames: Outbox) {
         self.liveness.on_message_queued();
         self.outbox.append(frames);
@@ -266,6 +272,11 @@ impl Link {
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// Whether the last `flush` left something that the socket would not take.
+    pub fn is_blocked(&self) -> bool {
+        self.wants_write()
     }
 
     pub(crate) fn wants_write(&self) -> bool {

@@ -76,7 +76,7 @@ pub enum Request {
     },
     /// To a server that has named the leader: the leader does not answer this client. No reply comes.
     Stranded,
-    /// To the server that [`Reply::Try`] named. Any replica answers, and needs no session.
+    /// To the server that [`Reply::Try`] named, or to a home. Any replica answers, and needs no session.
     Ping,
     /// To the leader: `server` has answered a ping.
     Reached {
@@ -147,10 +147,22 @@ pub enum Request {
     },
     /// No reply comes.
     Attend(Attendance),
+    /// To a home that the client has no more use for. It ends the connection.
+    Leave,
 }
 
 /// The time between two of a leader's heartbeats.
 pub const ROUTINE_WAIT: Duration = Duration::from_millis(100);
+/// The longest that a home keeps a routine renewal, so that those of all its mounts leave together.
+pub const ROUND: Duration = Duration::from_millis(100);
+
+/// What a server's TCP has shown of its route to a client. See `net/src/route_watch.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RouteNews {
+    Slow,
+    Receipt,
+    Backlog,
+}
 
 /// What a client's silence is to mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -301,6 +313,8 @@ pub enum Query {
         loan: Moment,
         packs: Vec<PackId>,
     },
+    /// Asks for the [space](Query::Space) of every shard, as the leader's server has last heard it.
+    Spaces,
 }
 
 /// From a shard to a client.
@@ -381,7 +395,8 @@ pub enum Reply {
     },
     /// The connection is closed after this. The session survives.
     Refused(Refusal),
-    /// The leader would transfer leadership to `server`, if its clients can reach that. The client pings it.
+    /// The leader would transfer leadership to `server`, if its clients can reach that. Or a home can't reach the leader, and
+    /// `server` may. The client pings it.
     Try {
         server: ServerId,
     },
@@ -451,6 +466,10 @@ pub enum Reply {
     },
     /// Shards have been added. This comes before any reply that could name one of them.
     Shards(crate::ShardCount),
+    /// A home's own answer to a [`Request::Ping`].
+    AtHome {
+        reaches_leader: bool,
+    },
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next {
@@ -513,6 +532,7 @@ pub enum Answer {
     Loan(Moment),
     /// The holds are in the log.
     Held,
+    Spaces(Spaces),
 }
 
 impl Answer {
@@ -574,6 +594,9 @@ pub struct Space {
     /// By how much [`Usage::tree_bytes`] may still grow.
     pub room_bytes: u64,
 }
+
+/// By shard, as far as a server has heard of them.
+pub type Spaces = Arc<[Option<Space>]>;
 
 /// Why a server ended a connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -46,6 +46,7 @@ impl<M: Machine> Runner<M> {
         loop {
             let has_more = replica.work(now());
             self.dispatch(&mut replica);
+            self.sink.attend(replica.machine_mut());
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
                 let status = replica.status();

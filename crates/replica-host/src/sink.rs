@@ -14,6 +14,8 @@ pub trait Sink<M: Machine>: Send {
     fn flush(&mut self);
     /// [`Handle::is_full`](crate::Handle::is_full) was true, and is no longer. A `flush` follows.
     fn has_room(&mut self);
+    /// After each round, so it must be quick.
+    fn attend(&mut self, _machine: &mut M) {}
     /// How long requests wait before they are [submitted](crate::Handle::submit).
     fn wait_ahead(&self) -> Duration {
         Duration::ZERO

@@ -4,7 +4,8 @@ use std::error::Error;
 use std::time::Duration;
 
 use deputy_proto::{
-    Chunk, Format, Health, Instant, Moment, Note, PackId, PackStamp, Principal, Request, ServerId, ShardId,
+    Chunk, Format, Health, Instant, Moment, Note, PackId, PackStamp, Principal, Request, RouteNews, ServerId,
+    ShardId,
 };
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
@@ -25,6 +26,17 @@ pub enum ShardInput {
     Called { number: u64, stamps: Option<Vec<Option<PackStamp>>> },
     Timed { number: u64 },
     Shelved { pack: PackId, is_durable: bool },
+}
+
+impl ShardInput {
+    /// What tells a shard that of a connection's route.
+    pub fn for_route(news: RouteNews) -> fn(ConnId) -> ShardInput {
+        match news {
+            RouteNews::Slow => ShardInput::SlowRoute,
+            RouteNews::Receipt => ShardInput::Receipt,
+            RouteNews::Backlog => ShardInput::Backlog,
+        }
+    }
 }
 
 impl Machine for Shard {

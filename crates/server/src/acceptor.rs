@@ -145,11 +145,17 @@ impl Acceptor {
         let shared = self.shared.clone();
         shared.formats.check(version.format)?;
         match (purpose, self.callers[slot].link.peer()) {
-            (Purpose::Sessions, Some((Role::Client, who))) => {
+            (Purpose::Sessions | Purpose::Home, Some((Role::Client, who))) => {
                 let reservation = shared.budget.reserve()?;
                 let registration =
                     shared.formats.register(version, self.callers[slot].link.remote_address())?;
-                shared.mailboxes.admit(self.welcome(slot)?, who, reservation, registration);
+                let link = (self.welcome(slot)?, purpose == Purpose::Home);
+                shared.mailboxes.admit(link, who, reservation, registration);
+            }
+            (Purpose::Trunk, Some((Role::Server(home), _)))
+                if home == shared.id || shared.membership.is_peer(home) =>
+            {
+                shared.mailboxes.admit_trunk(home, self.welcome(slot)?);
             }
             (Purpose::Peer, Some((Role::Server(peer), _))) if shared.membership.is_peer(peer) => {
                 let permit = shared.thread_limit.acquire(Role::Server(peer))?;

@@ -16,19 +16,32 @@ pub(crate) struct Budget {
     max_connections: usize,
     max_bytes: usize,
     connections: AtomicUsize,
+    /// They take no descriptor, and their homes bound their number.
+    guests: AtomicUsize,
     bytes: AtomicUsize,
 }
 
 impl Budget {
     pub(crate) fn new(max_connections: usize, max_bytes: usize) -> Arc<Budget> {
-        Arc::new(Budget { max_connections, max_bytes, connections: 0.into(), bytes: 0.into() })
+        Arc::new(Budget {
+            max_connections,
+            max_bytes,
+            connections: 0.into(),
+            guests: 0.into(),
+            bytes: 0.into(),
+        })
     }
 
     pub(crate) fn reserve(self: &Arc<Budget>) -> Result<Reservation, Refusal> {
         self.connections
             .fetch_update(Relaxed, Relaxed, |taken| (taken < self.max_connections).then_some(taken + 1))
-            .map(|_| Reservation { budget: self.clone(), bytes: 0 })
+            .map(|_| Reservation { budget: self.clone(), bytes: 0, is_guest: false })
             .map_err(|taken| Refusal::Limit(format!("this server has {taken} client connections already")))
+    }
+
+    pub(crate) fn reserve_for_guest(self: &Arc<Budget>) -> Reservation {
+        self.guests.fetch_add(1, Relaxed);
+        Reservation { budget: self.clone(), bytes: 0, is_guest: true }
     }
 
     pub(crate) fn max_connections(&self) -> usize {
@@ -49,7 +62,8 @@ impl Budget {
 
     /// While the budget is overdrawn: a number of bytes that some connection must be over.
     pub(crate) fn overdrawn_share(&self) -> Option<usize> {
-        (self.bytes() > self.max_bytes).then(|| self.max_bytes / self.connections().max(1))
+        (self.bytes() > self.max_bytes)
+            .then(|| self.max_bytes / (self.connections() + self.guests.load(Relaxed)).max(1))
     }
 }
 
@@ -57,6 +71,7 @@ impl Budget {
 pub(crate) struct Reservation {
     budget: Arc<Budget>,
     bytes: usize,
+    is_guest: bool,
 }
 
 impl Reservation {
@@ -76,7 +91,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.charge(0);
-        self.budget.connections.fetch_sub(1, Relaxed);
+        if self.is_guest { &self.budget.guests } else { &self.budget.connections }.fetch_sub(1, Relaxed);
     }
 }
 

@@ -128,9 +128,9 @@ impl Registration {
         label.clone_into(&mut self.formats.clients.lock().unwrap()[self.slot].1);
     }
 
-    /// Refuses it if the server has followed its replicas to a format that it lacks.
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
-        self.formats.check(self.format)
+    /// The number of the client's newest.
+    pub(crate) fn format(&self) -> u16 {
+        self.format
     }
 }
 

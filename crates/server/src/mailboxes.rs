@@ -5,11 +5,11 @@
 mod mailbox;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use deputy_net::{Link, Roster, StoreNews};
-use deputy_proto::{Principal, Reply, ShardId};
+use deputy_proto::{Principal, Reply, ServerId, ShardId, Spaces};
 use deputy_shard::ConnId;
 use mio::Poll;
 
@@ -39,30 +39,49 @@ pub(crate) fn slot_of(conn: ConnId) -> usize {
 pub(crate) struct Mailboxes {
     by_worker: Vec<Mailbox>,
     admitted: AtomicU64,
+    /// What the home has last heard of all shards. It goes the other way.
+    pub(crate) spaces: Mutex<Spaces>,
 }
 
 impl Mailboxes {
-    /// Also returns what each worker is to wait on.
+    /// Also returns what each worker is to wait on. One more is the last, and has the home.
     pub(crate) fn new(workers: usize) -> io::Result<(Arc<Mailboxes>, Vec<Poll>)> {
-        let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+        let polls = (0..=workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let by_worker = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-        Ok((Arc::new(Mailboxes { by_worker, admitted: AtomicU64::new(0) }), polls))
+        Ok((Arc::new(Mailboxes { by_worker, admitted: AtomicU64::new(0), spaces: Mutex::default() }), polls))
     }
 
     pub(crate) fn of(&self, worker: usize) -> &Mailbox {
         &self.by_worker[worker]
     }
 
+    pub(crate) fn home(&self) -> usize {
+        self.by_worker.len() - 1
+    }
+
+    pub(crate) fn of_home(&self) -> &Mailbox {
+        self.of(self.home())
+    }
+
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.admitted.fetch_add(1, Relaxed)
+    }
+
+    /// One home's trunks all go to the same worker.
+    pub(crate) fn admit_trunk(&self, home: ServerId, link: Link) {
+        self.of(home.0 as usize % self.home()).post([Mail::Trunk(home, Box::new(link))]);
+    }
+
     /// Hands over a client that has been greeted.
     pub(crate) fn admit(
         &self,
-        link: Link,
+        (link, wants_home): (Link, bool),
         who: Principal,
         reservation: Reservation,
         registration: Registration,
     ) {
-        let serial = self.admitted.fetch_add(1, Relaxed);
-        let mailbox = &self.by_worker[serial as usize % self.by_worker.len()];
+        let serial = self.next_serial();
+        let mailbox = if wants_home { self.of_home() } else { self.of(serial as usize % self.home()) };
         mailbox.post([Mail::Client { link: Box::new(link), who, reservation, registration, serial }]);
     }
 

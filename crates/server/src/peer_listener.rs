@@ -7,6 +7,7 @@ use deputy_proto::{ServerId, Stamp};
 use deputy_replica::ShardInput;
 use tracing::{debug, warn};
 
+use crate::mailboxes::Mail;
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
 use crate::thread_limit::ThreadPermit;
@@ -84,6 +85,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
         PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(deputy_replica_host::now(), peer, stamp),
+        PeerFrame::Bulletin(bulletin) => shared.mailboxes.of_home().post([Mail::Bulletin(peer, bulletin)]),
         PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::Vouch => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_collector::Sharer;
+use deputy_home::{Lead, TICK};
 use deputy_proto::{Checkup, Note, ServerId, ShardId};
 use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
@@ -11,7 +12,7 @@ use deputy_shard::{IndexJob, Output, Shard};
 use deputy_store::{Store, StoreTester};
 use tracing::{debug, error, warn};
 
-use crate::mailboxes::{Mailboxes, Replies};
+use crate::mailboxes::{Mail, Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
 use crate::replicas::Replicas;
 use crate::waits::Waits;
@@ -29,6 +30,8 @@ pub(crate) struct Router {
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
     note_routes: NoteRoutes,
+    /// What the home was last told of this shard, and when.
+    lead: (Option<Lead>, Instant),
 }
 
 impl Router {
@@ -54,6 +57,7 @@ impl Router {
             replies,
             frames: Vec::new(),
             note_routes: NoteRoutes::new(server),
+            lead: (None, Instant::now()),
         }
     }
 
@@ -141,6 +145,17 @@ impl Sink<Shard> for Router {
             self.peers.send(&mut self.frames);
         }
         self.replies.flush();
+    }
+
+    fn attend(&mut self, shard: &mut Shard) {
+        let (lead, (told, told_at)) = (shard.standing().map(|(term, space)| Lead { term, space }), self.lead);
+        if lead.map(|it| it.term) != told.map(|it| it.term) || lead.is_some() && told_at.elapsed() >= TICK {
+            self.lead = (lead, Instant::now());
+            shard.set_spaces(self.mailboxes.spaces.lock().unwrap().clone());
+            if lead != told {
+                self.mailboxes.of_home().post([Mail::Lead(self.shard, lead)]);
+            }
+        }
     }
 
     fn has_room(&mut self) {

@@ -1,6 +1,7 @@
 //! What all of a server's threads can reach.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
@@ -35,6 +36,8 @@ const SHARD_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Shared {
     pub(crate) id: ServerId,
+    /// Where it reaches its own listener.
+    pub(crate) own_address: SocketAddr,
     pub(crate) started: Instant,
     pub(crate) credentials: Credentials,
     /// It is read at each use, so that it can be replaced while the server runs.

@@ -1,10 +1,12 @@
 //! The event loop of one thread and its share of the clients. All TLS, decoding and encoding happens here.
 //!
+//! A client is connected either directly, or as one of the `guests` on a trunk from its `home`.
 //! Requests go to each shard in the order they came, all together once a turn. Replies leave in one write a connection a turn.
 
 mod connection;
 mod feed;
-mod renewals;
+mod guests;
+mod home;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -13,18 +15,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_net::{
-    LinkError, Roster, RouteWatch, Scratch, Sighting, StoreNews, TickSchedule, ToClient, Traffic,
+    Link, LinkError, Roster, RouteWatch, Scratch, Sighting, StoreNews, TickSchedule, ToClient, Traffic,
 };
-use deputy_proto::{Refusal, Reply, ShardId};
-use deputy_replica::ShardInput;
+use deputy_proto::{Refusal, Reply, RouteNews, ShardId};
 use deputy_shard::ConnId;
 use deputy_store::{Stage, TokenFinder};
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use tracing::{debug, warn};
 
-use self::connection::Connection;
+use self::connection::{Connection, Wire};
 use self::feed::Feed;
+use self::home::HomeShell;
 use crate::mailboxes::{Mail, conn_id, slot_of};
 use crate::shared::Shared;
 use crate::waits::Sweep;
@@ -35,6 +37,8 @@ const CROWD: usize = 16;
 const TURNS_PER_BEAT: u32 = 4;
 /// A turn that moves this much over a connection, about one packet, may be part of a backlog.
 const PACKET_BYTES: u64 = 1400;
+/// A trunk with more than this unwritten is given up.
+const MAX_TRUNK_BYTES: usize = 256 << 20;
 /// A reply that concerns no one shard goes out as this one's.
 const ANY_SHARD: ShardId = ShardId(0);
 
@@ -43,6 +47,10 @@ pub(crate) struct Worker {
     shared: Arc<Shared>,
     poll: Poll,
     connections: Slab<Connection>,
+    /// Those that homes have made to this server.
+    trunks: Slab<guests::Trunk>,
+    /// One worker has it, and then all its connections are for that.
+    home: Option<HomeShell>,
     feeds: Vec<Feed>,
     finder: TokenFinder,
     /// Slots to attend to. A slot may have been vacated or taken again since, which does no harm.
@@ -51,7 +59,7 @@ pub(crate) struct Worker {
     /// The slots that have lately been sent a recall or an inquiry, or have carried bulk.
     watched: BTreeMap<usize, RouteWatch>,
     /// The connections that hold answers to renewals, by when those must leave.
-    renewals_due: BTreeSet<(Instant, ConnId)>,
+    renewals_due: BTreeSet<(deputy_proto::Instant, ConnId)>,
     roster: Roster,
     scratch: Scratch,
     traffic: Traffic,
@@ -63,6 +71,8 @@ impl Worker {
             index,
             poll,
             connections: Slab::new(),
+            trunks: Slab::new(),
+            home: (index == shared.mailboxes.home()).then(|| HomeShell::new(&shared)),
             feeds: shared
                 .shards
                 .iter()
@@ -89,24 +99,23 @@ impl Worker {
         let mut schedule = TickSchedule::new(Instant::now());
         let mut sweep = Sweep::new(Instant::now());
         while !self.shared.is_stopping() {
-            let due = self.renewals_due.first().map_or(schedule.due(), |&(due, _)| due.min(schedule.due()));
-            let timeout = match self.to_read.is_empty() && mailbox.may_sleep() {
-                true => due.saturating_duration_since(Instant::now()),
+            let held = self.home.as_ref().and_then(|home| home.core.deadline());
+            let held = held.into_iter().chain(self.renewals_due.first().map(|&(due, _)| due));
+            let until_tick = schedule.due().saturating_duration_since(Instant::now());
+            let timeout = match !self.has_more_to_do() && mailbox.may_sleep() {
+                true => held.map(|due| due.since(deputy_replica_host::now())).fold(until_tick, Duration::min),
                 false => Duration::ZERO,
             };
             // It is not behind for having slept.
-            let read_until = sweep.read_until + timeout;
+            let read_until =
+                self.trunks_read_until().into_iter().fold(sweep.read_until + timeout, Instant::min);
             self.shared.waits.report(self.index, self.feeds.iter().map(|it| it.passed_on_until(read_until)));
             if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "epoll failed: {error}");
             }
             let (began, ready) = (Instant::now(), events.iter().count());
             for event in &events {
-                let Token(slot) = event.token();
-                if let Some(connection) = self.connections.get_mut(slot) {
-                    connection.link.on_ready(event);
-                    self.list_to_read(slot);
-                }
+                self.on_ready(event);
             }
             mailbox.collect(&mut mail);
             while let Some(added) = self.shared.shards.get(self.feeds.len()) {
@@ -116,26 +125,65 @@ impl Worker {
             mail.drain(..).for_each(|mail| self.on_mail(mail));
             self.release_held();
             mem::take(&mut self.to_read).into_iter().for_each(|slot| self.read(slot));
+            self.read_trunks();
+            self.read_as_home();
             // Shards can start on their input while replies are being written.
             self.feeds.iter_mut().for_each(Feed::submit);
 
             let now = Instant::now();
             if schedule.due() <= now {
                 self.report_slow_routes(now);
+                self.tick_trunks(schedule.clone().take(now, self.trunks.capacity()));
+                self.tick_home();
             }
-            self.release_renewals(now);
+            self.release_renewals(deputy_replica_host::now());
             schedule.take(now, self.connections.capacity()).for_each(|slot| self.tick(slot));
+            self.flush_as_home();
             while let Some(slot) = self.to_flush.pop() {
                 self.flush(slot);
             }
+            self.flush_trunks();
             self.feeds.iter_mut().for_each(Feed::submit);
             sweep.on_turn(began, (ready, self.connections.len()), ready == EVENTS_PER_TURN);
             self.shared.counters.client_traffic.add(mem::take(&mut self.traffic));
-            if self.to_read.is_empty() && ready < EVENTS_PER_TURN && self.connections.len() >= CROWD {
+            if !self.has_more_to_do() && ready < EVENTS_PER_TURN && self.connections.len() >= CROWD {
                 let beat = self.shared.shards.iter().map(|shard| shard.beat()).max().unwrap_or_default();
                 std::thread::sleep((beat / TURNS_PER_BEAT).saturating_sub(began.elapsed()));
             }
         }
+    }
+
+    fn has_more_to_do(&self) -> bool {
+        !self.to_read.is_empty()
+            || self.trunks_read_until().is_some()
+            || self.home.as_ref().is_some_and(HomeShell::is_behind)
+    }
+
+    fn on_ready(&mut self, event: &mio::event::Event) {
+        match event.token().0 {
+            usize::MAX => {}
+            home::FIRST_TOKEN.. => self.home.iter_mut().for_each(|home| home.on_ready(event)),
+            token @ guests::FIRST_TOKEN.. => self
+                .trunks
+                .get_mut(token - guests::FIRST_TOKEN)
+                .into_iter()
+                .for_each(|it| it.link.on_ready(event)),
+            slot => {
+                if let Some(link) = self.connections.get_mut(slot).and_then(Connection::link) {
+                    link.on_ready(event);
+                    self.list_to_read(slot);
+                }
+            }
+        }
+    }
+
+    fn store_news(&self) -> impl Iterator<Item = StoreNews> + use<> {
+        let news = [
+            self.shared.marks.stamps().for_clients().map(StoreNews::Stamp),
+            (self.shared.store.endorsement_stage() != Stage::Open).then_some(StoreNews::Endorsed),
+            self.shared.store.is_doubted().then_some(StoreNews::Doubted),
+        ];
+        news.into_iter().flatten()
     }
 
     fn on_mail(&mut self, mail: Mail) {
@@ -146,28 +194,28 @@ impl Worker {
                 if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
                     return warn!(%error, "cannot take a client's connection");
                 }
+                let id = conn_id(serial, slot, self.index);
+                self.home.iter_mut().for_each(|home| home.core.on_connect(id, who, registration.format()));
                 self.connections.insert(Connection::new(
-                    conn_id(serial, slot, self.index),
+                    id,
                     who,
-                    *link,
+                    Wire::Socket { link, registration },
                     reservation,
-                    registration,
                 ));
                 self.list_to_read(slot);
                 self.announce(slot);
-                let news = [
-                    self.shared.marks.stamps().for_clients().map(StoreNews::Stamp),
-                    (self.shared.store.endorsement_stage() != Stage::Open).then_some(StoreNews::Endorsed),
-                    self.shared.store.is_doubted().then_some(StoreNews::Doubted),
-                ];
-                news.into_iter().flatten().for_each(|news| self.tell(slot, news));
+                self.store_news().for_each(|news| self.tell(slot, news));
+            }
+            Mail::Trunk(home, link) => self.take_trunk(home, *link),
+            Mail::Lead(shard, lead) => self.home.iter_mut().for_each(|home| home.core.set_lead(shard, lead)),
+            Mail::Bulletin(from, it) => {
+                self.home.iter_mut().for_each(|home| home.core.on_bulletin(from, &it))
             }
             Mail::Reply { conn, shard, reply } => match (self.find(conn), reply) {
                 (Some(slot), Reply::Refused(refusal)) => self.refuse(slot, shard, refusal),
                 (Some(slot), reply) => {
                     if matches!(reply, Reply::Recall(_) | Reply::Inquiry(_)) {
-                        let now = Instant::now();
-                        self.watched.entry(slot).or_insert(RouteWatch::new(now)).prolong(now);
+                        self.watch_urgently(slot);
                     }
                     self.send(slot, ToClient::Reply(shard, reply))
                 }
@@ -177,23 +225,36 @@ impl Worker {
             Mail::Store(news) => (0..self.connections.capacity()).for_each(|slot| self.tell(slot, news)),
             Mail::Roster(roster) => {
                 self.roster = roster;
+                self.home.iter_mut().for_each(|home| home.follow_roster(&self.shared));
                 (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
             }
+        }
+    }
+
+    /// A guest's route is watched by its home.
+    fn watch_urgently(&mut self, slot: usize) {
+        if self.connections[slot].as_guest().is_none() {
+            let now = Instant::now();
+            self.watched.entry(slot).or_insert(RouteWatch::new(now)).prolong(now);
         }
     }
 
     /// Tells the shards of holders whose recalls or answers may still be on their way.
     fn report_slow_routes(&mut self, now: Instant) {
         self.watched.retain(|&slot, watch| {
-            let connection = &self.connections[slot];
-            let sighting = watch.look(now, &connection.link);
-            match sighting {
-                Sighting::SlowButWorking => connection.report(ShardInput::SlowRoute, &mut self.feeds),
-                Sighting::Receipt => connection.report(ShardInput::Receipt, &mut self.feeds),
-                Sighting::Backlog => connection.report(ShardInput::Backlog, &mut self.feeds),
-                Sighting::Nothing | Sighting::Clear => {}
+            let connection = &mut self.connections[slot];
+            let news = match connection.link().map_or(Sighting::Clear, |link| watch.look(now, link)) {
+                Sighting::SlowButWorking => RouteNews::Slow,
+                Sighting::Receipt => RouteNews::Receipt,
+                Sighting::Backlog => RouteNews::Backlog,
+                Sighting::Nothing => return true,
+                Sighting::Clear => return false,
+            };
+            match &mut self.home {
+                Some(home) => home.core.on_route_news(connection.id, news),
+                None => connection.report(news, &mut self.feeds),
             }
-            sighting != Sighting::Clear
+            true
         });
     }
 
@@ -203,19 +264,26 @@ impl Worker {
     }
 
     fn announce(&mut self, slot: usize) {
-        if self.roster.generation > 0 && self.connections.contains(slot) {
+        if self.roster.generation > 0 && self.connections.get(slot).is_some_and(|it| it.as_guest().is_none())
+        {
             self.send(slot, ToClient::Roster(self.roster.clone()));
         }
     }
 
     fn tell(&mut self, slot: usize, news: StoreNews) {
-        if self.connections.contains(slot) {
+        if self.connections.get(slot).is_some_and(|it| it.as_guest().is_none() || Worker::is_for_guests(news))
+        {
             self.send(slot, ToClient::Store(news));
         }
     }
 
     fn send(&mut self, slot: usize, message: ToClient) {
         let connection = &mut self.connections[slot];
+        match connection.as_guest() {
+            Some(_) if connection.is_refused() => return,
+            Some(guest) => return self.send_to_guest(slot, guest, message),
+            None => {}
+        }
         if let Some(due) = connection.renewals_due() {
             self.renewals_due.remove(&(due, connection.id));
         }
@@ -225,7 +293,7 @@ impl Worker {
         self.charge(slot);
     }
 
-    fn release_renewals(&mut self, now: Instant) {
+    fn release_renewals(&mut self, now: deputy_proto::Instant) {
         while let Some(&(_, conn)) = self.renewals_due.first().filter(|&&(due, _)| due <= now) {
             self.renewals_due.pop_first();
             if let Some(slot) = self.find(conn) {
@@ -258,7 +326,8 @@ impl Worker {
                 mailboxes.of(worker).post([Mail::Reply { conn, shard: ANY_SHARD, reply }]);
             })
         };
-        match connection.read(&mut self.feeds, &self.shared, &mut self.scratch, &look_for) {
+        let home = self.home.as_mut().map(|home| &mut home.core);
+        match connection.read((&mut self.feeds, home), &self.shared, &mut self.scratch, &look_for) {
             Ok(true) => self.list_to_read(slot),
             Ok(false) => {}
             Err(LinkError::Refused(refusal)) => self.refuse(slot, ANY_SHARD, refusal),
@@ -270,7 +339,7 @@ impl Worker {
     }
 
     fn tick(&mut self, slot: usize) {
-        match self.connections.get_mut(slot).map(Connection::tick) {
+        match self.connections.get_mut(slot).map(|it| it.tick(&self.shared.formats)) {
             Some(Ok(())) => self.list_to_flush(slot),
             Some(Err(LinkError::Refused(refusal))) => self.refuse(slot, ANY_SHARD, refusal),
             Some(Err(error)) => self.close(slot, &error),
@@ -302,9 +371,9 @@ impl Worker {
             let refusal = Refusal::Limit(format!("buffers are full, and this connection has {bytes} bytes"));
             self.refuse(slot, ANY_SHARD, refusal);
             let connection = &mut self.connections[slot];
-            connection.link.drop_input();
+            connection.link().into_iter().for_each(Link::drop_input);
             // If it is replies that take the room, the refusal would have to wait behind them.
-            match connection.link.flush() {
+            match connection.link().map_or(Ok(true), Link::flush) {
                 Ok(true) => connection.charge(),
                 _ => self.close(slot, &LinkError::Silent),
             }
@@ -316,8 +385,13 @@ impl Worker {
         if connection.is_refused() {
             return;
         }
-        self.shared.counters.refused(connection.link.remote_address(), &refusal);
-        connection.refuse(shard, refusal, &mut self.feeds);
+        self.shared.counters.refused(connection.link().and_then(|link| link.remote_address()), &refusal);
+        let refusal = Reply::Refused(refusal);
+        connection.refuse(ToClient::Reply(shard, refusal.clone()), &mut self.feeds);
+        self.home.iter_mut().for_each(|home| home.core.on_disconnect(connection.id));
+        if let Some(guest) = connection.as_guest() {
+            self.dismiss_guest(guest, ToClient::Reply(shard, refusal));
+        }
         self.list_to_read(slot);
         self.list_to_flush(slot);
     }
@@ -326,7 +400,8 @@ impl Worker {
         let mut connection = self.connections.remove(slot);
         self.watched.remove(&slot);
         debug!(principal = %connection.who, %reason, "a client's connection has ended");
-        self.traffic += connection.link.take_traffic();
+        self.traffic += connection.link().map(Link::take_traffic).unwrap_or_default();
+        self.home.iter_mut().for_each(|home| home.core.on_disconnect(connection.id));
         connection.leave_shards(&mut self.feeds);
     }
 

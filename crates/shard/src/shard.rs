@@ -10,7 +10,8 @@ use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Chunk, Extent, Format, Health, Ino, Instant, Mode, Moment, Note, PackHolds, PackId, PackStamp, Principal,
-    Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Span, Stock, decode, encode,
+    Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span, Stock, decode,
+    encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -98,6 +99,20 @@ impl Shard {
     /// Instead of that, at once and on any replica. It is safe only where all replicas judge alike, as in a simulation.
     pub fn survey(&mut self) -> Survey {
         self.state.survey(&mut self.prepared_at_survey)
+    }
+
+    /// The term that it leads in and its space, once it has applied an entry of its own.
+    pub fn standing(&self) -> Option<(u64, Space)> {
+        self.leader.as_ref().filter(|leader| leader.has_applied_any() && self.state.is_counted())?;
+        let space = Space { used: self.namespace().usage(), room_bytes: self.headroom.room_bytes };
+        Some((self.state.recalls().leader_number(), space))
+    }
+
+    /// What its server has heard of every shard's space. Call often while it leads.
+    pub fn set_spaces(&mut self, spaces: Spaces) {
+        if let Some(leader) = &mut self.leader {
+            leader.set_spaces(spaces);
+        }
     }
 
     pub fn namespace(&self) -> &Namespace {

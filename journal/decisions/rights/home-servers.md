@@ -9,7 +9,7 @@ A mount sends everything to one server, its *home*. The home keeps one *trunk* t
 At the far end each mount is a *guest*, which the shards can't tell from a connection of its own. It has its own id, identity, queue and limits.
 
 - Servers send each other *bulletins* of which shards they lead, in which term, and how full those are. A home forwards by them, and answers `statfs` from them.
-- For each mount and shard the home has a *route*: the server to which it sent the latest hello. While it knows no leader it keeps the hello, so nobody polls.
+- For each mount and shard the home has a *route*: the server to which it sent the latest hello. While it knows no leader it leaves the hello unanswered, and then says when to greet again. So nobody polls.
 - A mount renews all its leases in one packet. The home passes the renewals of all its mounts on in a *round*, every 100 ms, and returns a mount's answers in one packet.
 - The *standby* is the next server in an order that differs from mount to mount.
 
@@ -17,7 +17,7 @@ At the far end each mount is a *guest*, which the shards can't tell from a conne
 
 The shards and the client core were safe over connections that keep order, lose some suffix, and may deliver an old connection's bytes after a new one's. A route is such a connection.
 
-1. **A home decides nothing.** It makes no welcome, lease, grant, recall or confirmation. It says only `NotLeader`, `IndexElsewhere`, `Try`, `Pong`, `Delayed`, and figures for `statfs`.
+1. **A home decides nothing.** It makes no welcome, lease, grant, recall or confirmation. It says only `NotLeader`, `Try`, and `AtHome` to a ping.
    Wrong bulletins, or a wrong clock at the home, cost time.
 2. **A lease is still the shard's.** The mount counts it from when it sent the request. The leader proves that it leads after the request has reached it, and answers only on the
    guest that has the session. Time in a round, in a trunk or in a paused home only shortens the lease. Deadlines and fencing are in the shard's log, as before.

@@ -41,6 +41,7 @@ impl Cue {
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
+            | Request::Leave
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)
             | Request::Relay(_)

@@ -39,8 +39,8 @@ pub use network::{Cap, ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};
 pub use run::{
-    FIRST_SEED_WITH_QUOTAS, Outcome, SECOND_SERIES, Summary, has_mounts, run_seed, run_seeds, try_seed,
-    try_variation,
+    FIRST_SEED_WITH_QUOTAS, Outcome, SECOND_SERIES, SEEDS_WITH_HOMES, Summary, has_mounts, run_seed,
+    run_seeds, try_seed, try_variation,
 };
 pub use settings::Settings;
 pub use time::{Time, millis, secs};

@@ -15,7 +15,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The exit status is 1 if a seed failed, and 3 if the only failures were calls that waited out three holders in turn.
 #[derive(Parser)]
 struct Args {
-    /// The first seed. Those from 1000000000000 on have quotas.
+    /// The first seed. Those from 500000000 to 999999999 have homes, and those from 1000000000000 on have quotas.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// How many seeds to run.

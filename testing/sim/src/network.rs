@@ -46,6 +46,10 @@ impl PipeId {
     pub(crate) fn reverse(self) -> PipeId {
         PipeId(self.0 ^ 1)
     }
+
+    pub(crate) fn is_from_dialler(self) -> bool {
+        self.0 & 1 == 0
+    }
 }
 
 #[derive(Debug, Hash)]
@@ -105,21 +109,29 @@ impl Network {
 
     /// The pipe on which `from` sends to `to`, connecting first if need be.
     pub(crate) fn dial(&mut self, from: Node, to: Node) -> PipeId {
-        *self.dialled.entry((from, to)).or_insert_with(|| {
-            let pipe = |from, to| Pipe {
-                from,
-                to,
-                queue: VecDeque::new(),
-                written_at: None,
-                is_announced: false,
-                closed: false,
-                orphaned: false,
-                has_delivered: false,
-                lost_since: None,
-            };
-            self.pipes.extend([pipe(from, to), pipe(to, from)]);
-            PipeId(self.pipes.len() - 2)
-        })
+        let pipe = self.dialled.get(&(from, to)).copied().unwrap_or_else(|| self.connect(from, to));
+        *self.dialled.entry((from, to)).or_insert(pipe)
+    }
+
+    pub(crate) fn has_dialled(&self, from: Node, to: Node) -> bool {
+        self.dialled.contains_key(&(from, to))
+    }
+
+    /// Makes a connection beside any that there is, and returns its pipe from the dialler.
+    pub(crate) fn connect(&mut self, from: Node, to: Node) -> PipeId {
+        let pipe = |from, to| Pipe {
+            from,
+            to,
+            queue: VecDeque::new(),
+            written_at: None,
+            is_announced: false,
+            closed: false,
+            orphaned: false,
+            has_delivered: false,
+            lost_since: None,
+        };
+        self.pipes.extend([pipe(from, to), pipe(to, from)]);
+        PipeId(self.pipes.len() - 2)
     }
 
     pub(crate) fn send(&mut self, now: Time, id: PipeId, packet: Packet) {

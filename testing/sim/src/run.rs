@@ -18,6 +18,8 @@ use crate::time::{millis, secs};
 use crate::workload::Workload;
 use crate::world::World;
 
+/// In these seeds, clients go through homes.
+pub const SEEDS_WITH_HOMES: std::ops::Range<u64> = 500_000_000..SECOND_SERIES;
 /// From this seed on, those with mounts have overrides too, and the others store to pages that a reader has filled.
 pub const SECOND_SERIES: u64 = 1_000_000_000;
 /// From this one on, the directories that programs use have quotas.
@@ -45,6 +47,7 @@ fn run_variation(seed: u64, variation: u64) -> Outcome {
     let varied = |rng: &mut Rng| Rng::with_seed(rng.fork().get_seed() ^ salt);
     let mut rng = Rng::with_seed(seed).fork();
     let (world_seed, mut settings) = (rng.u64(..) ^ salt, Settings::draw(&mut rng));
+    settings.has_homes |= SEEDS_WITH_HOMES.contains(&seed);
     let is_second = seed >= SECOND_SERIES;
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::DRAWN[rng.usize(..Workload::DRAWN.len())]);
     let workloads = workloads.chain(is_second.then_some(Workload::Mapper)).collect();

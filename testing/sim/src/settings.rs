@@ -15,6 +15,8 @@ use crate::time::{any_span, millis, secs};
 pub struct Settings {
     pub servers: u32,
     pub shards: u16,
+    /// Clients go through homes, but for the servers' own. `DEPUTY_HOME=yes` makes that the default.
+    pub has_homes: bool,
     /// The oracle's limits are those for the usual one, whatever this is.
     pub recall_timeout: Duration,
     pub reconnect_window: Duration,
@@ -57,6 +59,7 @@ impl Default for Settings {
         Settings {
             servers: 3,
             shards: 1,
+            has_homes: std::env::var_os("DEPUTY_HOME").is_some_and(|it| it == "yes"),
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(45),
             shared_pack_grace: Policy::default().shared_pack_grace,
@@ -89,6 +92,7 @@ impl Settings {
         let mut settings = Settings {
             servers: pick(rng, &[3, 3, 3, 4, 5]),
             shards: pick(rng, &[1, 2, 2, 3, 4]),
+            has_homes: Settings::default().has_homes,
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),

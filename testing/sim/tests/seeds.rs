@@ -2,7 +2,8 @@
 
 use deputy_proto::probe::{self, Bug, Defence};
 use deputy_sim::{
-    FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, has_mounts, run_seed, run_seeds, try_seed, try_variation,
+    FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, SEEDS_WITH_HOMES, has_mounts, run_seed, run_seeds,
+    try_seed, try_variation,
 };
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -17,6 +18,11 @@ fn seeds_from(first: u64, with_mounts: bool) -> impl Iterator<Item = u64> {
 #[test]
 fn two_thousand_seeds_break_no_promise() {
     assert_promises_hold(seeds(false).take(2000).chain(seeds(true).take(300)));
+}
+
+#[test]
+fn seeds_whose_clients_have_homes_break_no_promise() {
+    assert_promises_hold(SEEDS_WITH_HOMES.take(400));
 }
 
 #[test]

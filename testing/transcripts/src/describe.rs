@@ -102,6 +102,7 @@ impl Paths {
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
+            Request::Leave => "leave".into(),
             Request::LookFor { .. } => "look for a token".into(),
             Request::Relay(part) => format!("relay {}", part.contents.pack),
             Request::Bookmark(_) => "bookmark".to_owned(),
@@ -130,7 +131,7 @@ impl Paths {
             Query::Resident(_) => "resident bytes".to_owned(),
             Query::Loan => "a loan".to_owned(),
             Query::HoldPacks { packs, .. } => format!("hold {} packs", packs.len()),
-            Query::Space => "space".to_owned(),
+            Query::Space | Query::Spaces => "space".to_owned(),
             Query::Account(top) => format!("the account of {}", self.path(*top)),
             Query::Accounts { .. } => "accounts".to_owned(),
             Query::Locate { ino, .. } => format!("the location of {}", self.path(*ino)),
@@ -250,6 +251,7 @@ impl Paths {
             Reply::Relayed { is_taken, .. } => format!("relayed: {is_taken}"),
             Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),
+            Reply::AtHome { .. } => "at home".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match (inquiry.txn, inquiry.custody) {
@@ -293,7 +295,7 @@ impl Paths {
             Answer::Within(volume) => format!("it is in the volume of {}", self.path(volume.top)),
             Answer::AskAgain => "ask again".to_owned(),
             Answer::Resident(_) => "resident bytes".to_owned(),
-            Answer::Space(_) => "space".to_owned(),
+            Answer::Space(_) | Answer::Spaces(_) => "space".to_owned(),
             Answer::Account { account, .. } => {
                 format!("{} files, {} bytes", account.used.files, account.used.bytes)
             }

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use deputy_proto::{Amount, Instant, ServerId, Timestamp};
 
+/// With so few servers a home would spare hardly a packet, and cost each request a hop. See journal/decisions/rights/home-servers.md.
+const MOST_SERVERS_WITHOUT_HOMES: usize = 5;
+
 /// Both clocks, read together. `instant` must keep counting while the machine sleeps.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -16,6 +19,8 @@ pub struct Config {
     /// How many the cluster was founded with. It tells of any more.
     pub shards: u16,
     pub servers: Vec<ServerId>,
+    /// Whether it reaches all leaders through one server, its home. Its connections must then have been made for that.
+    pub has_home: bool,
     /// What operators see this client as.
     pub label: String,
     /// Differs from that of every other client, past or present, with the same label and certificate. The driver draws it.
@@ -73,6 +78,7 @@ impl Config {
     pub fn new(shards: u16, servers: Vec<ServerId>, label: String) -> Config {
         Config {
             shards,
+            has_home: servers.len() > MOST_SERVERS_WITHOUT_HOMES,
             servers,
             label,
             instance: 0,

@@ -175,6 +175,7 @@ impl Client {
 
     pub fn on_disconnect(&mut self, now: Now, server: ServerId) {
         self.base.rt.set_now(now);
+        self.base.sessions.on_home_lost(&mut self.base.rt, server);
         for shard in self.base.sessions.shards() {
             if self.base.sessions.on_disconnect(&mut self.base.rt, server, shard) {
                 self.poll_session(shard);
@@ -251,6 +252,7 @@ impl Client {
         sessions.quieten(rt, at_stake);
         sessions.retire(rt, |shard| self.losses.any() || at_stake(shard));
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
+        self.base.sessions.mind_home(&mut self.base.rt);
         self.resume_waiters();
     }
 
@@ -266,6 +268,7 @@ impl Client {
             {
                 self.base.writeback().send_riders(*server);
             }
+            self.base.sessions.expect_home(&mut self.base.rt, *shard);
             let due = self.base.sessions.on_leaving(self.base.rt.now(), *shard, request);
             due.into_iter().for_each(|shard| self.renew_if_due(shard));
         }

@@ -132,6 +132,7 @@ impl Client {
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
             Answer::Announced { is_watched } => wb.cache.set_watched(ino, is_watched),
             Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
+            Answer::Spaces(ref spaces) => wb.sessions.on_spaces(wb.rt.now(), spaces.clone()),
             Answer::Account { account, exits, saved } => {
                 wb.rt.waiters_mut().wake(Wait::Meter(ino));
                 let shards = wb.sessions.open_shards().len();

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Distance, Instant, MAX_LABEL_BYTES, Opening, Request, Seen, SessionId, ShardId, cut_label, encode,
-    stable_hash,
+    Distance, Instant, MAX_LABEL_BYTES, Opening, Request, Seen, SessionId, cut_label, encode, stable_hash,
 };
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
@@ -26,9 +25,9 @@ impl Greeting {
         Greeting { identity: stable_hash(&encode(&(&label, instance))), label, in_touch: Default::default() }
     }
 
-    /// An order of the shards that differs from client to client.
-    pub(super) fn liking_for(&self, shard: ShardId) -> u64 {
-        stable_hash(&encode(&(self.identity, shard)))
+    /// An order of shards or servers that differs from client to client.
+    pub(super) fn liking_for(&self, id: u32) -> u64 {
+        stable_hash(&encode(&(self.identity, id)))
     }
 
     pub(super) fn on_redirected(&mut self, now: Instant, distance: Distance) {

@@ -2,6 +2,7 @@
 
 use deputy_proto::{MAX_SHARDS, ShardCount, ShardId};
 
+use super::homes::Homes;
 use super::{Session, Sessions};
 use crate::runtime::{OpResult, Runtime};
 
@@ -11,7 +12,8 @@ impl Sessions {
         if new.len() > 0 || count.open > self.open_shards {
             rt.waiters_mut().wake_all();
         }
-        self.sessions.extend(new.map(|shard| Session::new(shard, &self.config)));
+        let home = self.homes.as_ref().map(Homes::home);
+        self.sessions.extend(new.map(|shard| Session::new(shard, &self.config, home)));
         self.open_shards = count.open.clamp(self.open_shards, self.sessions.len() as u16);
     }
 

@@ -10,6 +10,7 @@ mod contents;
 mod eras;
 mod greeting;
 mod growth;
+mod homes;
 mod leader_search;
 mod lease;
 mod link;
@@ -22,6 +23,7 @@ mod queries;
 mod quiet;
 mod residences;
 mod shard_session;
+mod spaces;
 mod txns;
 
 use std::collections::BTreeMap;
@@ -31,12 +33,13 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
     Answer, Glimpse, Ino, Inquiry, Instant, Intent, LockCheck, PackId, Progress, Query, QueryId, Recall,
-    Refusal, Reply, Request, Seq, ServerId, ShardId,
+    Refusal, Reply, Request, Seq, ServerId, ShardId, Spaces,
 };
 
 use self::budget::Budget;
 use self::eras::Eras;
 use self::greeting::Greeting;
+use self::homes::Homes;
 use self::link::LinkState;
 pub(crate) use self::loan::{Loan, PackHold};
 use self::offers::Offers;
@@ -63,6 +66,7 @@ pub(crate) struct Sessions {
     pace: Pace,
     residences: Residences,
     servers: Vec<ServerId>,
+    homes: Option<Homes>,
     /// When each last said that it does not lead some shard.
     turned_away_at: BTreeMap<ServerId, Instant>,
     budget: Budget,
@@ -87,6 +91,8 @@ pub(crate) struct Sessions {
     /// The servers whose last word was that they have no format in common with this client.
     of_other_formats: Vec<ServerId>,
     eras: Eras,
+    /// What a leader last said of all shards, and when.
+    spaces: Option<(Spaces, Instant)>,
 }
 
 /// What is left of a reply for the rest of the client to act on.
@@ -143,8 +149,12 @@ impl IndexMut<ShardId> for Sessions {
 
 impl Sessions {
     pub(crate) fn new(config: &Config) -> Sessions {
+        let greeting = Greeting::new(&config.label, config.instance);
+        let homes = config.has_home.then(|| Homes::new(&config.servers, &greeting));
+        let home = homes.as_ref().map(Homes::home);
         Sessions {
-            sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
+            sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config, home)).collect(),
+            homes,
             open_shards: config.shards,
             config: config.clone(),
             queries: Queries::default(),
@@ -157,7 +167,7 @@ impl Sessions {
             servers: config.servers.clone(),
             turned_away_at: BTreeMap::new(),
             budget: Budget::default(),
-            greeting: Greeting::new(&config.label, config.instance),
+            greeting,
             quiet_after: config.quiet_after,
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
@@ -170,6 +180,7 @@ impl Sessions {
             is_revoked: false,
             of_other_formats: Vec::new(),
             eras: Eras::default(),
+            spaces: None,
         }
     }
 
@@ -194,6 +205,7 @@ impl Sessions {
     }
 
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.homes.iter_mut().for_each(|homes| homes.set_servers(&servers, &self.greeting));
         self.servers = servers;
     }
 
@@ -359,6 +371,7 @@ impl Sessions {
         shard: ShardId,
         reply: Reply,
     ) -> Option<Inbound> {
+        let reply = self.hear_home(rt, (server, shard), reply)?;
         let session = &mut self.sessions[usize::from(shard.0)];
         self.budget.on_heard(rt.now(), server);
         if !matches!(reply, Reply::Refused(_)) {
@@ -575,7 +588,7 @@ impl Sessions {
         let link = &mut self.sessions[usize::from(shard.0)].link;
         let is_in_use = link.is_using(server);
         if is_in_use {
-            link.fail_over(rt.now(), hint, &self.servers);
+            link.fail_over(rt.now(), hint, to_search(&self.servers, &self.homes));
             self.queries.cancel(rt, shard);
         }
         is_in_use
@@ -598,6 +611,8 @@ impl Sessions {
             request,
             Request::Renew { .. }
                 | Request::RoutineRenew { .. }
+                | Request::Ping
+                | Request::Leave
                 | Request::Attend(_)
                 | Request::Goodbye { .. }
         ) {
@@ -629,7 +644,7 @@ impl Sessions {
         }
         self.advance_searches(rt, shard);
         let session = &mut self.sessions[usize::from(shard.0)];
-        if let Some((server, sent)) = session.link.scout(rt.now(), &self.servers) {
+        if let Some((server, sent)) = session.link.scout(rt.now(), to_search(&self.servers, &self.homes)) {
             probe::reached("looked for another leader");
             rt.emit(Event::Send { server, shard, request: session.hello(&self.greeting, sent) });
         }
@@ -686,6 +701,11 @@ impl Sessions {
             session.send_goodbye(rt);
         }
     }
+}
+
+/// A client that has a home searches no server for a leader.
+fn to_search<'a>(servers: &'a [ServerId], homes: &Option<Homes>) -> &'a [ServerId] {
+    if homes.is_some() { &[] } else { servers }
 }
 
 /// Whether a leader may go on saying this though it hears nothing from the client.

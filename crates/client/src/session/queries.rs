@@ -73,7 +73,7 @@ impl Queries {
             Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
             Query::Numbers { .. } => Subject::Numbers,
             Query::Lock(wants) | Query::LockWithin(wants, _) => Subject::Lock(wants.ino),
-            Query::Space | Query::Accounts { .. } => Subject::Space,
+            Query::Space | Query::Spaces | Query::Accounts { .. } => Subject::Space,
             Query::Account(top) => Subject::Account(*top),
             Query::Locate { ino, .. } => Subject::Location(*ino),
             Query::Loan => Subject::Loan,

@@ -74,8 +74,9 @@ impl Sessions {
     fn post_sentry(&mut self, rt: &mut Runtime) -> Option<ShardId> {
         let (now, old) = (rt.now(), self.sentry());
         let able = self.shards().filter(|&it| self[it].is_in_touch(now) && !self[it].lease.is_quiet());
-        let new =
-            able.max_by_key(|&it| (!self.is_idle(it, now), Some(it) == old, self.greeting.liking_for(it)))?;
+        let new = able.max_by_key(|&it| {
+            (!self.is_idle(it, now), Some(it) == old, self.greeting.liking_for(it.0.into()))
+        })?;
         if old != Some(new) {
             old.into_iter().for_each(|old| self[old].lease.set_duty(Duty::Renewing));
             self[new].lease.set_duty(Duty::Sentry);

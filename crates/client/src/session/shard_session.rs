@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Attendance, Distance, EarlyGrant, EarlyGrantId, Ino, Instant, PackId, Progress, ROUTINE_WAIT, Request,
-    Seen, Seq, ServerId, SessionId, ShardId, Space,
+    Attendance, Distance, EarlyGrant, EarlyGrantId, Ino, Instant, PackId, Progress, ROUND, ROUTINE_WAIT,
+    Request, Seen, Seq, ServerId, SessionId, ShardId, Space,
 };
 
 use super::greeting::Greeting;
@@ -36,6 +36,7 @@ pub(crate) struct Session {
     /// That of the latest session, which may have ended.
     last_id: Option<SessionId>,
     pub(super) link: Link,
+    has_home: bool,
     pub(super) lease: Lease,
     pub(super) numbers: Numbers,
     pub(crate) loan: Option<Box<Loan>>,
@@ -53,6 +54,7 @@ pub(crate) struct Session {
     probe_at: Option<Instant>,
     /// What the shard last said of its space, and when. It is forgotten when this client changes that.
     space: Option<(Space, Instant)>,
+    space_changed_at: Option<Instant>,
     /// It has said goodbye.
     has_left: bool,
     /// It did so because it held nothing, so its end is no eviction.
@@ -61,14 +63,15 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(super) fn new(shard: ShardId, config: &Config) -> Session {
+    pub(super) fn new(shard: ShardId, config: &Config, home: Option<ServerId>) -> Session {
         // Leaders are dealt out to the servers in turn, so this guess is usually right.
         let leader = config.servers.iter().cycle().nth(usize::from(shard.0)).copied().unwrap_or_default();
         Session {
             shard,
             id: None,
             last_id: None,
-            link: Link::new(leader),
+            link: Link::new(home.unwrap_or(leader)),
+            has_home: home.is_some(),
             lease: Lease::default(),
             numbers: Numbers::default(),
             loan: None,
@@ -81,6 +84,7 @@ impl Session {
             steady_until: Instant::default(),
             probe_at: None,
             space: None,
+            space_changed_at: None,
             has_left: false,
             is_retired: false,
             last_repeated: None,
@@ -98,6 +102,10 @@ impl Session {
 
     pub(crate) fn on_space(&mut self, now: Instant, space: Space) {
         self.space = Some((space, now));
+    }
+
+    pub(super) fn space_changed_at(&self) -> Option<Instant> {
+        self.space_changed_at
     }
 
     pub(crate) fn round_trip(&self) -> Duration {
@@ -442,7 +450,9 @@ impl Session {
                 progress == Progress::Done && self.is_near() && !is_awaited && self.lease.is_routine(sent);
             self.lease.on_requested(sent, is_routine);
             self.link.on_renewal_sent();
-            self.probe_at = is_routine.then(|| sent + self.link.round_trip() + 2 * ROUTINE_WAIT);
+            // A home is pinged instead.
+            self.probe_at =
+                (is_routine && !self.has_home).then(|| sent + self.link.round_trip() + 2 * ROUTINE_WAIT);
             self.send(
                 rt,
                 if is_routine {
@@ -516,7 +526,8 @@ impl Session {
         let (was_late, was_near) = (self.link.is_late(), self.is_near());
         // A routine one shows a longer round trip only by what the leader's wait can't explain.
         let extra = rt.now().since(sent).saturating_sub(self.link.round_trip());
-        let waited = if self.lease.was_routine(sent) { extra.min(ROUTINE_WAIT) } else { Duration::ZERO };
+        let longest = if self.has_home { ROUND + ROUTINE_WAIT } else { ROUTINE_WAIT };
+        let waited = if self.lease.was_routine(sent) { extra.min(longest) } else { Duration::ZERO };
         self.link.on_round_trip(sent + waited, rt.now());
         if self.is_near() && !was_near {
             rt.waiters_mut().wake(Wait::Ready);
@@ -541,7 +552,7 @@ impl Session {
 
     pub(super) fn confirm(&mut self, rt: &mut Runtime, through: Seq) {
         if through > self.stream.saved() {
-            self.space = None;
+            (self.space, self.space_changed_at) = (None, Some(rt.now()));
             let (buffered_bytes, was_ready) = (self.stream.buffered_bytes(), self.stream.is_ready(through));
             rt.counters_mut().saved_changes += self.stream.confirm(through);
             if self.stream.buffered_bytes() < buffered_bytes || !was_ready {
@@ -554,7 +565,7 @@ impl Session {
 
     pub(super) fn on_limits(&mut self, rt: &mut Runtime, credit: u32, window: u32, is_overfull: bool) {
         if (window == 0) != (self.stream.window() == Window::Closed) {
-            self.space = None;
+            (self.space, self.space_changed_at) = (None, Some(rt.now()));
         }
         if window == 0 && self.stream.window() != Window::Closed {
             // Calls that were waiting for something else may now fail instead.

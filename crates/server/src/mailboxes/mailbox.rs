@@ -3,8 +3,9 @@
 use std::sync::Mutex;
 use std::{io, mem};
 
+use deputy_home::{Bulletin, Lead};
 use deputy_net::{Link, Roster, StoreNews};
-use deputy_proto::{Principal, Reply, ShardId};
+use deputy_proto::{Principal, Reply, ServerId, ShardId};
 use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
@@ -21,6 +22,10 @@ pub(crate) enum Mail {
         registration: Registration,
         serial: u64,
     },
+    Trunk(ServerId, Box<Link>),
+    /// For the home: this server's standing in a shard.
+    Lead(ShardId, Option<Lead>),
+    Bulletin(ServerId, Bulletin),
     Reply {
         conn: ConnId,
         shard: ShardId,

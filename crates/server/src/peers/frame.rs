@@ -24,6 +24,7 @@ pub(crate) enum PeerFrame {
     Claims(Claims),
     Vouch,
     Endorsed,
+    Bulletin(deputy_home::Bulletin),
 }
 
 impl PeerFrame {
@@ -51,6 +52,7 @@ impl PeerFrame {
                 | PeerFrame::Stamp(_)
                 | PeerFrame::Claims(_)
                 | PeerFrame::Endorsed
+                | PeerFrame::Bulletin(_)
                 | PeerFrame::Vouch => 0,
             }
     }

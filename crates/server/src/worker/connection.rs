@@ -5,23 +5,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::time::Instant;
 
+use deputy_home::{Home, Renewals};
 use deputy_net::{Link, LinkError, Scratch, ToClient, ToServer, Traffic};
 use deputy_proto::{
-    CertificateName, EarlyGrant, MAX_REQUEST_BYTES, Principal, Refusal, Reply, Request, ShardId, decode,
+    CertificateName, EarlyGrant, Instant, MAX_REQUEST_BYTES, Principal, ROUTINE_WAIT, Refusal, Reply,
+    Request, RouteNews, ShardId, decode,
 };
 use deputy_replica::ShardInput;
+use deputy_replica_host::now;
 use deputy_shard::ConnId;
 
 use super::feed::Feed;
-use super::renewals::Renewals;
 use crate::budget::Reservation;
-use crate::formats::Registration;
+use crate::formats::{Formats, Registration};
 use crate::shared::Shared;
 
 /// A request, and the shard's number before it.
-const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 3;
+pub(super) const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 3;
 /// Far more than the backlog that a crowded shard allows an honest client.
 const MAX_HELD_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// Reads before other connections get their turn.
@@ -34,18 +35,30 @@ const LINGER_TICKS: u8 = 3;
 pub(super) struct Connection {
     pub(super) id: ConnId,
     pub(super) who: Principal,
-    pub(super) link: Link,
+    wire: Wire,
     /// It is on the worker's list of connections to read, or to flush.
     pub(super) listed_to_read: bool,
     pub(super) listed_to_flush: bool,
     shards: BTreeMap<ShardId, PerShard>,
     held_bytes: usize,
-    renewals: Renewals,
+    renewals: Renewals<ToClient>,
     reservation: Reservation,
-    registration: Registration,
     stalled_ticks: u8,
     /// Once refused: the ticks left before it is closed.
     lingering: Option<u8>,
+}
+
+pub(super) enum Wire {
+    Socket {
+        link: Box<Link>,
+        registration: Registration,
+    },
+    /// The client is connected to its home, which calls it `mount`. `format` is the number of its newest.
+    Guest {
+        trunk: usize,
+        mount: ConnId,
+        format: u16,
+    },
 }
 
 /// What a connection has for one shard.
@@ -58,45 +71,50 @@ struct PerShard {
 }
 
 impl Connection {
-    pub(super) fn new(
-        id: ConnId,
-        who: Principal,
-        link: Link,
-        reservation: Reservation,
-        registration: Registration,
-    ) -> Connection {
+    pub(super) fn new(id: ConnId, who: Principal, wire: Wire, reservation: Reservation) -> Connection {
         Connection {
             id,
             who,
-            link,
+            wire,
             listed_to_read: false,
             listed_to_flush: false,
             shards: BTreeMap::new(),
             held_bytes: 0,
             renewals: Renewals::default(),
             reservation,
-            registration,
             stalled_ticks: 0,
             lingering: None,
         }
     }
 
-    /// Passes on or holds what has arrived. True if it stopped only to give others a turn.
+    pub(super) fn link(&mut self) -> Option<&mut Link> {
+        if let Wire::Socket { link, .. } = &mut self.wire { Some(link) } else { None }
+    }
+
+    /// The trunk's key and the home's id for the mount.
+    pub(super) fn as_guest(&self) -> Option<(usize, ConnId)> {
+        if let Wire::Guest { trunk, mount, .. } = self.wire { Some((trunk, mount)) } else { None }
+    }
+
+    /// Passes on or holds what has arrived. On the home's worker, all goes to the `home`. True if it stopped only to give others a turn.
     pub(super) fn read(
         &mut self,
-        feeds: &mut [Feed],
+        (feeds, mut home): (&mut [Feed], Option<&mut Home>),
         shared: &Shared,
         scratch: &mut Scratch,
         look_for: &impl Fn(u64),
     ) -> Result<bool, LinkError> {
+        let (id, is_refused, mut has_read) = (self.id, self.is_refused(), false);
         for _ in 0..READS_PER_TURN {
-            let progress = match self.lingering {
-                Some(_) => self.link.discard(scratch)?,
-                None => self.route_frames(feeds, shared, look_for)? && self.link.fill(scratch)?,
-            };
-            if !progress {
+            let may_fill = is_refused || self.route_frames((feeds, home.as_deref_mut()), shared, look_for)?;
+            let Some(link) = self.link().filter(|_| may_fill) else { return Ok(false) };
+            if !if is_refused { link.discard(scratch)? } else { link.fill(scratch)? } {
+                if let Some(home) = home.filter(|_| has_read && link.unread_bytes() > 0) {
+                    home.on_receiving(now(), id);
+                }
                 return Ok(false);
             }
+            has_read = true;
         }
         Ok(true)
     }
@@ -104,40 +122,68 @@ impl Connection {
     /// False if too much is held to go on. Releasing any of it makes the worker read again.
     fn route_frames(
         &mut self,
-        feeds: &mut [Feed],
+        (feeds, mut home): (&mut [Feed], Option<&mut Home>),
         shared: &Shared,
         look_for: &impl Fn(u64),
-    ) -> Result<bool, Refusal> {
+    ) -> Result<bool, LinkError> {
         while self.held_bytes == 0 || (self.held_bytes < MAX_HELD_BYTES && !shared.budget.is_tight()) {
-            let Some(frame) = self.link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
-            let ToServer { shard, request } =
-                decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
-            if let Request::LookFor { token } = request {
-                if shared.revocations.is_cleared(self.who) {
-                    look_for(token);
-                }
-                continue;
+            let Wire::Socket { link, registration } = &mut self.wire else { break };
+            let Some(frame) = link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
+            let (shard, request) = match &mut home {
+                Some(home) => (None, home.on_request(now(), self.id, frame)?),
+                None => read_frame(frame, feeds).map(|(shard, request)| (Some(shard), Some(request)))?,
+            };
+            if let Some(Request::Hello { label, .. }) = &request {
+                registration.set_label(CertificateName::split_label(label, self.who).0);
             }
-            if let Request::Hello { label, .. } = &request {
-                self.registration.set_label(CertificateName::split_label(label, self.who).0);
-            }
-            let bytes = weight(&request, frame.len());
-            let feed = feeds.get_mut(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard))?;
-            self.renewals.on_request(Instant::now(), shard, &request);
-            let PerShard { held, is_known } = self.shards.entry(shard).or_default();
-            // If anything is held, this connection is waiting at the feed, so the feed is not open.
-            if feed.is_open() {
-                *is_known = true;
-                feed.push(ShardInput::Request { conn: self.id, who: self.who, request }, bytes);
-            } else {
-                if held.is_empty() {
-                    feed.queue_up(self.id);
+            let bytes = frame.len();
+            match (shard, request) {
+                (_, Some(Request::Leave)) => return Err(LinkError::Closed),
+                (_, Some(Request::LookFor { token })) if shared.revocations.is_cleared(self.who) => {
+                    look_for(token)
                 }
-                held.push_back((request, bytes));
-                self.held_bytes += bytes;
+                (_, Some(Request::LookFor { .. })) => {}
+                (Some(shard), Some(request)) => {
+                    if let Request::RoutineRenew { sent } = request {
+                        self.renewals.on_request(now(), ROUTINE_WAIT, (shard, sent));
+                    }
+                    self.pass_on(shard, request, bytes, feeds);
+                }
+                _ => {}
             }
         }
         Ok(false)
+    }
+
+    /// A trunk can't push back on one guest, so one that has too much held is refused.
+    pub(super) fn take_as_guest(&mut self, frame: &[u8], feeds: &mut [Feed]) -> Result<(), Refusal> {
+        if self.held_bytes >= MAX_HELD_BYTES {
+            return Err(Refusal::Limit("too much is waiting for full shards".into()));
+        }
+        read_frame(frame, feeds).map(|(shard, request)| self.pass_on(shard, request, frame.len(), feeds))
+    }
+
+    /// Gives `request` to its shard, which this server must have, or holds it.
+    pub(super) fn pass_on(
+        &mut self,
+        shard: ShardId,
+        request: Request,
+        encoded_bytes: usize,
+        feeds: &mut [Feed],
+    ) {
+        let (feed, bytes) = (&mut feeds[usize::from(shard.0)], weight(&request, encoded_bytes));
+        let PerShard { held, is_known } = self.shards.entry(shard).or_default();
+        // If anything is held, this connection is waiting at the feed, so the feed is not open.
+        if feed.is_open() {
+            *is_known = true;
+            feed.push(ShardInput::Request { conn: self.id, who: self.who, request }, bytes);
+        } else {
+            if held.is_empty() {
+                feed.queue_up(self.id);
+            }
+            held.push_back((request, bytes));
+            self.held_bytes += bytes;
+        }
     }
 
     /// Takes its turn at `shard`: passes on what is held while there is room, and queues up again if
@@ -156,8 +202,19 @@ impl Connection {
     }
 
     pub(super) fn send(&mut self, message: ToClient) {
-        if self.lingering.is_none() {
-            self.renewals.pass(message).for_each(|message| self.link.send(&message));
+        if let (Wire::Socket { link, .. }, None) = (&mut self.wire, self.lingering) {
+            let renewal = match message {
+                ToClient::Reply(shard, Reply::Renewed { sent, .. }) => Some((shard, sent)),
+                _ => None,
+            };
+            self.renewals.pass(message, renewal).for_each(|message| link.send(&message));
+        }
+    }
+
+    /// Sends a frame that a leader's server has encoded.
+    pub(super) fn forward(&mut self, frame: &[u8]) {
+        if let (Wire::Socket { link, .. }, None) = (&mut self.wire, self.lingering) {
+            link.send_with_body(&(), frame);
         }
     }
 
@@ -166,7 +223,9 @@ impl Connection {
     }
 
     pub(super) fn release_renewals(&mut self) {
-        self.renewals.release().for_each(|message| self.link.send(&message));
+        if let Wire::Socket { link, .. } = &mut self.wire {
+            self.renewals.release().for_each(|message| link.send(&message));
+        }
     }
 
     pub(super) fn is_refused(&self) -> bool {
@@ -174,8 +233,8 @@ impl Connection {
     }
 
     /// Sends `refusal` as the last word. Nothing more reaches a shard.
-    pub(super) fn refuse(&mut self, shard: ShardId, refusal: Refusal, feeds: &mut [Feed]) {
-        self.send(ToClient::Reply(shard, Reply::Refused(refusal)));
+    pub(super) fn refuse(&mut self, refusal: ToClient, feeds: &mut [Feed]) {
+        self.send(refusal);
         self.lingering = Some(LINGER_TICKS);
         self.leave_shards(feeds);
     }
@@ -195,47 +254,59 @@ impl Connection {
     }
 
     /// Tells each shard that it uses of its route.
-    pub(super) fn report(&self, news: fn(ConnId) -> ShardInput, feeds: &mut [Feed]) {
+    pub(super) fn report(&self, news: RouteNews, feeds: &mut [Feed]) {
         for (shard, _) in self.shards.iter().filter(|(_, it)| it.is_known) {
-            feeds[usize::from(shard.0)].push(news(self.id), size_of::<ShardInput>());
+            feeds[usize::from(shard.0)].push(ShardInput::for_route(news)(self.id), size_of::<ShardInput>());
         }
     }
 
     pub(super) fn flush(&mut self, total: &mut Traffic) -> Result<(), LinkError> {
-        let drained = self.link.flush()?;
-        let traffic = self.link.take_traffic();
+        let Wire::Socket { link, .. } = &mut self.wire else { return Ok(()) };
+        let drained = link.flush()?;
+        let traffic = link.take_traffic();
         if drained || traffic.sent_bytes > 0 {
             self.stalled_ticks = 0;
         }
         *total += traffic;
-        if drained && self.is_refused() {
-            self.link.finish_writing()?;
+        if drained && self.lingering.is_some() {
+            link.finish_writing()?;
         }
         Ok(())
     }
 
     /// Once a second.
-    pub(super) fn tick(&mut self) -> Result<(), LinkError> {
+    pub(super) fn tick(&mut self, formats: &Formats) -> Result<(), LinkError> {
         if let Some(ticks) = &mut self.lingering {
             *ticks = ticks.checked_sub(1).ok_or(LinkError::Silent)?;
             return Ok(());
         }
-        self.registration.check()?;
+        // The server may have followed its replicas to a format that the client lacks.
+        let (link, format) = match &mut self.wire {
+            Wire::Socket { link, registration } => (link, registration.format()),
+            Wire::Guest { format, .. } => return Ok(formats.check(*format)?),
+        };
+        formats.check(format)?;
         self.stalled_ticks += 1;
         if self.stalled_ticks > MAX_STALLED_TICKS {
             return Err(io::Error::other("the client is not reading its replies").into());
         }
-        self.link.tick()
+        link.tick()
     }
 
     /// Brings its part of the budget up to date.
     pub(super) fn charge(&mut self) {
-        self.reservation.charge(self.held_bytes + self.link.unread_bytes() + self.link.queued_bytes());
+        let buffered = self.link().map_or(0, |link| link.unread_bytes() + link.queued_bytes());
+        self.reservation.charge(self.held_bytes + buffered);
     }
 
     pub(super) fn charged_bytes(&self) -> usize {
         self.reservation.bytes()
     }
+}
+
+fn read_frame(frame: &[u8], feeds: &[Feed]) -> Result<(ShardId, Request), Refusal> {
+    let ToServer { shard, request } = decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
+    feeds.get(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard)).map(|_| (shard, request))
 }
 
 /// At least the memory that `request` takes, now that it has been decoded from so many bytes.
@@ -248,7 +319,11 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         | Request::Batch(_)
         | Request::BatchToVet(_)
         | Request::Handback(_) => 1,
-        Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
+        Request::Stranded
+        | Request::Leave
+        | Request::Ping
+        | Request::Reached { .. }
+        | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) | Request::Bookmark(_) | Request::Resized { .. } => 1,
         Request::StoreTrouble(_) | Request::Relay(_) | Request::LookFor { .. } => 1,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use deputy_proto::{Batch, Reply, Seq, SessionId};
+use deputy_proto::{Batch, Instant, Reply, Seq, SessionId};
 use rustc_hash::FxHashMap;
 
 use super::space::{Allowance, Headroom};
@@ -19,6 +19,8 @@ pub(super) struct Clients {
 #[derive(Default)]
 struct Client {
     conn: Option<ConnId>,
+    /// When its last hello to this leader was sent, by its own clock.
+    greeted_at: Instant,
     /// The credit that it was last told.
     credit: u32,
     allowance: Allowance,
@@ -43,6 +45,13 @@ impl Clients {
 
     pub(super) fn is_connected(&self, session: SessionId) -> bool {
         self.all.get(&session).is_some_and(|client| client.conn.is_some())
+    }
+
+    /// Returns false if the hello before was sent later. Then this has come by a route that the client has left.
+    pub(super) fn note_hello(&mut self, session: SessionId, sent: Instant) -> bool {
+        self.all
+            .get_mut(&session)
+            .is_none_or(|client| std::mem::replace(&mut client.greeted_at, sent) <= sent)
     }
 
     /// Moves a session to `conn`. It may be new.

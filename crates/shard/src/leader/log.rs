@@ -45,6 +45,10 @@ impl Leader {
         Some(Entry { time, basis: state.basis(), queries, recalls, early_grants, commands, decisions })
     }
 
+    pub(crate) fn has_applied_any(&self) -> bool {
+        self.pipeline.applied() > 0
+    }
+
     pub(crate) fn has_entries_in_flight(&self) -> bool {
         self.pipeline.proposed() > self.pipeline.applied()
     }

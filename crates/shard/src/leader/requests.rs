@@ -6,7 +6,7 @@ use deputy_index::Event;
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
     MAX_NAME_BYTES, MAX_PACKS_TO_HOLD, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_SHARDS, MAX_TROUBLE_BYTES, Mode,
-    Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId,
+    Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, probe,
 };
 
 use super::answers::location;
@@ -37,6 +37,13 @@ impl Leader {
         if is_shut_out(who, &request, state) {
             return Some(Reply::Refused(Refusal::Revoked));
         }
+        if let Request::Hello { sent, resume: Some(session), .. } = request
+            && state.sessions().get(session).is_some_and(|it| it.is_owned_by(who))
+            && !self.clients.note_hello(session, sent)
+        {
+            probe::reached("ignored a hello that a later one had overtaken");
+            return Some(Reply::NotLeader { leader: None, hello: Some(sent) });
+        }
         if let Request::Renew { progress, .. } = &mut request
             && let Some(session) = self.clients.session_on(conn)
         {
@@ -59,7 +66,14 @@ impl Leader {
                 Command::Hello { conn, who, sent, resume, label, seen }
             }
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
-            (Request::Stranded | Request::Ping | Request::Reached { .. } | Request::LookFor { .. }, _) => {
+            (
+                Request::Stranded
+                | Request::Ping
+                | Request::Leave
+                | Request::Reached { .. }
+                | Request::LookFor { .. },
+                _,
+            ) => {
                 return None;
             }
             (Request::Find { pack, hashes }, _) => {
@@ -236,6 +250,7 @@ impl Leader {
                 Command::HoldPacks { session, query: id, borrower, loan, packs }
             }
             Query::Space => Command::Usage { session, query: id },
+            Query::Spaces => return Some(answer(id, saved, Answer::Spaces(self.spaces.clone()))),
             Query::Account(top) => Command::Account { session, query: id, top },
             Query::Accounts { after } => {
                 return Some(answer(id, saved, Answer::Accounts(state.tree().accounts(after, MAX_ACCOUNTS))));

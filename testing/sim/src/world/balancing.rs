@@ -50,7 +50,7 @@ impl World {
 
     fn start_move(&mut self, host: ServerId, relocation: Call) {
         if self.is_running(host) {
-            let client = self.add_client();
+            let client = self.add_client_with(|config| config.has_home = false);
             let task = Some(self.spawn(client, async |fs| drop(fs.call(relocation).await)));
             self.movers.insert(client, Mover { host, task });
             self.moves_ordered += 1;

@@ -83,7 +83,9 @@ impl World {
         config.retries_at_renewals = self.retries_at_renewals;
         config.quota_margin = self.settings.quota_margin.map(Box::new);
         self.oracle.quotas.margin = self.settings.quota_margin;
+        config.has_home = self.settings.has_homes;
         adjust(&mut config);
+        self.homes.users.extend(config.has_home.then_some(id));
         trace!(self, "{config:?}");
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
         let (known, (processes, callers, alarm, deafness)) =

@@ -9,6 +9,7 @@ mod beat;
 mod clients;
 mod faults;
 mod growth;
+mod homes;
 mod mounts;
 mod overrides;
 mod servers;
@@ -38,6 +39,7 @@ use crate::settings::Settings;
 use crate::store::Store;
 use crate::time::{Agenda, Time, any_span, millis, secs};
 use clients::Machine;
+use homes::{HomeEvent, Homes};
 use servers::Server;
 use sharing::Step;
 
@@ -65,6 +67,12 @@ enum Event {
         life: u32,
         shard: ShardId,
         event: ReplicaEvent,
+    },
+    /// The same.
+    Home {
+        server: ServerId,
+        life: u32,
+        event: HomeEvent,
     },
     Patrol,
     Collect,
@@ -121,6 +129,7 @@ pub struct World {
     /// Odd seeds leave the store without that evidence, so that the servers' own rule is judged too.
     writes_marks: bool,
     servers: Vec<Server>,
+    homes: Homes,
     /// The first members of each added shard, once any has been asked for.
     founders: Option<Vec<Vec<ServerId>>>,
     /// With the server that runs it.
@@ -165,6 +174,7 @@ impl World {
             marks: BTreeMap::new(),
             writes_marks: seed.is_multiple_of(2),
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
+            homes: Homes::default(),
             founders: None,
             balancer: None,
             speeds: BTreeMap::new(),
@@ -274,7 +284,7 @@ impl World {
             Event::Deliver(pipe) | Event::Receipt(pipe) => self.network.ends(pipe).1,
             Event::Redial { pipe, .. } => self.network.ends(pipe).0,
             Event::Client(client, _) => client.into(),
-            Event::Replica { server, .. } => server.into(),
+            Event::Replica { server, .. } | Event::Home { server, .. } => server.into(),
             Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
             Event::Balance => return self.balance(),
@@ -293,6 +303,7 @@ impl World {
             Event::Replica { server, life, shard, event } => {
                 self.on_replica_event(server, life, shard, event)
             }
+            Event::Home { server, life, event } => self.on_home_event(server, life, event),
             Event::Kernel(..)
             | Event::Patrol
             | Event::Collect

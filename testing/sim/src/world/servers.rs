@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_collector::Tally;
+use deputy_home::Bulletin;
 use deputy_proto::{
-    Handback, Health, Instant, Note, Principal, Record, Refusal, Reply, Request, ServerId, ShardId,
-    Whereabouts, decode, encode, probe,
+    Handback, Health, Instant, Note, Principal, Record, Refusal, Reply, Request, RouteNews, ServerId,
+    ShardId, Spaces, Whereabouts, decode, encode, probe,
 };
 use deputy_replica::{
     Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
@@ -46,9 +47,9 @@ pub(super) struct Server {
     disks: Vec<MemoryDisk<Shard>>,
     backup: Vec<MemoryDisk<Shard>>,
     disk_lag: Duration,
-    clock: Clock,
+    pub clock: Clock,
     /// How often it has been started.
-    life: u32,
+    pub life: u32,
     /// Empty while it is down.
     hosted: Vec<Hosted>,
     has_power: bool,
@@ -71,6 +72,7 @@ struct Hosted {
 enum PeerFrame {
     Replica(PeerMessage),
     Note { from: ShardId, note: Note, hops: u8 },
+    Bulletin(Bulletin),
 }
 
 impl Server {
@@ -92,6 +94,10 @@ impl Server {
 
     pub(super) fn replica(&self, shard: ShardId) -> Option<&Replica<Shard>> {
         self.hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
+    }
+
+    pub(super) fn set_spaces(&mut self, spaces: &Spaces) {
+        self.hosted.iter_mut().for_each(|hosted| hosted.replica.machine_mut().set_spaces(spaces.clone()));
     }
 
     pub(super) fn is_well(&self) -> bool {
@@ -123,6 +129,7 @@ impl World {
     pub fn cut_power(&mut self, server: ServerId) {
         trace!(self, "FAULT crash {server:?}");
         self.server(server).hosted.clear();
+        self.stop_home(server);
         self.server(server).has_power = false;
         self.crash_movers_of(server);
         self.resume(server);
@@ -141,6 +148,7 @@ impl World {
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
         self.shards().for_each(|shard| self.start_replica(id, shard));
+        self.start_home(id);
     }
 
     /// Its backup is from before the shard was added.
@@ -369,24 +377,14 @@ impl World {
             }
             return;
         }
+        let Some(packet) = self.deliver_to_home(pipe, server, packet) else { return };
         let conn = ConnId(pipe.0 as u64);
         match (self.network.ends(pipe).0, packet) {
-            (Node::Client(client), Packet::Frame(frame)) => {
-                let (shard, request): (ShardId, Request) = decode(&frame).expect("requests decode");
-                if let Request::Batch(batch) | Request::BatchToVet(batch) = &request {
-                    self.store.note_sent(batch);
-                }
-                if let Request::Find { hashes, .. } = &request
-                    && self.rng.u32(..100) < self.settings.lies
-                {
-                    self.lie_about(server, shard, hashes);
-                }
-                let who = Principal(client.0 as u128);
-                self.submit(server, shard, ShardInput::Request { conn, who, request });
-            }
+            (Node::Client(_), Packet::Frame(frame)) => self.take_request(server, conn, &frame),
             (Node::Server(peer), Packet::Frame(frame)) => match decode(&frame).expect("peers' frames decode")
             {
                 (shard, _) if !self.shards().any(|it| it == shard) => {}
+                (_, PeerFrame::Bulletin(bulletin)) => self.on_bulletin(server, peer, &bulletin),
                 (shard, PeerFrame::Replica(message)) => {
                     self.with_replica(server, shard, |replica| replica.on_message(peer, message))
                 }
@@ -405,7 +403,31 @@ impl World {
         }
     }
 
-    fn watch_route(&mut self, pipe: PipeId) {
+    pub(super) fn take_request(&mut self, server: ServerId, conn: ConnId, frame: &[u8]) {
+        let (shard, request): (ShardId, Request) = decode(frame).expect("requests decode");
+        if let Request::Batch(batch) | Request::BatchToVet(batch) = &request {
+            self.store.note_sent(batch);
+        }
+        if let Request::Find { hashes, .. } = &request
+            && self.rng.u32(..100) < self.settings.lies
+        {
+            self.lie_about(server, shard, hashes);
+        }
+        let who = Principal(self.client_on(conn).0 as u128);
+        self.submit(server, shard, ShardInput::Request { conn, who, request });
+    }
+
+    pub(super) fn submit_to_all(&mut self, server: ServerId, conn: ConnId, input: fn(ConnId) -> ShardInput) {
+        self.shards().for_each(|shard| self.submit(server, shard, input(conn)));
+    }
+
+    pub(super) fn send_bulletin(&mut self, from: ServerId, bulletin: &Bulletin) {
+        for to in self.servers().into_iter().filter(|&to| to != from) {
+            self.send_to_peer(from, to, ShardId(0), PeerFrame::Bulletin(bulletin.clone()));
+        }
+    }
+
+    pub(super) fn watch_route(&mut self, pipe: PipeId) {
         let Node::Client(client) = self.network.ends(pipe).0 else { return };
         if let Some(&round_trip) = self.network.distances.get(&client).filter(|&&it| it >= LONG_ROUTE) {
             self.agenda.after(round_trip, Event::Receipt(pipe));
@@ -417,6 +439,7 @@ impl World {
         let (client, Node::Server(server)) = self.network.ends(pipe) else { return };
         let is_heard = !self.network.is_cut_either_way(pipe) && !self.server(server).hosted.is_empty();
         if is_heard && self.paused.contains_key(&client) {
+            self.with_home(server, |core, _| core.on_route_news(ConnId(pipe.0 as u64), RouteNews::Receipt));
             for shard in self.shards() {
                 self.with_shard(server, shard, |shard, _| shard.on_receipt(ConnId(pipe.0 as u64)));
             }
@@ -586,6 +609,7 @@ impl World {
         while let Some(output) = self.hosted(server, shard).replica.machine_mut().poll_output() {
             self.output(server, shard, output);
         }
+        self.tell_home_of(server, shard);
         let Hosted { replica, gathered, .. } = self.hosted(server, shard);
         let due = clock.time_of(gathered.due().into_iter().fold(replica.deadline(), Instant::min));
         self.set_alarm(server, shard, due.max(time));
@@ -616,12 +640,12 @@ impl World {
         match output {
             Output::Reply { conn: super::sharing::LIAR, .. } => {}
             Output::Reply { reply: reply @ Reply::Refused(Refusal::Revoked), conn }
-                if self.revoked.contains(&self.network.ends(PipeId(conn.0 as usize)).0) =>
+                if self.revoked.contains(&self.client_on(conn).into()) =>
             {
-                self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
+                self.reply(server, conn, shard, reply)
             }
             Output::Reply { reply: Reply::Refused(refusal), conn } => {
-                broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
+                broken!(Fair, "{:?} was refused: {refusal}", self.client_on(conn));
             }
             Output::Reply { conn, reply } => {
                 if let Reply::Found { whereabouts, .. } = &reply {
@@ -631,10 +655,7 @@ impl World {
                         }
                     }
                 }
-                if matches!(reply, Reply::Recall(_) | Reply::Inquiry(_)) {
-                    self.watch_route(PipeId(conn.0 as usize));
-                }
-                self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
+                self.reply(server, conn, shard, reply)
             }
             Output::TestStore(test) => {
                 let due = self.now() + self.store_delay();

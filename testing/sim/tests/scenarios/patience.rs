@@ -2,6 +2,7 @@
 
 mod beside_distance;
 mod healthy;
+mod homes;
 mod misses;
 
 use std::collections::BTreeSet;

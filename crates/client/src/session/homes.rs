@@ -1,0 +1,281 @@
+//! Choosing the one server, the *home*, through which a client reaches all leaders.
+//!
+//! The home finds leaders, and says when to greet again. So the client searches for none, and minds only whether its home is there.
+//! When a reply is late it pings the home. When that is late too it pings the next servers, one at a time, and moves to the first
+//! that answers before the home does. A slow leader or a lossy network so costs a few pings, however many shards there are.
+//!
+//! A home that can't reach one leader refers the client to other servers. That shard's link is then *away*, until the home can again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Instant, Reply, Request, ServerId, ShardId, probe};
+
+use super::Sessions;
+use super::greeting::Greeting;
+use crate::api::Event;
+use crate::runtime::Runtime;
+
+/// A reply is late after this long and a round trip. A routine renewal is answered well within it.
+const LATE: Duration = Duration::from_millis(350);
+/// TCP has sent a lost ping again by then. With [`LATE`] and the time between renewals, it is well within a holder's patience.
+const PING_PATIENCE: Duration = Duration::from_millis(400);
+/// The time between two pings to other servers: for the first few, and after those.
+const QUICK_TRIES: (usize, Duration) = (3, Duration::from_millis(300));
+const SLOW_TRY: Duration = Duration::from_secs(1);
+/// A link that is away goes home when its server has been silent for this long and a round trip.
+const AWAY_PATIENCE: Duration = Duration::from_secs(1);
+/// A client tries its first choice again after between this and twice as long.
+const RETURN_AFTER: Duration = Duration::from_secs(10);
+/// A connection to another server is ended when it has been of no use for this long.
+const VISIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Homes {
+    /// All servers, in an order that differs from client to client. The one after the home is its *standby*.
+    order: Vec<ServerId>,
+    home: ServerId,
+    heard_at: Instant,
+    /// Whether anything has come over the present connection to it.
+    is_connected: bool,
+    /// Set while the home is late.
+    doubt: Option<Doubt>,
+    /// The shards whose servers have referred the client to others, and have passed on no reply since.
+    referred: Vec<ShardId>,
+    /// Set while it is not where it would rather be.
+    returns_at: Option<Instant>,
+    /// It has pinged its first choice, to go back there.
+    is_returning: bool,
+    return_pause: Duration,
+    /// The other servers to which it may have a connection, and when each was last of use.
+    visited: BTreeMap<ServerId, Instant>,
+}
+
+struct Doubt {
+    /// The other servers that have been pinged.
+    tried: Vec<ServerId>,
+    next_try_at: Instant,
+}
+
+impl Homes {
+    pub(super) fn new(servers: &[ServerId], greeting: &Greeting) -> Homes {
+        let order = Homes::in_order(servers, greeting);
+        let jitter = RETURN_AFTER * (greeting.liking_for(u32::MAX) % 1000) as u32 / 1000;
+        Homes {
+            home: order.first().copied().unwrap_or_default(),
+            order,
+            heard_at: Instant::default(),
+            is_connected: false,
+            doubt: None,
+            referred: Vec::new(),
+            returns_at: None,
+            is_returning: false,
+            return_pause: RETURN_AFTER + jitter,
+            visited: BTreeMap::new(),
+        }
+    }
+
+    /// A server that comes or goes moves only its own share of clients.
+    fn in_order(servers: &[ServerId], greeting: &Greeting) -> Vec<ServerId> {
+        let mut order = servers.to_vec();
+        order.sort_by_cached_key(|&server| greeting.liking_for(server.0));
+        order
+    }
+
+    pub(super) fn home(&self) -> ServerId {
+        self.home
+    }
+
+    pub(super) fn set_servers(&mut self, servers: &[ServerId], greeting: &Greeting) {
+        self.order = Homes::in_order(servers, greeting);
+    }
+
+    /// In a circle, and never the home unless there is no other.
+    fn after(&self, server: ServerId) -> ServerId {
+        let start = self.order.iter().position(|&it| it == server).map_or(0, |index| index + 1);
+        let mut circle = self.order.iter().cycle().skip(start).take(self.order.len());
+        circle.find(|&&it| it != self.home).copied().unwrap_or(self.home)
+    }
+}
+
+impl Sessions {
+    /// Takes what a home says for itself. Returns any other reply, without the names of leaders: those are for homes.
+    pub(super) fn hear_home(
+        &mut self,
+        rt: &mut Runtime,
+        (server, shard): (ServerId, ShardId),
+        reply: Reply,
+    ) -> Option<Reply> {
+        let Some(homes) = &mut self.homes else { return Some(reply) };
+        if server == homes.home {
+            // A refusal is the last word, and the next connection would get the same.
+            (homes.heard_at, homes.is_connected) = (rt.now(), !matches!(reply, Reply::Refused(_)));
+            homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
+        } else {
+            homes.visited.insert(server, rt.now());
+        }
+        let is_own_server = self.sessions[usize::from(shard.0)].link.server() == server;
+        match reply {
+            Reply::AtHome { reaches_leader } => self.on_at_home(rt, (server, shard), reaches_leader),
+            Reply::Try { server: other } if is_own_server => {
+                homes.referred.extend((!homes.referred.contains(&shard)).then_some(shard));
+                ping(rt, other, shard);
+            }
+            Reply::Try { .. } | Reply::Elected { .. } => {}
+            Reply::NotLeader { hello, .. } => return Some(Reply::NotLeader { leader: None, hello }),
+            reply => {
+                homes.referred.retain(|&it| it != shard || !is_own_server);
+                return Some(reply);
+            }
+        }
+        None
+    }
+
+    fn on_at_home(&mut self, rt: &mut Runtime, (server, shard): (ServerId, ShardId), reaches_leader: bool) {
+        let link = &self.sessions[usize::from(shard.0)].link;
+        self.greeting.on_redirected(rt.now(), link.distance());
+        let Some(homes) = &mut self.homes else { return };
+        let is_first_choice = homes.order.first() == Some(&server) && server != homes.home;
+        if homes.doubt.as_ref().is_some_and(|doubt| doubt.tried.contains(&server)) {
+            probe::reached("left a silent home");
+            self.move_home(rt, server);
+        } else if is_first_choice && std::mem::take(&mut homes.is_returning) && reaches_leader {
+            probe::reached("went back to the first choice of home");
+            self.move_home(rt, server);
+        } else if reaches_leader
+            && link.server() != server
+            && (server == homes.home || homes.referred.contains(&shard))
+        {
+            probe::reached("moved one shard to another home");
+            self.move_link(rt, shard, server);
+        }
+    }
+
+    /// Call before the links are told that the connection to `server` has ended.
+    pub(crate) fn on_home_lost(&mut self, rt: &mut Runtime, server: ServerId) {
+        let Some(homes) = &mut self.homes else { return };
+        homes.visited.remove(&server);
+        if server == homes.home {
+            // A connection may break while its server runs. If that has died, the next try fails at once.
+            let home = if std::mem::take(&mut homes.is_connected) { server } else { homes.after(server) };
+            (homes.home, homes.heard_at, homes.doubt) = (home, rt.now(), None);
+        }
+        self.bring_home(rt, server);
+    }
+
+    fn move_home(&mut self, rt: &mut Runtime, server: ServerId) {
+        let Some(homes) = &mut self.homes else { return };
+        let former = std::mem::replace(&mut homes.home, server);
+        (homes.heard_at, homes.is_connected, homes.doubt) = (rt.now(), true, None);
+        homes.visited.insert(former, rt.now());
+        self.sessions.iter_mut().for_each(|session| session.link.forget_attempts());
+        self.bring_home(rt, former);
+    }
+
+    /// Moves the links that are at `server`.
+    fn bring_home(&mut self, rt: &mut Runtime, server: ServerId) {
+        let Some(home) = self.homes.as_ref().map(Homes::home) else { return };
+        let there = Vec::from_iter(self.shards().filter(|&shard| self[shard].link.server() == server));
+        there.iter().for_each(|&shard| self.move_link(rt, shard, home));
+    }
+
+    fn move_link(&mut self, rt: &mut Runtime, shard: ShardId, server: ServerId) {
+        self.homes.iter_mut().for_each(|homes| homes.referred.retain(|&it| it != shard));
+        self[shard].link.move_to(rt.now(), server);
+        self.queries.cancel(rt, shard);
+        rt.set_timer(rt.now());
+    }
+
+    /// Does what is due about the home, and sets the timer for what is next.
+    pub(crate) fn mind_home(&mut self, rt: &mut Runtime) {
+        let Some(home) = self.homes.as_ref().map(Homes::home) else { return };
+        let latest = self.sessions.iter().map(|it| &it.link).max_by_key(|link| link.answered_at());
+        let round_trip = latest.map(|link| link.round_trip()).unwrap_or_default();
+        let (mut owed, mut away) = (None::<(Instant, ShardId)>, Vec::new());
+        for shard in self.shards() {
+            let link = &self[shard].link;
+            match (link.server() == home, link.owed_since()) {
+                (true, since) => owed = since.map(|it| (it, shard)).into_iter().chain(owed).min(),
+                (false, Some(since)) if is_due(rt, since + AWAY_PATIENCE + round_trip + rt.starvation()) => {
+                    self.move_link(rt, shard, home)
+                }
+                (false, _) => away.push(shard),
+            }
+        }
+        if let Some((since, shard)) = owed {
+            self.await_home(rt, (since, shard), round_trip);
+        }
+        self.return_in_time(rt, &away);
+        self.end_visits(rt, &away);
+    }
+
+    fn await_home(&mut self, rt: &mut Runtime, (since, shard): (Instant, ShardId), round_trip: Duration) {
+        let Some(homes) = &mut self.homes else { return };
+        if homes.doubt.is_none() && is_due(rt, since.max(homes.heard_at) + LATE + round_trip) {
+            ping(rt, homes.home, shard);
+            homes.doubt = Some(Doubt { tried: Vec::new(), next_try_at: rt.now() + PING_PATIENCE });
+        }
+        let Some(mut doubt) = homes.doubt.take() else { return };
+        if is_due(rt, doubt.next_try_at) {
+            let server = homes.after(doubt.tried.last().copied().unwrap_or(homes.home));
+            let is_quick = doubt.tried.len() + 1 < QUICK_TRIES.0.min(homes.order.len().saturating_sub(1));
+            doubt.next_try_at = rt.now() + if is_quick { QUICK_TRIES.1 } else { SLOW_TRY };
+            doubt.tried.retain(|&it| it != server);
+            doubt.tried.push(server);
+            ping(rt, server, shard);
+            rt.set_timer(doubt.next_try_at);
+        }
+        homes.doubt = Some(doubt);
+    }
+
+    /// A client that is far away stays where it is, since a move costs it round trips in which it answers no recall.
+    fn return_in_time(&mut self, rt: &mut Runtime, away: &[ShardId]) {
+        let is_near = self.sessions.iter().all(|it| it.is_near() || !it.link.is_attached());
+        let Some(homes) = self.homes.as_mut().filter(|_| !self.is_closing) else { return };
+        let first = homes.order.first().copied().filter(|&first| first != homes.home);
+        if first.is_none() && away.is_empty() {
+            return homes.returns_at = None;
+        }
+        if is_due(rt, *homes.returns_at.get_or_insert(rt.now() + homes.return_pause)) {
+            rt.set_timer(*homes.returns_at.insert(rt.now() + homes.return_pause));
+            homes.is_returning = is_near;
+            first.into_iter().filter(|_| is_near).for_each(|first| ping(rt, first, ShardId(0)));
+            away.iter().filter(|_| is_near).for_each(|&shard| ping(rt, homes.home, shard));
+        }
+    }
+
+    fn end_visits(&mut self, rt: &mut Runtime, away: &[ShardId]) {
+        let Sessions { homes: Some(homes), sessions, .. } = self else { return };
+        homes.visited.retain(|&server, used_at| {
+            if away.iter().any(|shard| sessions[usize::from(shard.0)].link.server() == server) {
+                return true;
+            }
+            let is_over = server != homes.home && is_due(rt, *used_at + VISIT);
+            if is_over {
+                rt.emit(Event::Send { server, shard: ShardId(0), request: Request::Leave });
+            }
+            !is_over && server != homes.home
+        });
+    }
+
+    /// A request that is owed a reply is leaving.
+    pub(crate) fn expect_home(&self, rt: &mut Runtime, shard: ShardId) {
+        if self.homes.as_ref().is_some_and(|homes| homes.doubt.is_none())
+            && self[shard].link.owed_since().is_some()
+        {
+            rt.set_timer(rt.now() + LATE);
+        }
+    }
+}
+
+/// Whether that time has come. If not, the timer is set for it.
+fn is_due(rt: &mut Runtime, at: Instant) -> bool {
+    let is_due = at <= rt.now();
+    if !is_due {
+        rt.set_timer(at);
+    }
+    is_due
+}
+
+fn ping(rt: &mut Runtime, server: ServerId, shard: ShardId) {
+    rt.emit(Event::Send { server, shard, request: Request::Ping });
+}

@@ -1,0 +1,413 @@
+//! Forwarding between mounts and leaders.
+//!
+//! A shard's *target* is its leader, while there is a trunk to that. When the target changes, every route to the old one ends, and
+//! each mount is told before it hears anything from the new one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{
+    ConnId, DecodeError, Instant, MAX_SHARDS, Principal, ROUND, ROUTINE_WAIT, Refusal, Reply, Request,
+    RouteNews, ServerId, ShardId, Spaces, decode, decode_next, encode, probe, stable_hash,
+};
+
+use crate::bulletins::{Bulletin, Bulletins, Lead};
+use crate::mount::{Message, Mount, Route};
+use crate::trunk::{ReplyKind, ToHome, ToLeader};
+
+/// A longer request is forwarded unread. No hello, renewal or ping is as long.
+const SHORT_REQUEST_BYTES: usize = 1024;
+const BEAT_TICKS: u32 = 2;
+/// A trunk that has been silent for so long does not count as reaching its server.
+const SILENT_TICKS: u32 = 5;
+/// Once a shard has been out of reach for so long, mounts are referred to other servers. Most elections are over by then.
+const REFERRAL_TICKS: u32 = 10;
+const REFERRAL_PAUSE_TICKS: u32 = 5;
+/// From then on they also try servers that work, each time twice as late, and at least once in the longer time.
+const DETOUR_TICKS: (u32, u32) = (20, 320);
+/// With more servers out of reach, the first referral waits as long.
+const FEW_SUSPECTS: usize = 2;
+/// A mount whose ping may be behind its own long requests hears this often that its home is there.
+const UPLOAD_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Debug, PartialEq)]
+pub enum Output {
+    ToMount {
+        mount: ConnId,
+        message: Message,
+    },
+    /// The mount has been sent a recall. Call [`on_route_news`](Home::on_route_news) if that may be held up on its way.
+    Watch(ConnId),
+    /// Send `header` and `body` as one frame. Unless it `is_urgent`, it can wait for another, or for the next tick.
+    ToLeader {
+        server: ServerId,
+        header: ToLeader,
+        body: Vec<u8>,
+        is_urgent: bool,
+    },
+    /// Make a trunk, and send what follows on it. Call [`on_trunk_lost`](Home::on_trunk_lost) when it fails or ends.
+    Dial(ServerId),
+    /// For every other server. It may be dropped.
+    Bulletin(Bulletin),
+}
+
+/// After each call that takes `&mut self`, call [`poll_output`](Home::poll_output) until it returns `None`.
+pub struct Home {
+    id: ServerId,
+    servers: Vec<ServerId>,
+    bulletins: Bulletins,
+    /// It makes no trunks before its first mount.
+    has_had_mounts: bool,
+    trunks: BTreeMap<ServerId, Trunk>,
+    /// By shard.
+    targets: Vec<Target>,
+    mounts: BTreeMap<ConnId, Mount>,
+    /// The mounts for which answers to renewals are held, by when those must leave.
+    renewals_due: BTreeSet<(Instant, ConnId)>,
+    outputs: VecDeque<Output>,
+}
+
+#[derive(Default)]
+struct Trunk {
+    /// Its first beat has come back.
+    is_up: bool,
+    silent_ticks: u32,
+    /// Since the last beat came back. `None` while one is under way.
+    rest_ticks: Option<u32>,
+    is_clogged: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Target {
+    server: Option<ServerId>,
+    /// For how long there has been none, or its trunk has been silent.
+    troubled_ticks: u32,
+}
+
+impl Home {
+    pub fn new(id: ServerId, servers: Vec<ServerId>) -> Home {
+        let (bulletins, trunks, targets, mounts, renewals_due, outputs) = Default::default();
+        Home { id, servers, bulletins, has_had_mounts: false, trunks, targets, mounts, renewals_due, outputs }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.servers = servers;
+    }
+
+    /// What each shard has last said of its space.
+    pub fn spaces(&self) -> Spaces {
+        self.bulletins.spaces().into()
+    }
+
+    /// Call when this server begins or ceases to lead `shard`, and now and then while it does.
+    pub fn set_lead(&mut self, shard: ShardId, lead: Option<Lead>) {
+        self.bulletins.set_own(shard, lead).into_iter().for_each(|own| self.publish(own));
+    }
+
+    fn publish(&mut self, own: Bulletin) {
+        self.on_bulletin(self.id, &own);
+        self.outputs.push_back(Output::Bulletin(own));
+    }
+
+    pub fn on_bulletin(&mut self, from: ServerId, bulletin: &Bulletin) {
+        self.bulletins.on_bulletin(from, bulletin);
+        self.retarget();
+        self.dial_leaders();
+    }
+
+    /// Call every [`TICK`](crate::TICK), and then send what has been waiting in the trunks.
+    pub fn tick(&mut self) {
+        self.bulletins.tick().into_iter().for_each(|own| self.publish(own));
+        self.dial_leaders();
+        for (&server, trunk) in &mut self.trunks {
+            trunk.silent_ticks = trunk.silent_ticks.saturating_add(1);
+            trunk.rest_ticks.iter_mut().for_each(|ticks| *ticks += 1);
+            if trunk.rest_ticks.take_if(|ticks| *ticks >= BEAT_TICKS).is_some() {
+                self.outputs.push_back(urgent(server, ToLeader::Beat));
+            }
+        }
+        for (shard, index) in (0..).map(ShardId).zip(0..self.targets.len()) {
+            let target = &mut self.targets[index];
+            target.troubled_ticks = match target.server {
+                Some(server) => self.trunks[&server].silent_ticks,
+                None => target.troubled_ticks.saturating_add(1),
+            };
+            let ticks = target.troubled_ticks;
+            if ticks >= REFERRAL_TICKS && ticks.is_multiple_of(REFERRAL_PAUSE_TICKS) {
+                self.refer(shard, ticks);
+            }
+        }
+    }
+
+    /// When to call [`release_renewals`](Home::release_renewals).
+    pub fn deadline(&self) -> Option<Instant> {
+        self.renewals_due.first().map(|&(due, _)| due)
+    }
+
+    pub fn release_renewals(&mut self, now: Instant) {
+        while let Some(&(_, id)) = self.renewals_due.first().filter(|&&(due, _)| due <= now) {
+            self.renewals_due.pop_first();
+            let held = self.mounts.get_mut(&id).into_iter().flat_map(|mount| mount.renewals.release());
+            self.outputs.extend(held.map(|message| Output::ToMount { mount: id, message }));
+        }
+    }
+}
+
+/// Mounts.
+impl Home {
+    /// `who` is that of its certificate, and `format` the number of its newest.
+    pub fn on_connect(&mut self, id: ConnId, who: Principal, format: u16) {
+        self.mounts.insert(id, Mount::new(who, format));
+        if !std::mem::replace(&mut self.has_had_mounts, true) {
+            self.dial_leaders();
+        }
+    }
+
+    pub fn on_disconnect(&mut self, id: ConnId) {
+        let servers = self.mounts.remove(&id).into_iter().flat_map(|mount| mount.guest_at);
+        self.outputs.extend(servers.map(|server| urgent(server, ToLeader::Close { mount: id })));
+    }
+
+    /// `frame` is a shard's id and a request, encoded. Returns the request if it was short enough to be read.
+    /// After an error or a [`Request::Leave`], the connection is to be ended.
+    pub fn on_request(&mut self, now: Instant, id: ConnId, frame: &[u8]) -> Result<Option<Request>, Refusal> {
+        let (shard, request) = read(frame)?;
+        let target = self.target(shard);
+        let Some(mount) = self.mounts.get_mut(&id) else { return Ok(None) };
+        let route = target.filter(|_| mount.routes.contains_key(&shard));
+        let server = match request {
+            Some(Request::Leave | Request::LookFor { .. }) => None,
+            Some(Request::Ping) => {
+                let reaches_leader = target.is_some_and(|server| self.reaches(server));
+                self.say(id, shard, Reply::AtHome { reaches_leader });
+                None
+            }
+            Some(Request::Hello { sent, .. }) => {
+                mount.routes.insert(shard, Route { hello: sent });
+                target
+            }
+            Some(Request::RoutineRenew { sent }) if route.is_some() => {
+                mount.renewals.on_request(now, ROUND + ROUTINE_WAIT, (shard, sent));
+                route
+            }
+            _ => route,
+        };
+        self.track(shard);
+        match (server, &request) {
+            (None, _) => {}
+            (Some(server), None) if self.trunks[&server].is_clogged => self.end_route(id, shard),
+            (Some(server), it) => self.forward(id, server, frame.to_vec(), it.as_ref().is_none_or(is_urgent)),
+        }
+        Ok(request)
+    }
+
+    /// More has come from the mount of a request that is not whole yet.
+    pub fn on_receiving(&mut self, now: Instant, id: ConnId) {
+        let since = self.mounts.get_mut(&id).map(|mount| *mount.uploading_since.get_or_insert(now));
+        if since.is_some_and(|since| now.since(since) >= UPLOAD_PAUSE) {
+            self.say(id, ShardId(0), Reply::AtHome { reaches_leader: false });
+        }
+    }
+
+    pub fn on_route_news(&mut self, id: ConnId, news: RouteNews) {
+        let servers = self.mounts.get(&id).into_iter().flat_map(|mount| &mount.guest_at);
+        self.outputs.extend(servers.map(|&server| urgent(server, ToLeader::Route { mount: id, news })));
+    }
+
+    fn forward(&mut self, id: ConnId, server: ServerId, body: Vec<u8>, is_urgent: bool) {
+        let Some(Mount { who, format, guest_at, .. }) = self.mounts.get_mut(&id) else { return };
+        if guest_at.insert(server) {
+            self.outputs.push_back(urgent(server, ToLeader::Open { mount: id, who: *who, format: *format }));
+        }
+        self.outputs.push_back(Output::ToLeader {
+            server,
+            header: ToLeader::Request { mount: id },
+            body,
+            is_urgent,
+        });
+    }
+
+    fn say(&mut self, id: ConnId, shard: ShardId, reply: Reply) {
+        self.pass(id, Message::Own(shard, reply.into()), None);
+    }
+
+    fn pass(&mut self, id: ConnId, message: Message, renewal: Option<(ShardId, Instant)>) {
+        let Some(mount) = self.mounts.get_mut(&id) else { return };
+        let was_due = mount.renewals.due();
+        mount.uploading_since = None;
+        let messages = mount.renewals.pass(message, renewal);
+        self.outputs.extend(messages.map(|message| Output::ToMount { mount: id, message }));
+        if was_due != mount.renewals.due() {
+            was_due.into_iter().for_each(|due| _ = self.renewals_due.remove(&(due, id)));
+            self.renewals_due.extend(mount.renewals.due().map(|due| (due, id)));
+        }
+    }
+}
+
+/// Trunks.
+impl Home {
+    /// `body` is what follows the `header` in its frame.
+    pub fn on_frame(&mut self, server: ServerId, header: ToHome, body: &[u8]) {
+        let Some(trunk) = self.trunks.get_mut(&server) else { return };
+        trunk.silent_ticks = 0;
+        match header {
+            ToHome::Beat => {
+                trunk.rest_ticks = Some(0);
+                if !std::mem::replace(&mut trunk.is_up, true) {
+                    self.retarget();
+                }
+            }
+            ToHome::Closed { mount } => self.on_guest_closed(mount, server),
+            ToHome::Reply { mount, kind } => {
+                let (shard, renewal) = match kind {
+                    ReplyKind::ForSession(shard) | ReplyKind::Recall(shard) => (Some(shard), None),
+                    ReplyKind::Renewed { shard, sent } => (Some(shard), Some((shard, sent))),
+                    ReplyKind::Other => (None, None),
+                };
+                match shard.is_none_or(|shard| self.route_of(mount, shard) == Some(server)) {
+                    true => self.pass(mount, Message::Forwarded(body.to_vec()), renewal),
+                    false => probe::reached("a home dropped a reply from a route that had ended"),
+                }
+                self.outputs.extend(matches!(kind, ReplyKind::Recall(_)).then_some(Output::Watch(mount)));
+            }
+        }
+    }
+
+    /// What was still to be sent on it is dropped. The next is dialled at a later tick or bulletin.
+    pub fn on_trunk_lost(&mut self, server: ServerId) {
+        self.trunks.remove(&server);
+        self.outputs.retain(|output| !matches!(output, Output::ToLeader { server: to, .. } if *to == server));
+        self.mounts.values_mut().for_each(|mount| _ = mount.guest_at.remove(&server));
+        self.retarget();
+    }
+
+    /// While far too much waits in a trunk, a long request ends its route instead of adding to that. Its mount sends it again.
+    pub fn set_clogged(&mut self, server: ServerId, is_clogged: bool) {
+        self.trunks.entry(server).and_modify(|trunk| trunk.is_clogged = is_clogged);
+    }
+
+    fn dial_leaders(&mut self) {
+        for shard in self.bulletins.shards().filter(|_| self.has_had_mounts) {
+            if let Some(server) = self.bulletins.leader(shard).filter(|it| !self.trunks.contains_key(it)) {
+                self.trunks.insert(server, Trunk::default());
+                self.outputs.extend([Output::Dial(server), urgent(server, ToLeader::Beat)]);
+            }
+        }
+    }
+
+    fn reaches(&self, server: ServerId) -> bool {
+        self.trunks.get(&server).is_some_and(|trunk| trunk.is_up && trunk.silent_ticks < SILENT_TICKS)
+    }
+
+    fn on_guest_closed(&mut self, id: ConnId, server: ServerId) {
+        if self.mounts.get_mut(&id).is_some_and(|mount| mount.guest_at.remove(&server)) {
+            for shard in self.bulletins.shards() {
+                if self.target(shard) == Some(server) {
+                    self.end_route(id, shard);
+                }
+            }
+        }
+    }
+}
+
+/// Routes.
+impl Home {
+    fn target(&self, shard: ShardId) -> Option<ServerId> {
+        self.targets.get(usize::from(shard.0))?.server
+    }
+
+    fn route_of(&self, id: ConnId, shard: ShardId) -> Option<ServerId> {
+        self.mounts.get(&id)?.routes.get(&shard).and(self.target(shard))
+    }
+
+    /// A shard that no bulletin has named may be led where this server can't hear.
+    fn track(&mut self, shard: ShardId) {
+        if self.targets.len() <= usize::from(shard.0) {
+            self.targets.resize(usize::from(shard.0) + 1, Target::default());
+        }
+    }
+
+    fn retarget(&mut self) {
+        for shard in self.bulletins.shards() {
+            let is_up = |server: &ServerId| self.trunks.get(server).is_some_and(|trunk| trunk.is_up);
+            let server = self.bulletins.leader(shard).filter(is_up);
+            if server == self.target(shard) {
+                continue;
+            }
+            self.track(shard);
+            self.targets[usize::from(shard.0)].server = server;
+            self.users_of(shard).into_iter().for_each(|id| self.end_route(id, shard));
+        }
+    }
+
+    fn users_of(&self, shard: ShardId) -> Vec<ConnId> {
+        self.mounts.iter().filter(|(_, mount)| mount.routes.contains_key(&shard)).map(|(&id, _)| id).collect()
+    }
+
+    /// The mount greets again. If its hello found no target, it has been waiting for this.
+    fn end_route(&mut self, id: ConnId, shard: ShardId) {
+        if let Some(Route { hello }) = self.mounts.get_mut(&id).and_then(|mount| mount.routes.remove(&shard))
+        {
+            self.say(id, shard, Reply::NotLeader { leader: None, hello: Some(hello) });
+        }
+    }
+
+    /// Has the shard's mounts ping a server that this one does not reach. If that is dead it costs nothing, and if it is alive,
+    /// the leader may be on its side of a cut. In case a mount can't reach it either, the others are tried too, but seldom.
+    fn refer(&mut self, shard: ShardId, ticks: u32) {
+        let is_suspect = |server: &ServerId| match self.trunks.contains_key(server) {
+            true => !self.reaches(*server),
+            false => !self.bulletins.is_heard(*server) || self.bulletins.leader(shard) == Some(*server),
+        };
+        let others = self.servers.iter().copied().filter(|&server| server != self.id);
+        let (mut suspects, working): (Vec<_>, Vec<_>) = others.partition(is_suspect);
+        suspects.sort_by_key(|&server| Some(server) != self.bulletins.leader(shard));
+        let (first, longest) = DETOUR_TICKS;
+        // Many servers seldom fail together, and new connections would add to an overload.
+        if suspects.is_empty() || suspects.len() > FEW_SUSPECTS && ticks < first {
+            return;
+        }
+        let is_detour = ticks.is_multiple_of(longest)
+            || ticks.is_multiple_of(first)
+                && (ticks / first).is_power_of_two()
+                && suspects.len() <= FEW_SUSPECTS;
+        let turn = (ticks / REFERRAL_PAUSE_TICKS) as usize;
+        let suspect = suspects[if turn.is_multiple_of(2) { 0 } else { turn / 2 % suspects.len() }];
+        for id in self.users_of(shard) {
+            let luck = stable_hash(&encode(&(id.0, ticks))) as usize;
+            let detour = working.get(luck % working.len().max(1)).filter(|_| is_detour);
+            for &server in [&suspect].into_iter().chain(detour) {
+                probe::reached("a home referred a mount to another server");
+                self.say(id, shard, Reply::Try { server });
+            }
+        }
+    }
+}
+
+/// Returns the shard, and the request if it is short.
+fn read(mut frame: &[u8]) -> Result<(ShardId, Option<Request>), Refusal> {
+    let malformed = |error: DecodeError| Refusal::Malformed(error.to_string());
+    let shard: ShardId = decode_next(&mut frame).map_err(malformed)?;
+    if shard.0 >= MAX_SHARDS {
+        return Err(Refusal::NoSuchShard(shard));
+    }
+    let request =
+        (frame.len() <= SHORT_REQUEST_BYTES).then(|| decode(frame)).transpose().map_err(malformed)?;
+    Ok((shard, request))
+}
+
+fn is_urgent(request: &Request) -> bool {
+    !matches!(request, Request::RoutineRenew { .. } | Request::Attend(_) | Request::StillUploading { .. })
+}
+
+fn urgent(server: ServerId, header: ToLeader) -> Output {
+    Output::ToLeader { server, header, body: Vec::new(), is_urgent: true }
+}

@@ -1,0 +1,187 @@
+//! Homes that fail. The oracle excuses an eviction while a server is in trouble, so each scenario counts them itself.
+
+use deputy_proto::probe;
+
+use super::*;
+
+const SHARD: ShardId = ShardId(0);
+
+/// Two holders with unsaved work on a shard that the first three of six servers have. The first holder's home is none of those.
+fn farm(beat: Duration) -> (Farm, ServerId) {
+    let mut farm = Farm::with(Settings { servers: 6, has_homes: true, ..sharded(1) }, 6, beat);
+    let home_of = |&holder: &ClientId| farm.world.connections_of(holder)[0];
+    let apart = farm.holders.iter().position(|it| home_of(it).0 >= 3).expect("one of six has such a home");
+    let home = home_of(&farm.holders[apart]);
+    let other = farm.holders.iter().position(|it| home_of(it) != home).expect("not all have one home");
+    (farm.holders, farm.dirs) =
+        [apart, other].into_iter().map(|nth| (farm.holders[nth], farm.dirs[nth])).unzip();
+    for nth in 0..2 {
+        work(&mut farm.world, farm.holders[nth], farm.dirs[nth], "unsaved");
+    }
+    (farm, home)
+}
+
+fn has_reached(path: &str) -> bool {
+    probe::take_reached().into_iter().any(|(reached, _)| reached == path)
+}
+
+#[test]
+fn a_mount_that_uses_many_servers_shards_has_one_connection() {
+    for (has_homes, connections) in [(false, 6), (true, 1)] {
+        let mut farm = Farm::with(Settings { servers: 6, has_homes, ..sharded(6) }, 6, Duration::ZERO);
+        let walk = farm.walk();
+        farm.world.join(walk.task);
+        farm.world.run_for(secs(10));
+        assert_eq!(farm.world.connections_of(farm.reader).len(), connections);
+        farm.assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_dead_holder_costs_one_patience_through_homes_too() {
+    for beat in beats() {
+        let (mut farm, _) = farm(beat);
+        farm.world.crash_client(farm.holders[0]);
+        farm.walk_within(ONE_HOLDER).assert_unharmed(1);
+    }
+}
+
+#[test]
+fn a_home_that_is_killed_costs_a_reader_a_moment() {
+    for beat in beats() {
+        let (mut farm, home) = farm(beat);
+        farm.world.crash(home);
+        farm.walk_within(millis(200)).assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_home_that_hangs_or_loses_its_power_costs_a_reader_under_two_seconds() {
+    for (beat, hangs) in beats().flat_map(|beat| [(beat, true), (beat, false)]) {
+        let (mut farm, home) = farm(beat);
+        if hangs {
+            farm.world.pause(home)
+        } else {
+            farm.world.cut_power(home)
+        }
+        farm.walk_within(secs(2)).assert_unharmed(0);
+        assert!(has_reached("left a silent home"));
+    }
+}
+
+/// The holder then needs as long to find out that its home has gone. The two together are far over a patience.
+#[test]
+fn a_home_that_hangs_uses_up_none_of_a_paused_holders_patience() {
+    for beat in beats() {
+        let (mut farm, home) = farm(beat);
+        farm.world.pause(farm.holders[0]);
+        farm.world.pause(home);
+        let walk = farm.walk();
+        farm.world.run_for(millis(1900));
+        farm.world.resume(farm.holders[0]);
+        farm.end_within(walk, RECALL_TIMEOUT).assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_holder_that_dies_with_its_home_goes_within_the_recall_timeout() {
+    for (beat, hangs) in beats().flat_map(|beat| [(beat, true), (beat, false)]) {
+        let (mut farm, home) = farm(beat);
+        if hangs {
+            farm.world.pause(home)
+        } else {
+            farm.world.crash(home)
+        }
+        farm.world.crash_client(farm.holders[0]);
+        farm.walk_within(if hangs { millis(3700) } else { ONE_HOLDER }).assert_unharmed(1);
+    }
+}
+
+#[test]
+fn a_holder_that_is_cut_off_from_its_home_alone_keeps_its_work() {
+    for (beat, ways) in beats().flat_map(|beat| [1, 2, 3].map(|ways| (beat, ways))) {
+        let (mut farm, home) = farm(beat);
+        let holder = farm.holders[0];
+        (ways & 1 > 0).then(|| farm.world.cut(holder, home));
+        (ways & 2 > 0).then(|| farm.world.cut(home, holder));
+        farm.walk_within(secs(2)).assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_home_that_is_cut_off_from_the_leader_lends_its_mounts_to_another_and_gets_them_back() {
+    for (beat, is_holder_cut_too) in beats().flat_map(|beat| [(beat, false), (beat, true)]) {
+        let (mut farm, home) = farm(beat);
+        let (holder, leader) = (farm.holders[0], farm.world.leader(SHARD).unwrap());
+        farm.world.cut(home, leader);
+        farm.world.cut(leader, home);
+        is_holder_cut_too.then(|| farm.world.cut(holder, leader));
+        let mut farm = farm.walk_within(if is_holder_cut_too { millis(2300) } else { millis(1300) });
+        assert!(has_reached("moved one shard to another home"));
+        farm.world.heal();
+        farm.world.run_for(secs(30));
+        assert_eq!(farm.world.connections_of(holder), [home]);
+        farm.assert_unharmed(0);
+    }
+}
+
+/// It has a batch in its sockets, and the hello with which the mount came back from a broken connection.
+#[test]
+fn a_home_that_wakes_with_old_frames_takes_no_session_back() {
+    for beat in beats() {
+        let (mut farm, home) = farm(beat);
+        let (holder, dir) = (farm.holders[0], farm.dirs[0]);
+        farm.world.reset_connections(holder);
+        farm.world.pause(home);
+        assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
+        probe::take_reached();
+        work(&mut farm.world, holder, dir, "later");
+        farm.world.resume(home);
+        farm.world.run_for(millis(50));
+        assert!(has_reached("ignored a hello that a later one had overtaken"));
+        farm.walk_within(millis(200)).assert_unharmed(0);
+    }
+}
+
+#[test]
+fn the_first_server_to_come_back_does_not_keep_every_mount() {
+    let (mut farm, _) = farm(Duration::ZERO);
+    let homes = |farm: &Farm| Vec::from_iter(farm.holders.iter().map(|&it| farm.world.connections_of(it)));
+    let (before, servers) = (homes(&farm), farm.world.servers());
+    let first = *servers.iter().find(|it| !before.concat().contains(it)).unwrap();
+    servers.iter().for_each(|&server| farm.world.crash(server));
+    farm.world.restart(first);
+    farm.world.run_for(secs(3));
+    assert!(homes(&farm).iter().all(|it| it.contains(&first)));
+    farm.world.heal();
+    farm.world.run_for(secs(45));
+    assert_eq!(homes(&farm), before);
+    farm.assert_unharmed(0);
+}
+
+#[test]
+fn statfs_opens_no_session_with_each_of_many_shards_and_waits_for_none_that_is_down() {
+    let mut farm = Farm::with(Settings { servers: 6, has_homes: true, ..sharded(12) }, 12, Duration::ZERO);
+    let (world, reader) = (&mut farm.world, farm.reader);
+    let inodes = |world: &mut World, client| match must(world, client, async |fs| fs.call(Call::StatFs).await)
+    {
+        deputy_client::Done::Space(space) => space.used.inodes,
+        other => panic!("{other:?}"),
+    };
+    let sessions = |world: &World| world.shards().map(|it| world.shard(it).sessions().len()).sum::<usize>();
+    let all = world.shards().map(|it| world.shard(it).namespace().usage().inodes).sum::<u64>();
+    let before = sessions(world);
+    assert_eq!((inodes(world, reader), sessions(world)), (all, before + 1));
+
+    let (holder, dir) = (farm.holders[5], farm.dirs[5]);
+    assert_eq!(inodes(world, holder), all);
+    work(world, holder, dir, "more");
+    assert_eq!((syncfs(world, holder), inodes(world, holder)), (Ok(()), all + 1));
+    world.run_for(secs(1));
+    assert_eq!(inodes(world, reader), all + 1);
+
+    [3, 4].into_iter().for_each(|server| world.crash(ServerId(server)));
+    world.run_for(secs(3));
+    assert_eq!((world.leader(ShardId(3)), inodes(world, reader)), (None, all + 1));
+    farm.assert_unharmed(0);
+}
