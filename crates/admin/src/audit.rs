@@ -9,13 +9,11 @@ use deputy_fsck::{Entry, Plan, Violation, join, plan};
 use deputy_proto::{Ino, ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
 
+use crate::scrub::{EXAMINATION_TIMEOUT, NeededPacks, RETRY_INTERVAL};
 use crate::{
-    Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, ReplicaReport, ServerReport,
+    Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, Progress, ReplicaReport,
+    ServerReport,
 };
-
-/// A large shard takes as long as it takes. A server that has died is noticed by its silence.
-const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -27,6 +25,7 @@ pub struct Findings {
     pub unsettled: usize,
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,
+    needed: NeededPacks,
     plan: Plan,
     mischarged: BTreeSet<Ino>,
     /// Replicas that were not compared, and why.
@@ -69,9 +68,25 @@ impl Admin {
         Ok(())
     }
 
-    /// Until `timeout` is over, starts again if a leader changes or a replica is still catching up.
+    /// Checks the tree, and then the packs. Gives up when it has made no progress for `timeout`.
     pub fn audit(&mut self, reads_contents: bool, timeout: Duration) -> Result<Findings, AdminError> {
-        self.audit_with(&if reads_contents { Focus::PackContents } else { Focus::PackHeaders }, timeout)
+        self.audit_telling(reads_contents, timeout, &|_| {})
+    }
+
+    /// The same, and calls `tell` once the tree is checked, and as packs are.
+    pub fn audit_telling(
+        &mut self,
+        reads_contents: bool,
+        timeout: Duration,
+        tell: &(dyn Fn(Progress) + Sync),
+    ) -> Result<Findings, AdminError> {
+        let mut findings = self.audit_with(&Focus::Packs, timeout)?;
+        findings.packs = findings.needed.count() as u64;
+        for harm in self.scrub(&findings.needed, reads_contents, timeout, tell)? {
+            findings.violations.extend(harm.unreadable);
+            findings.victims.extend(harm.victims);
+        }
+        Ok(findings)
     }
 
     /// The same, but it reads no pack.
@@ -79,8 +94,10 @@ impl Admin {
         self.audit_with(&Focus::Suspects(BTreeSet::new()), timeout)
     }
 
+    /// Starts again if a leader changes or a replica is still catching up. One try may take longer than `timeout`, which
+    /// therefore counts from the end of the first.
     fn audit_with(&mut self, focus: &Focus, timeout: Duration) -> Result<Findings, AdminError> {
-        let deadline = Instant::now() + timeout;
+        let mut deadline = None;
         let is_behind = |(_, why): &(_, AdminError)| matches!(why, AdminError::Declined { .. });
         loop {
             let result = self.audit_once(focus);
@@ -90,7 +107,7 @@ impl Admin {
                 Ok(findings) => findings.violations.is_empty() && findings.absent.iter().any(is_behind),
                 Err(error) => error.is_transient(),
             };
-            if !may_improve || Instant::now() >= deadline {
+            if !may_improve || Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + timeout) {
                 return result;
             }
             thread::sleep(RETRY_INTERVAL);
@@ -118,22 +135,18 @@ impl Admin {
             return Err(AdminError::NoLeader(ShardId(shards.len() as u16)));
         }
         let call = Call::Audit(Audit { id, examiners: examiners.clone(), focus: focus.clone() });
-        let usual_timeout = std::mem::replace(&mut self.timeout, EXAMINATION_TIMEOUT);
         statuses.servers.retain(|_, status| status.is_ok());
-        let mut answers =
-            self.call_each::<ServerReport>(&call, |server| statuses.servers.contains_key(&server));
-        self.timeout = usual_timeout;
+        let is_up = |server| statuses.servers.contains_key(&server);
+        let mut answers = self.converse(EXAMINATION_TIMEOUT, is_up, |_, ask| ask(&call));
 
         let (mut findings, mut summaries, mut inspections) = (Findings::default(), Vec::new(), Vec::new());
         for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {
             let ReplicaReport { digest, examination } = take_report(&mut answers, one, shard)?;
-            let Examination { summary, inspection, packs, unreadable, victims } =
+            let Examination { summary, inspection, packs } =
                 examination.ok_or(AdminError::NoLeader(shard))?;
             findings.inodes += summary.inodes;
             findings.entries += summary.entries;
-            findings.packs += packs;
-            findings.violations.extend(unreadable);
-            findings.victims.extend(victims);
+            findings.needed.add(shard, packs);
             summaries.push(summary);
             inspections.push(inspection);
             findings.replicas += members.len() as u64;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deputy_fsck::{Entry, Inspection, Summary, Violation};
 use deputy_net::{Roster, Version};
-use deputy_proto::{Ino, Mode, Name, Principal, ServerId, SessionId, ShardId, Span};
+use deputy_proto::{Ino, Mode, Name, PackId, Principal, ServerId, SessionId, ShardId, Span};
 use deputy_replica::{Order, Position};
 use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub enum Call {
     RequireFormat(u16),
     /// `bool`: whether this is the client's certificate with which the server moves directories and removes expired trees.
     ActsAs(Principal),
+    /// `Vec<DoubtfulPack>`: those of the packs whose bytes, up to the given end, can't all be read. It may take minutes.
+    Scrub { packs: Vec<(PackId, u32)>, reads_contents: bool },
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
@@ -80,6 +82,8 @@ pub enum LeaderCall {
     Upgrade(u16),
     /// `bool`: whether that has been applied. Puts in the log that what the override of this era has left is repaired.
     Repaired { era: u64 },
+    /// [`Harm`]: the files that need bytes which these packs lack. It may take minutes.
+    FindHarm { packs: Vec<DoubtfulPack>, reads_contents: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,8 +107,8 @@ pub struct Audit {
 /// What an audit looks at beside the tree.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Focus {
-    PackHeaders,
-    PackContents,
+    /// Which packs the files need.
+    Packs,
     /// No pack, and all about these inodes.
     Suspects(BTreeSet<Ino>),
 }
@@ -120,7 +124,19 @@ pub struct ReplicaReport {
 pub struct Examination {
     pub summary: Summary,
     pub inspection: Inspection,
-    pub packs: u64,
+    /// Each with the end of the last bytes that a file needs.
+    pub packs: Vec<(PackId, u32)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DoubtfulPack {
+    pub pack: PackId,
+    /// Otherwise it only has holes, which its headers show.
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Harm {
     pub unreadable: Vec<Violation>,
     /// The names that unreadable files have on this shard.
     pub victims: Vec<Entry>,

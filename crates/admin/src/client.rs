@@ -125,12 +125,25 @@ impl Admin {
         call: &Call,
         chosen: impl Fn(ServerId) -> bool,
     ) -> BTreeMap<ServerId, Result<T, AdminError>> {
-        let (credentials, timeout) = (&self.credentials, self.timeout);
+        self.converse(self.timeout, chosen, |_, ask| ask(call))
+    }
+
+    /// Runs `talk` for each of the `chosen` servers at once, with a way to call that server.
+    pub(crate) fn converse<T: DeserializeOwned, R: Send>(
+        &mut self,
+        timeout: Duration,
+        chosen: impl Fn(ServerId) -> bool,
+        talk: impl Fn(ServerId, &mut dyn FnMut(&Call) -> Result<T, AdminError>) -> R + Sync,
+    ) -> BTreeMap<ServerId, R> {
+        let (credentials, talk) = (&self.credentials, &talk);
         thread::scope(|scope| {
             let contacts = self.contacts.values_mut().filter(|contact| chosen(contact.server));
             let calls: Vec<_> = contacts
                 .map(|contact| {
-                    scope.spawn(move || (contact.server, contact.call(credentials, timeout, call)))
+                    let server = contact.server;
+                    scope.spawn(move || {
+                        (server, talk(server, &mut |call| contact.call(credentials, timeout, call)))
+                    })
                 })
                 .collect();
             calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()

@@ -9,17 +9,19 @@ pub mod issued;
 mod lost_shards;
 mod membership;
 mod paths;
+mod scrub;
 mod setbacks;
 mod status;
 mod trees;
 
 pub use audit::Findings;
 pub use call::{
-    Audit, Call, Declined, Examination, Focus, Holder, LeaderCall, MAX_ANSWER_BYTES, MAX_CALL_BYTES,
-    ReplicaReport, ServerReport, Versions,
+    Audit, Call, Declined, DoubtfulPack, Examination, Focus, Harm, Holder, LeaderCall, MAX_ANSWER_BYTES,
+    MAX_CALL_BYTES, ReplicaReport, ServerReport, Versions,
 };
 pub use client::Admin;
 pub use deputy_history::Twin;
 pub use error::AdminError;
+pub use scrub::Progress;
 pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus};
 pub use trees::TreeSize;

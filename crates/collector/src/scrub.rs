@@ -8,7 +8,7 @@ use deputy_store::key::{Key, TryId};
 use deputy_store::store::Objects;
 use deputy_store::tries::{Failure, Tries};
 use deputy_store::whole::Contents;
-use deputy_store::{Store, StoreError, shared};
+use deputy_store::{Store, StoreError};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
@@ -55,6 +55,11 @@ struct Readable {
 impl Condition {
     pub fn is_sound(&self) -> bool {
         self.0.as_ref().is_ok_and(|tries| tries.iter().any(Readable::is_sound))
+    }
+
+    /// Whether no try is damaged, so that the pack's headers alone tell which bytes can be read.
+    pub fn is_undamaged(&self) -> bool {
+        self.0.as_ref().is_ok_and(|tries| tries.iter().all(Readable::is_sound))
     }
 
     /// What stands in the way of reading `len` bytes from `offset`.
@@ -127,7 +132,8 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Re
 async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readable, Failure> {
     let ((layout, object_bytes), pack) = (fetch::layout(objects, key).await?, key.pack);
     objects.fetch_endorsement(key).await?;
-    let (mut damaged, mut is_readable) = (Vec::new(), true);
+    let (mut damaged, mut to_hash) = (Vec::new(), Vec::new());
+    let is_hashed = depth != Depth::Headers && pack.is_shared();
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
     if depth != Depth::Headers || object_bytes != layout.object_bytes() {
         let mut known = Some(layout.clone().into());
@@ -136,19 +142,25 @@ async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readab
             let segment = match fetch::segment_in(objects, key, id, &mut known).await {
                 // Readers still get the other segments.
                 Err(Failure::Damaged(Damage::Unreadable)) => {
-                    is_readable = false;
                     Segment::decode(objects.checksum_seed(key), id, &layout, Bytes::new())
                 }
                 segment => segment?,
             };
             damaged.extend(
-                id.blocks().zip(segment.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
+                id.blocks()
+                    .zip(&segment.blocks)
+                    .filter(|(_, block)| **block == Block::Damaged)
+                    .map(|(n, _)| n),
             );
+            if is_hashed {
+                to_hash.resize(id.blocks().start as usize, Block::Hole);
+                to_hash.extend(segment.blocks);
+            }
         }
     }
     let mut false_chunks = Vec::new();
-    if depth != Depth::Headers && pack.is_shared() && is_readable {
-        let contents = Contents::of_try(objects, key, shared::MAX_BYTES).await?;
+    if is_hashed {
+        let contents = Contents::of_blocks(key, &layout, to_hash);
         false_chunks.extend(list_in(&contents).into_iter().flatten().filter(|it| contents.belies(it)));
     }
     Ok(Readable { is_first: key.is_first(), layout, damaged, false_chunks })

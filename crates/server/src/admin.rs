@@ -99,6 +99,11 @@ impl Operator<'_> {
                     Credentials::load(&self.shared.client_credentials, self.shared.credentials.cluster());
                 self.answer(Ok(own.is_ok_and(|own| own.principal() == who)))
             }
+            Call::Scrub { packs, reads_contents } => {
+                let shared = self.shared;
+                let doubtful = self.while_alive(|| audit::doubtful_packs(shared, &packs, reads_contents))?;
+                self.answer(doubtful)
+            }
             Call::Audit(request) => {
                 let shared = self.shared;
                 let report = self.while_alive(|| audit::report(shared, &request))?;
@@ -196,6 +201,11 @@ impl Operator<'_> {
                         Ok(replica.machine().format() >= format)
                     })
                 }))
+            }
+            LeaderCall::FindHarm { packs, reads_contents } => {
+                let shared = self.shared;
+                let harm = self.while_alive(|| audit::find_harm(shared, shard, &packs, reads_contents))?;
+                self.answer(harm)
             }
             LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
             LeaderCall::Repair(repair) => {

@@ -1,17 +1,18 @@
-//! This server's part in `deputy fsck`. Shard threads only hand over snapshots; all the work is done on the
-//! caller's thread.
+//! This server's part in `deputy fsck`. Shard threads only hand over snapshots; all the work is done on others.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_admin::{Audit, Declined, Examination, Focus, ReplicaReport, ServerReport};
-use deputy_collector::{Depth, scrub};
+use deputy_admin::{Audit, Declined, DoubtfulPack, Examination, Focus, Harm, ReplicaReport, ServerReport};
+use deputy_collector::{Condition, Depth, scrub};
 use deputy_fsck::{Inspection, MAX_VIOLATIONS, Summary, Violation, names_of};
-use deputy_proto::ShardId;
+use deputy_proto::{PackId, ShardId};
 use deputy_replica::Role;
 use deputy_shard::{AuditId, Capture, Mark, Shard, Snapshot};
-use deputy_store::StoreError;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::shared::Shared;
 
@@ -41,53 +42,96 @@ pub(crate) fn report(shared: &Shared, audit: &Audit) -> ServerReport {
     let report = |shard: ShardId, capture: Capture| {
         let digest = capture.snapshot.digest();
         let is_examiner = audit.examiners.get(usize::from(shard.0)) == Some(&shared.id);
-        let examination = is_examiner.then(|| examine(shared, audit, capture)).transpose()?;
-        Ok(ReplicaReport { digest, examination })
+        let examination = is_examiner.then(|| examine(&audit.focus, capture));
+        ReplicaReport { digest, examination }
     };
-    captures.into_iter().map(|(shard, capture)| (shard, capture.and_then(|it| report(shard, it)))).collect()
-}
-
-fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examination, Declined> {
-    let summary = Summary::of(&capture.snapshot, capture.moved);
-    let depth = match &audit.focus {
-        Focus::PackHeaders => Depth::Headers,
-        Focus::PackContents => Depth::Confirmed,
-        Focus::Suspects(suspects) => {
-            let inspection = Inspection::of(capture.snapshot.namespace(), suspects);
-            return Ok(Examination { summary, inspection, packs: 0, unreadable: vec![], victims: vec![] });
+    // Half of the processors stay for the server's work.
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    let (captures, reports) = (Mutex::new(captures), Mutex::new(ServerReport::new()));
+    let next = || captures.lock().pop();
+    let work = || {
+        while let Some((shard, capture)) = next() {
+            let report = capture.map(|it| report(shard, it));
+            reports.lock().insert(shard, report);
         }
     };
-    let mut packs = BTreeSet::new();
-    // Not `collect`, which would first gather an id for every file.
-    packs.extend(capture.snapshot.extents().map(|extent| extent.pack));
-    packs.retain(|&pack| !capture.snapshot.keeps(pack));
-    drop(capture.snapshot);
-    let failed = |error: StoreError| Declined::Failed(error.to_string());
-    let conditions = scrub(&shared.store, packs, depth).map_err(failed)?;
+    thread::scope(|scope| {
+        // With fewer threads it only takes longer.
+        (1..threads)
+            .for_each(|_| drop(thread::Builder::new().name("audit".into()).spawn_scoped(scope, work)));
+        work();
+    });
+    reports.into_inner()
+}
+
+fn examine(focus: &Focus, Capture { snapshot, moved }: Capture) -> Examination {
+    let summary = Summary::of(&snapshot, moved);
+    if let Focus::Suspects(suspects) = focus {
+        return Examination {
+            summary,
+            inspection: Inspection::of(snapshot.namespace(), suspects),
+            packs: vec![],
+        };
+    }
+    let mut ends = FxHashMap::<PackId, u32>::default();
+    for extent in snapshot.extents() {
+        let end = ends.entry(extent.pack).or_default();
+        *end = extent.pack_offset.saturating_add(extent.len).max(*end);
+    }
+    let packs = ends.into_iter().filter(|&(pack, _)| !snapshot.keeps(pack)).collect();
+    Examination { summary, inspection: Inspection::default(), packs }
+}
+
+/// Those of `packs` whose bytes, up to the given end, can't all be read.
+pub(crate) fn doubtful_packs(
+    shared: &Shared,
+    packs: &[(PackId, u32)],
+    reads_contents: bool,
+) -> Result<Vec<DoubtfulPack>, Declined> {
+    let conditions = read(shared, packs.iter().map(|&(pack, _)| pack), reads_contents)?;
+    let doubt = |&(pack, end): &(PackId, u32)| {
+        let is_damaged = !conditions[&pack].is_undamaged();
+        (is_damaged || conditions[&pack].fault(0, end).is_some()).then_some(DoubtfulPack { pack, is_damaged })
+    };
+    Ok(packs.iter().filter_map(doubt).collect())
+}
+
+pub(crate) fn find_harm(
+    shared: &Shared,
+    shard: ShardId,
+    packs: &[DoubtfulPack],
+    reads_contents: bool,
+) -> Result<Harm, Declined> {
+    shared.on_leader(shard, |_| Ok(()))?;
+    let those = |is_damaged| packs.iter().filter(move |it| it.is_damaged == is_damaged).map(|it| it.pack);
+    let mut conditions = read(shared, those(true), reads_contents)?;
+    conditions.extend(read(shared, those(false), false)?);
     let suspects = conditions.iter().filter(|(pack, condition)| pack.is_shared() && !condition.is_sound());
     let suspects = Vec::from_iter(suspects.map(|(&pack, _)| pack));
-    shared.on_replica(summary.shard, move |replica| {
+    shared.on_replica(shard, move |replica| {
         suspects.into_iter().for_each(|pack| replica.machine_mut().suspect(pack))
     })?;
 
     // Files have been removed meanwhile, and their bytes collected. What counts is what is still needed.
-    let later = fresh_snapshot(shared, summary.shard, AuditId(!audit.id.0))?;
+    let later = fresh_snapshot(shared, shard, AuditId(RandomState::new().hash_one(())))?;
     let faults = later.namespace().iter().filter_map(|(ino, inode)| {
         inode.extents().find_map(|extent| {
             let fault = conditions.get(&extent.pack)?.fault(extent.pack_offset, extent.len)?;
-            shared.damaged_packs[usize::from(summary.shard.0)].suspect(extent.pack);
+            shared.damaged_packs[usize::from(shard.0)].suspect(extent.pack);
             Some((ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
         })
     });
     let (inos, unreadable): (BTreeSet<_>, _) = faults.take(MAX_VIOLATIONS).unzip();
-    let victims = names_of(later.namespace(), &inos);
-    Ok(Examination {
-        summary,
-        inspection: Inspection::default(),
-        packs: conditions.len() as u64,
-        unreadable,
-        victims,
-    })
+    Ok(Harm { unreadable, victims: names_of(later.namespace(), &inos) })
+}
+
+fn read(
+    shared: &Shared,
+    packs: impl Iterator<Item = PackId>,
+    reads_contents: bool,
+) -> Result<FxHashMap<PackId, Condition>, Declined> {
+    let depth = if reads_contents { Depth::Confirmed } else { Depth::Headers };
+    scrub(&shared.store, packs, depth).map_err(|error| Declined::Failed(error.to_string()))
 }
 
 /// It has everything that was committed before this call, which a deposed leader's plain snapshot might not.

@@ -52,14 +52,18 @@ impl Contents {
         let layout = Layout::parse(seed, &object).map_err(Failure::Damaged)?;
         let blocks = 0..wanted.end.min(layout.block_count());
         let stored = object.slice(layout.locate(blocks.clone()).start as usize..);
-        let len = layout.content_bytes().min(max_bytes);
-        let is_compacted = !layout.is_whole();
-        Ok(Contents {
-            blocks: layout.decode_blocks(seed, blocks, stored),
-            len,
-            is_compacted,
+        let contents = Contents::of_blocks(key, &layout, layout.decode_blocks(seed, blocks, stored));
+        Ok(Contents { len: contents.len.min(max_bytes), ..contents })
+    }
+
+    /// For a caller that has read the try already. `blocks` begin with its first.
+    pub fn of_blocks(key: Key, layout: &Layout, blocks: Vec<Block>) -> Contents {
+        Contents {
+            blocks,
+            len: layout.content_bytes(),
+            is_compacted: !layout.is_whole(),
             is_first_try: key.is_first(),
-        })
+        }
     }
 
     pub(crate) fn len(&self) -> u32 {

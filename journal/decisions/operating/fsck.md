@@ -21,4 +21,16 @@ Every byte is read unless `--quick` is given, because a check that passes over a
 
 Seen so far: no alarm in all 484 pairs of moments in a script of seven transactions, where plain snapshots do raise some; and none in 100
 runs against two mounts renaming across four shards, each of which met inodes in motion. A replica that is down is reported and is no
-violation. Not measured: time and memory on a large shard. A server examines its shards one after another, on one thread.
+violation.
+
+## Each pack once
+
+At the farm's size it never finished. Each shard's leader read every pack that the shard used, so a shared pack was read once for each shard, and twice at that: for its checksums, and again for its hashes. With 12 shards that was 9,180 MB of an 854 MB store.
+An election on any shard, at any time in those hours, failed the whole check, since each leader needed a later snapshot. And a server examined its shards one after another.
+
+Now the check of the tree only lists the packs that each shard needs, with the end of the last bytes needed. The command joins those lists, and hands them out in lots of 256 to whichever server is free.
+A pack that is sound up to that end needs no more thought. Any other goes to the shards that listed it, which read it again, and judge it against a later snapshot as before. For a compacted pack they read only the header, since its holes are the only question.
+
+Sending each pack's state to the shards was the other way. It saves that second look, but a shard would get a million states in calls of 1 MiB, and would walk its tree for each call.
+
+No server keeps anything between calls, so a failed call is just made again, and the time limit counts only while no call succeeds. The check of the tree still starts again as a whole, since its two marks must be of one moment on all shards.

@@ -1,15 +1,17 @@
 //! `deputy fsck`: checks a live cluster. It changes nothing unless it is asked to repair.
 
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
+use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::{Admin, Findings};
+use crate::{Admin, Findings, Progress};
 
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const INCOMPLETE: &str = "the repair could not be completed";
 
 #[derive(clap::Args)]
@@ -51,7 +53,15 @@ struct Report {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut admin = Admin::new(&args.cluster.load()?)?;
     let audit = |admin: &mut Admin| {
-        admin.audit(!args.quick, args.timeout).context("the check could not be completed")
+        let told = Mutex::new(Instant::now());
+        let tell = |Progress { read, all }| {
+            let mut told = told.lock();
+            if told.elapsed() >= PROGRESS_INTERVAL {
+                *told = Instant::now();
+                eprintln!("The tree is checked, and {read} of {all} packs.");
+            }
+        };
+        admin.audit_telling(!args.quick, args.timeout, &tell).context("the check could not be completed")
     };
     let (findings, repaired) = if args.repair {
         let setbacks = admin.setbacks(args.timeout).context(INCOMPLETE)?;

@@ -3,8 +3,8 @@
 use std::fs;
 use std::sync::mpsc;
 
-use deputy_admin::Findings;
 use deputy_admin::commands::fsck;
+use deputy_admin::{Findings, Progress};
 use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
 use deputy_packs::Packs;
@@ -13,6 +13,7 @@ use deputy_replica::Waiting;
 use deputy_server::Server;
 use deputy_shard::{Config, Shard};
 use deputy_store::Store;
+use parking_lot::Mutex;
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::Writer;
@@ -92,6 +93,38 @@ fn a_replica_that_is_down_is_reported_and_is_no_violation() {
     cluster.stop(FIRST);
     let findings = audit(&cluster);
     assert_eq!((findings.replicas, findings.absent.len(), findings.violations.len()), (2, 1, 0));
+}
+
+#[test]
+fn packs_are_judged_though_the_leader_stops_once_the_tree_is_checked() {
+    let cluster = TestCluster::start(3, 1);
+    let (mut writer, mut admin) = (Writer::open(&cluster), cluster.admin());
+    let packs = Packs::new(Store::open(&cluster.description).unwrap(), 0);
+    for (name, uploaded) in [("whole", Some("contents")), ("short", Some("con")), ("missing", None)] {
+        let batch = writer.batch_of(Ino::ROOT, &[name.into()], Some(8));
+        if let Some(bytes) = uploaded {
+            let (done, is_done) = mpsc::channel();
+            let pack = PackId { shard: ROOT_SHARD, session: writer.session, batch: batch.seq };
+            packs.upload(pack, vec![bytes.into()], false, move || done.send(()).unwrap());
+            is_done.recv().unwrap();
+        }
+        writer.save(batch);
+    }
+    let state = Mutex::new((cluster, Vec::new()));
+    let tell = |progress: Progress| {
+        let (cluster, told) = &mut *state.lock();
+        if told.is_empty() {
+            let leader = || Some(cluster.admin().cluster_status().leader(ROOT_SHARD)?.0);
+            cluster.stop(eventually("the shard has a leader", leader));
+        }
+        told.push((progress.read, progress.all));
+    };
+    let findings = admin.audit_telling(true, PATIENCE, &tell).unwrap();
+    let mut victims = Vec::from_iter(findings.victims.iter().map(|it| it.name.to_string()));
+    victims.sort();
+    assert_eq!((findings.packs, findings.violations.len()), (3, 2), "{findings:?}");
+    assert_eq!(victims, ["missing", "short"]);
+    assert_eq!(state.lock().1, [(0, 3), (3, 3)]);
 }
 
 #[test]

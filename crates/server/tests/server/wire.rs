@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{
-    Answer, Batch, Ino, Instant, Intent, Kind, MAX_REPLY_BYTES, Mode, Name, Place, Query, QueryId, Record,
-    Refusal, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Answer, Batch, Edit, Ino, Instant, Intent, Kind, MAX_REPLY_BYTES, Mode, Name, Place, Query, QueryId,
+    Record, Refusal, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
@@ -115,11 +115,15 @@ impl Writer {
 
     /// The next batch, which makes these directories.
     pub(crate) fn batch(&mut self, dir: Ino, names: &[String]) -> Batch {
-        let time = Timestamp(1);
-        let settings =
-            Settings { perm: 0o755, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
+        self.batch_of(dir, names, None)
+    }
+
+    /// With a `len`, they are files that have so many of the first bytes of the batch's pack.
+    pub(crate) fn batch_of(&mut self, dir: Ino, names: &[String], len: Option<u32>) -> Batch {
+        let (time, size) = (Timestamp(1), len.map_or(0, u64::from));
+        let settings = Settings { perm: 0o755, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
         let create = |name: &String| {
-            let target = Target { ino: self.numbers.start, kind: Kind::Dir };
+            let target = Target { ino: self.numbers.start, kind: len.map_or(Kind::Dir, |_| Kind::File) };
             self.numbers.start = target.ino.next();
             let place = Place { dir, name: Name::new(name.as_bytes()).unwrap() };
             Record::Create {
@@ -127,7 +131,7 @@ impl Writer {
                 target,
                 time,
                 settings,
-                edits: Default::default(),
+                edits: len.into_iter().map(|len| Edit::Put { offset: 0, len, pack_offset: 0 }).collect(),
                 link: Default::default(),
             }
         };
