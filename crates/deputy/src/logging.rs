@@ -32,9 +32,9 @@ pub(crate) struct Args {
 
 impl Args {
     /// The options for a process that shares its standard error with a job.
-    pub(crate) fn beside_a_job(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn beside_a_job(&self) -> Vec<&str> {
         let filter = if self.log == DEFAULT_FILTER { QUIET_FILTER } else { &self.log };
-        ["--log", filter].into_iter().chain(self.log_json.then_some("--log-json"))
+        ["--log", filter].into_iter().chain(self.log_json.then_some("--log-json")).collect()
     }
 }
 

@@ -71,13 +71,19 @@ enum Command {
     Mount(deputy_mount::Args),
     /// Run a job on a mount of its own, and save its work
     ///
-    /// The job sees the same paths, in a mount namespace of its own. Its stalls and losses are its own too. When COMMAND
-    /// ends, what it has left running is ended, and all their work is saved. This takes root.
+    /// This is `job start`, `job exec` and `job finish` in one. The job sees the same paths, and its stalls and losses are
+    /// its own. When COMMAND ends, what it has left running is ended, and all their work is saved.
     ///
     /// The exit status is COMMAND's, or 128 and the number of the signal that killed it. It is 125 if work was lost,
     /// which ends the job at once, or if the job could not start; 126 if COMMAND cannot be run, and 127 if it is not found.
-    Run(deputy_mount::job::Args),
-    /// Started by `run`
+    Run(deputy_mount::job::RunArgs),
+    /// Start a job of many steps, run a step, or finish the job
+    #[command(subcommand)]
+    Job(deputy_mount::job::JobCommand),
+    /// Started by `job start`, or by a mount for a user
+    #[command(hide = true)]
+    JobKeeper(deputy_mount::job::keeper::Args),
+    /// Started by a job's keeper
     #[command(hide = true)]
     JobMount(deputy_mount::job::daemon::Args),
     /// Unpack an archive, as `tar -xf TAR -C DIR` does, inside the mount's daemon
@@ -168,7 +174,7 @@ impl Command {
 
     fn run(self, logging: &logging::Args) -> Result<ExitCode> {
         // A job would inherit it.
-        if !matches!(self, Command::Run(_)) {
+        if !matches!(self, Command::Run(_) | Command::Job(_)) {
             raise_open_file_limit();
         }
         match self {
@@ -184,11 +190,9 @@ impl Command {
                 memory::release_promptly();
                 deputy_mount::run(args)
             }
-            Command::Run(args) => {
-                let mut daemon = std::process::Command::new(std::env::current_exe()?);
-                daemon.arg("job-mount").args(logging.beside_a_job());
-                return Ok(deputy_mount::job::run(args, daemon));
-            }
+            Command::Run(args) => return Ok(deputy_mount::job::run(args, &logging.beside_a_job())),
+            Command::Job(command) => return deputy_mount::job::obey(command, &logging.beside_a_job()),
+            Command::JobKeeper(args) => deputy_mount::job::keeper::run(args, &logging.beside_a_job()),
             Command::JobMount(args) => {
                 memory::release_promptly();
                 return deputy_mount::job::daemon::run(args);
@@ -250,8 +254,9 @@ fn main() -> ExitCode {
 /// The usual status for a wrong option would pass for that of a job's command.
 fn refuse(error: &clap::Error) -> ! {
     let _ = error.print();
-    let is_job = std::env::args_os().skip(1).find(|word| Cli::command().find_subcommand(word).is_some())
-        == Some("run".into());
+    let words = std::env::args_os().skip(1).skip_while(|word| Cli::command().find_subcommand(word).is_none());
+    let words = Vec::from_iter(words.take(2));
+    let is_job = words.first().is_some_and(|it| it == "run") || words == ["job", "exec"];
     std::process::exit(if is_job && error.use_stderr() {
         deputy_mount::job::FAILURE.into()
     } else {

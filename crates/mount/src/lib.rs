@@ -5,7 +5,8 @@
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`shell`] hosts `deputy-filesystem`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
-//! - [`job`] is `deputy run`, which gives one job a mount of its own. [`visits`] are its changes on any other.
+//! - [`job`] is `deputy run` and `deputy job`, which give one job a mount of its own. [`visits`] are its changes on any other,
+//!   and [`workspaces`] has what the machine's mount does for it.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
@@ -14,6 +15,7 @@ mod control;
 pub mod job;
 mod kernel;
 mod limits;
+mod link;
 mod load;
 mod loss;
 mod metrics;
@@ -26,6 +28,7 @@ mod shell;
 mod task;
 mod view;
 mod visits;
+mod workspaces;
 
 pub use command::{Args, is_running, run};
 pub use control::bulk::command as bulk_command;

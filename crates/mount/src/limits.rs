@@ -33,11 +33,4 @@ impl LimitArgs {
         let limits = Limits { files: self.files.map(|it| it.most), bytes: self.bytes.map(|it| it.most) };
         (limits != Limits::default()).then_some(limits)
     }
-
-    /// For another process to parse.
-    pub(crate) fn words(self) -> impl Iterator<Item = String> {
-        [("files", self.files), ("bytes", self.bytes)].into_iter().filter_map(|(name, limit)| {
-            Some(format!("--{name}={}", limit?.most.map_or(NONE.into(), |it| it.to_string())))
-        })
-    }
 }

@@ -15,10 +15,12 @@ use deputy_packs::Packs;
 use deputy_proto::cut_label;
 use deputy_store::Store;
 use tracing::{error, warn};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{self, Profile};
 use crate::kernel::{
-    Choice, Connection, OwnCalls, Restrictions, Transport, choose_transport, hold_mount_namespace,
+    Choice, Connection, OwnCalls, Purpose, Restrictions, Transport, choose_transport_after,
+    hold_mount_namespace,
 };
 use crate::loss::ledger::Ledger;
 use crate::new_servers;
@@ -28,6 +30,7 @@ use crate::task::Task;
 use crate::view::View;
 use crate::visits::Visits;
 use crate::visits::notes::Notes;
+use crate::workspaces::Worker;
 
 /// What a mount is there for.
 pub(crate) struct Setting {
@@ -39,6 +42,10 @@ pub(crate) struct Setting {
     /// Whether programs will reach only a tree that it has claimed.
     pub(crate) is_claimed: bool,
     pub(crate) is_for_job: bool,
+    /// For a job's, what the machine's mount has said of itself.
+    pub(crate) worker: Option<Worker>,
+    /// How many jobs it starts at a time for one user who is not root.
+    pub(crate) jobs_per_user: usize,
     /// Called at each new loss, and when one can be accepted that could not be before. It must not wait.
     pub(crate) on_loss: Box<dyn Fn() + Send + Sync>,
 }
@@ -64,6 +71,8 @@ pub(crate) struct Service {
     /// As its sessions have it.
     pub(crate) label: String,
     pub(crate) transport: Transport,
+    /// Whether the kernel itself brings it everybody's `syncfs`.
+    pub(crate) hears_all: bool,
     /// Whether every change is saved before it is answered.
     pub(crate) synchronous: bool,
     /// What the user should know.
@@ -87,8 +96,9 @@ impl Service {
         let path = setting.view.mountpoint();
         // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
         static CHOICE: OnceLock<Choice> = OnceLock::new();
-        let &Choice { transport, ref deafness, needs_filter } =
-            CHOICE.get_or_init(|| choose_transport(setting.is_secluded));
+        let &Choice { transport, ref deafness, needs_filter } = CHOICE.get_or_init(|| {
+            choose_transport_after(setting.worker.and_then(|it| it.proven), setting.is_secluded)
+        });
         // One that can't see calls could neither save a read into a mapping, nor keep a store from a thread that cuts its page.
         let sees_calls = Task::can_be_traced()?;
         let synchronous = options.sync || deafness.is_some();
@@ -129,11 +139,23 @@ impl Service {
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
         let adapter = Adapter { fs: mount, departure, ledger, visits, has_xattrs: options.xattrs };
-        let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
+        let purpose = match setting {
+            Setting { is_claimed: true, .. } => Purpose::Claim,
+            Setting { is_for_job: true, .. } => Purpose::Job,
+            _ => Purpose::Machine,
+        };
+        let (connection, session) = Connection::open(transport, purpose, setting.restrictions, adapter)?;
         visits.notes.sign_as(connection.tag());
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
+        let hears_all = deafness.is_none() && !needs_filter;
+        let own_key = || xxh3_64(format!("{}{}", cluster.id, ledger.mountpoint().display()).as_bytes());
         let profile = Profile {
+            worker: Worker {
+                key: setting.worker.map_or_else(own_key, |it| it.key),
+                proven: hears_all.then_some(transport),
+            },
+            jobs_per_user: setting.jobs_per_user,
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
             options: options.made_absolute()?,
@@ -150,6 +172,7 @@ impl Service {
         proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
         if setting.is_claimed {
             mount.host().own_calls().keep_anchor(connection.root())?;
+            departure.before_end_of_claim(connection.aborter());
         }
         Ok(Service {
             mount,
@@ -160,6 +183,7 @@ impl Service {
             packs,
             label,
             transport,
+            hears_all,
             synchronous,
             caveat,
         })

@@ -25,7 +25,7 @@ pub(crate) struct Visits {
     pub(crate) notes: Notes,
     /// The jobs that this mount runs in, from the innermost.
     own: Vec<Job>,
-    /// The one whose processes alone have the filter that `syncfs` needs.
+    /// The one whose processes have the filter that `syncfs` needs. Besides those, only the steps of the innermost do.
     filtered: Option<Job>,
     /// The answers of [`Visits::look`] since some instant.
     known: Mutex<(Instant, FxHashMap<Question, Visit>)>,
@@ -88,7 +88,11 @@ impl Visits {
             visitors.all(|&job| self.notes.leave(job, stake).is_ok())
         };
         let visit = Visit {
-            is_heard: self.filtered.is_none_or(|job| jobs.as_ref().is_some_and(|it| it.contains(&job))),
+            is_heard: self.hears_all()
+                || jobs
+                    .iter()
+                    .flatten()
+                    .any(|&it| Some(it) == self.filtered || Some(&it) == self.own.first()),
             is_noted: stake.is_none_or(|stake| jobs.is_some_and(|jobs| leave_notes(&jobs, stake))),
         };
         self.known.lock().1.insert((thread, stake), visit);

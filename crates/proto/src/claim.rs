@@ -36,13 +36,18 @@ pub struct Expiry {
     pub clock: [u8; 8],
     /// Whether the removal has begun.
     pub has_struck: bool,
+    /// Unless this is root, only that user's directories are emptied. It is stored after the padding, where older ones end.
+    #[serde(skip)]
+    pub user: u32,
 }
 
 impl Expiry {
     const XATTR: &[u8] = b"deputy.expiry";
 
     pub fn of(xattrs: &Xattrs) -> Option<Expiry> {
-        postcard::from_bytes(xattrs.get(Expiry::XATTR)?).ok()
+        let (expiry, rest) = postcard::take_from_bytes(xattrs.get(Expiry::XATTR)?).ok()?;
+        let user = postcard::from_bytes::<(&[u8], u32)>(rest).map_or(0, |(_, user)| user);
+        Some(Expiry { user, ..expiry })
     }
 }
 
@@ -56,7 +61,7 @@ impl Xattrs {
     pub fn with_expiry(self, expiry: Option<&Expiry>) -> Xattrs {
         // Padded, so that setting the time takes no room, which full servers would refuse.
         let padding = |it: &Expiry| vec![0u8; size_of_val(&it.due) - crate::encode(&it.due).len()];
-        self.with(Expiry::XATTR, expiry.map(|it| (it, padding(it))))
+        self.with(Expiry::XATTR, expiry.map(|it| (it, padding(it), it.user)))
     }
 
     #[must_use]

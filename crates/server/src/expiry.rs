@@ -1,5 +1,6 @@
 //! Removes the trees of `deputy run --keep` whose tops are on shards that this server leads.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Weak;
 use std::thread;
@@ -70,7 +71,8 @@ impl Remover {
         let Some(aside) = self.0.call(op::Expire { dir: top, clock: clock.id, now: clock.now() })? else {
             return Ok(());
         };
-        let mut unfinished = vec![(aside, top, Vec::new())];
+        let Some(user) = self.0.call(op::ExpiryOf { dir: top })?.map(|it| it.user) else { return Ok(()) };
+        let (mut unfinished, mut spared) = (vec![(aside.clone(), top, Vec::new())], BTreeSet::new());
         while let Some((place, dir, rest)) = unfinished.last_mut() {
             let (place, dir) = (place.clone(), *dir);
             if rest.is_empty() {
@@ -78,24 +80,41 @@ impl Remover {
                     (Place { dir, name: Name::new(name).expect("it is an entry's") }, target)
                 };
                 rest.extend(self.0.call(op::List { dir })?.entries.iter().map(entry));
+                rest.retain(|(_, target): &(_, Target)| !spared.contains(&target.ino));
                 rest.reverse();
             }
-            let next = rest.pop();
+            let (next, mut is_anothers) = (rest.pop(), false);
             for (place, dir, _) in &unfinished {
-                let found = self.0.call(op::Lookup { place: place.clone() })?;
-                // Somebody has moved it to safety. If that is only a part, the next round removes the rest.
-                if !matches!(found, LookupResult::Found(it) if it.stat.ino == *dir) {
-                    return Ok(());
+                match self.0.call(op::Lookup { place: place.clone() })? {
+                    LookupResult::Found(it) if it.stat.ino == *dir => {
+                        is_anothers = user != 0 && it.stat.attr.uid != user;
+                    }
+                    // Somebody has moved it to safety. If that is only a part, the next round removes the rest.
+                    _ => return Ok(()),
                 }
             }
-            match next {
+            match next.filter(|_| !is_anothers) {
                 Some((place, Target { ino, kind: Kind::Dir })) => unfinished.push((place, ino, Vec::new())),
                 Some((place, _)) => drop(self.0.call(op::Unlink { place })?),
                 None => {
-                    self.0.call(op::Rmdir { place, victim: Victim::Only(dir) })?;
+                    match self.0.call(op::Rmdir { place, victim: Victim::Only(dir) }) {
+                        Err(FsError::NotEmpty) if is_anothers || !spared.is_empty() => _ = spared.insert(dir),
+                        outcome => drop(outcome?),
+                    }
                     unfinished.pop();
                 }
             }
+        }
+        if spared.contains(&top) {
+            // A rename cancels the expiry.
+            let name = Name::new(format!(".deputy-left-{top}").as_bytes()).expect("it is short");
+            self.0.call(op::Rename {
+                to: Place { dir: aside.dir, name },
+                from: aside,
+                victim: Victim::None,
+            })?;
+            warn!(%top, user, "a user's tree had other users' directories, which are left as .deputy-left-{top}");
+            return Ok(());
         }
         info!(%top, "removed a job's tree, whose time was up");
         Ok(())

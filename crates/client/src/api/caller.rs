@@ -17,6 +17,8 @@ pub struct Caller {
     pub watches: bool,
     /// A file that it changes loses its setuid and setgid bits.
     pub drops_privileges: bool,
+    /// Its rename leaves a whiteout under the old name, as `RENAME_WHITEOUT` does for an overlay.
+    pub leaves_whiteout: bool,
     /// Its change returns only once it is saved, as all do with [`Config::synchronous`](crate::Config::synchronous).
     pub synchronous: bool,
     pub standing: Standing,

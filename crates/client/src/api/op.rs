@@ -142,6 +142,7 @@ operations! {
 
     /// Keeps all other clients from changing or locking anything in or below `dir`, and returns when that is saved. `token` must
     /// be random. A client has one claim at most, and makes no other call meanwhile. Whatever comes of it, `Unclaim` must follow.
+    /// The caller must own `dir`, be able to list each directory below, and have set each expiry that this cancels.
     Claim { dir: Ino, token: u64, label: Bytes, expiry: Option<Box<deputy_proto::Expiry>> } -> Option<Hindrance>;
     /// Fails with `Lost` if another client has ended this one's claim. So do its syncs, and its changes in that tree.
     CheckClaim -> ();
@@ -154,6 +155,8 @@ operations! {
     /// The inode at `place`, if this client has made it and that is not saved yet.
     UnsavedAt { place: Place } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;
+    /// Has the cluster remove a tree that no job has. Its time begins once that is saved.
+    SetExpiry { dir: Ino, expiry: Box<deputy_proto::Expiry> } -> ();
     /// For a tree whose job has gone. Gives its expiry a time, if that has none by `clock`. If it is due, ends any claim, moves the tree aside, and
     /// returns where to. The caller removes it.
     Expire { dir: Ino, clock: [u8; 8], now: deputy_proto::Timestamp } -> Option<Place>;
@@ -162,7 +165,7 @@ operations! {
     SetQuota {
         dir: Ino,
         limits: args::Limits,
-        /// The directory need not be empty if this client has claimed it. Then it makes no other call meanwhile.
+        /// The directory need not be empty if this client has claimed it. Then it makes no other call meanwhile, and only root raises a limit.
         counts_entries: bool,
     } -> ();
     /// The quotas that limit a file, or the entries of a directory. Their use includes what this client has yet to save.

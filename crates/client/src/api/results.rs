@@ -102,6 +102,8 @@ pub enum Hindrance {
     Writer(String),
     #[error("another mount has a lock on {0}")]
     Lock(String),
+    #[error("{0} is another user's, or another user has it kept")]
+    Owner(String),
 }
 
 /// Part of what a read returns.

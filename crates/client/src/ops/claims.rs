@@ -70,6 +70,9 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
             let mark =
                 |it: Xattrs| it.with_claim(Some(Claim { token: volume.token, ..claim })).with_expiry(expiry);
             at.ensure_whole(top, Mode::Write)?;
+            if !at.access(top).claim(true)? {
+                return Err(FsError::NotPermitted.into());
+            }
             lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir, top))?;
             if mark(at.wb.cache[top].xattrs().clone()).bytes() > MAX_XATTR_BYTES {
                 return Err(FsError::XattrsFull.into());
@@ -126,7 +129,12 @@ fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
     match at.expiry_of(dir)? {
         Some(Expiry { has_struck: true, .. }) => Err(FsError::NotFound.into()),
         Some(_) if dir != top => {
-            at.ensure_held(dir, Mode::Write).map(drop).map(|()| at.wb.cancel_expiry(dir))
+            at.ensure_held(dir, Mode::Write)?;
+            if !at.access(dir).may_cancel_expiry() {
+                return Err(FsError::NotPermitted.into());
+            }
+            at.wb.cancel_expiry(dir);
+            Ok(())
         }
         _ => Ok(()),
     }
@@ -209,6 +217,8 @@ fn inspect(
             return Err(FsError::NotDir.into());
         }
         at.wb.cache.set_parent(at.wb.rt, ino, dir);
+    } else if !at.access(ino).claim(ino == top)? {
+        return Ok(Some(Hindrance::Owner(path(at, top, ino))));
     }
     if let Some(other) = volume.filter(|&it| step != Step::Stamp(it) && at.wb.cache.claims().own != Some(it))
         && at.is_claimed(other)?

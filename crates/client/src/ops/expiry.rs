@@ -1,10 +1,10 @@
 //! Setting the time of a tree's [`Expiry`], and beginning its removal.
 
-use deputy_proto::{Expiry, Ino, Mode, Name, Place, Timestamp};
+use deputy_proto::{Expiry, Ino, MAX_XATTR_BYTES, Mode, Name, Place, Timestamp};
 
 use super::attempt::Attempt;
 use super::{claims, names};
-use crate::api::Victim;
+use crate::api::{FsError, Victim};
 use crate::runtime::OpResult;
 
 /// This client's job has lasted until now, though it may have been evicted. Only a server sets the time, by its own clock.
@@ -16,6 +16,16 @@ pub(super) fn put_off(at: &mut Attempt<'_>) -> OpResult<()> {
         }
         _ => Ok(()),
     }
+}
+
+pub(super) fn begin(at: &mut Attempt<'_>, dir: Ino, expiry: &Expiry) -> OpResult<()> {
+    let node = at.ensure_whole(dir, Mode::Write)?;
+    let (home, bytes) = (node.home(), node.xattrs().clone().with_expiry(Some(expiry)).bytes());
+    if bytes > MAX_XATTR_BYTES {
+        return Err(FsError::XattrsFull.into());
+    }
+    at.wb.ensure_space(home)?;
+    set(at, dir, Some(expiry.clone()))
 }
 
 pub(super) fn expire(

@@ -125,6 +125,18 @@ pub(super) fn begin_inode_if(
     inode: &NewInode,
     is_wanted: impl FnOnce(&mut Attempt<'_>, ShardId) -> OpResult<bool>,
 ) -> OpResult<Option<Ino>> {
+    Ok(prepare_inode(at, place, perm, inode, is_wanted)?.map(|begin| begin(at)))
+}
+
+/// Returns what begins the inode, which neither waits nor fails.
+#[inline]
+fn prepare_inode<'a, W: FnOnce(&mut Attempt<'_>, ShardId) -> OpResult<bool>>(
+    at: &mut Attempt<'_>,
+    place: &'a Place,
+    perm: u16,
+    inode: &NewInode,
+    is_wanted: W,
+) -> OpResult<Option<impl FnOnce(&mut Attempt<'_>) -> Ino + use<'a, W>>> {
     let (kind, size, link) = match inode {
         NewInode::File => (Kind::File, 0, Bytes::new()),
         NewInode::Dir => (Kind::Dir, 0, Bytes::new()),
@@ -145,7 +157,6 @@ pub(super) fn begin_inode_if(
     if !is_wanted(at, at.wb.cache[place.dir].home())? {
         return Ok(None);
     }
-    let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.wall_time() };
     let parent = &at.wb.cache[place.dir];
     let shard = parent.home();
     let was_empty = parent.holds(Mode::Write) && parent.dir().is_some_and(|dir| dir.entries().is_empty());
@@ -155,22 +166,25 @@ pub(super) fn begin_inode_if(
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
     at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
 
-    let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, xattrs, link });
-    if is_charged {
-        at.wb.recount(ino, Amount::NOTHING);
-    }
-    if is_named {
-        at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
-        at.read_ahead.on_created(place.dir);
-    }
-    if is_named && was_empty {
-        at.read_ahead.handovers().on_taken(place.dir, at.wb.rt.now());
-    }
-    top.into_iter().for_each(|top| at.spreading.note_entry(top));
-    if kind == Kind::Dir {
-        at.wb.cache.set_top(ino, top);
-    }
-    Ok(Some(ino))
+    Ok(Some(move |at: &mut Attempt<'_>| {
+        let time = if is_named { change_time(at, place.dir) } else { at.wb.rt.wall_time() };
+        let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, xattrs, link });
+        if is_charged {
+            at.wb.recount(ino, Amount::NOTHING);
+        }
+        if is_named {
+            at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+            at.read_ahead.on_created(place.dir);
+        }
+        if is_named && was_empty {
+            at.read_ahead.handovers().on_taken(place.dir, at.wb.rt.now());
+        }
+        top.into_iter().for_each(|top| at.spreading.note_entry(top));
+        if kind == Kind::Dir {
+            at.wb.cache.set_top(ino, top);
+        }
+        ino
+    }))
 }
 
 fn initial_settings(
@@ -308,7 +322,17 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
         at.access(target.ino).move_to_another_parent()?;
     }
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
+    let mut whiteout = None;
+    if at.call.caller().leaves_whiteout {
+        // An empty batch has room for both.
+        at.wb.flush(at.wb.cache[from.dir].home());
+        whiteout =
+            prepare_inode(at, from, 0, &NewInode::Special { kind: Kind::CharDevice, device: 0 }, |_, _| {
+                Ok(true)
+            })?;
+    }
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
+    whiteout.map(|begin| begin(at));
     at.read_ahead.on_unnamed(from.dir);
     Ok(unnamed)
 }

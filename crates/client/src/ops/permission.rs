@@ -4,7 +4,7 @@
 //! again in the attempt that carries it out, under the rights that it does that with. Any right on a directory keeps its
 //! owners, mode and ACL from changing. A call on an open descriptor is not checked, but for what only an owner may do.
 
-use deputy_proto::{Attr, Kind, OpenMode, Xattrs};
+use deputy_proto::{Attr, Expiry, Kind, OpenMode, Quota, Xattrs};
 
 use crate::api::{Caller, Capability, Credentials, FsError, Gate, SetAttr, SetTime, Standing, XattrChange};
 use crate::cache::Node;
@@ -48,6 +48,27 @@ impl<'a> Access<'a> {
 
     pub(super) fn change_entries(self) -> Permitted {
         self.need(WRITE | EXECUTE)
+    }
+
+    /// For each directory of a tree that is being claimed. A claim keeps all others from changing its top.
+    pub(super) fn claim(self, is_top: bool) -> Permitted<bool> {
+        match is_top {
+            true => self.acts_as_owner(),
+            false => Ok(self.may_cancel_expiry() && (self.acts_as_owner()? || self.allows(READ | EXECUTE)?)),
+        }
+    }
+
+    /// A claim does that above and below its top.
+    pub(super) fn may_cancel_expiry(self) -> bool {
+        self.caller.uid == 0 || Expiry::of(self.xattrs).is_none_or(|it| it.user == self.caller.uid)
+    }
+
+    /// A claim's user may only lower its quota.
+    pub(super) fn replace_quota(self, old: Quota, new: Quota) -> Permitted {
+        let is_raised =
+            |old: Option<u64>, new: Option<u64>| new.unwrap_or(u64::MAX) > old.unwrap_or(u64::MAX);
+        let is_raised = is_raised(old.files, new.files) || is_raised(old.bytes, new.bytes);
+        require(!is_raised || self.ask(|it| it.has(Capability::SysAdmin) && it.is_of_machine())?)
     }
 
     /// Takes the name of `victim` out of this directory.

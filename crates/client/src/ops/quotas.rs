@@ -35,6 +35,9 @@ pub(super) fn set(at: &mut Attempt<'_>, top: Ino, limits: Limits, counts_entries
     if node.attr().nlink == 0 {
         return Err(FsError::NotFound.into());
     }
+    if counts_entries {
+        at.access(top).replace_quota(old.unwrap_or_default(), quota)?;
+    }
     if old.is_none() {
         let node = at.ensure_whole(top, Mode::Write)?;
         let (volume, charge) = (node.volume(), node.charge().below(top, &xattrs));

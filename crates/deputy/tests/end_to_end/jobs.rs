@@ -886,7 +886,7 @@ fn a_job_fails_if_its_mount_point_has_been_removed() {
         mount --mkdir --bind mnt0 farm
         coproc job { "$0" run farm/job -- bash -ec 'touch early; echo; read; mkdir -p $PWD/late' 2>said; }
         supervisor=$job_PID
-        read -u ${job[0]}; umount farm; rmdir farm; echo >&${job[1]}
+        read -u ${job[0]}; umount --lazy farm; rmdir farm; echo >&${job[1]}
         wait $supervisor || echo $?; ls farm/job; ls mnt1/job; grep -c 'has been removed' said"#;
     assert_eq!(on_another_machine(&cluster, script), "125\nlate\nearly\n1\n");
 }

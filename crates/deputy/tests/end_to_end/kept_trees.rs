@@ -29,7 +29,7 @@ impl Drop for NoRemovals {
 }
 
 /// Returns once the one shard's leader has been through all trees that were due when this was called.
-fn await_removals(cluster: &TestCluster) {
+pub(crate) fn await_removals(cluster: &TestCluster) {
     // The second is made in a later round than the first is removed in.
     for _ in 0..2 {
         on_another_machine(cluster, r#""$0" run mnt0/last --keep 0s -- true"#);

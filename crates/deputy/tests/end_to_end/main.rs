@@ -85,4 +85,5 @@ mod unasked;
 mod unpacking;
 mod unseen_callers;
 mod vectors;
+mod workspaces;
 mod xattrs;

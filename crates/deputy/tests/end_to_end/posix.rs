@@ -96,7 +96,7 @@ fn what_is_unsupported_is_refused_and_the_rest_works() {
     fs::write(&b, "b").unwrap();
     let rename = |from, to, flags| renameat_with(CWD, from, CWD, to, flags);
     assert_eq!(rename(&a, &b, RenameFlags::NOREPLACE), Err(Errno::EXIST));
-    assert_eq!(rename(&a, &b, RenameFlags::WHITEOUT), Err(Errno::INVAL));
+    assert_eq!(rename(&a, &b, RenameFlags::WHITEOUT | RenameFlags::EXCHANGE), Err(Errno::INVAL));
     assert_eq!(rename(&a, &c, RenameFlags::NOREPLACE), Ok(()));
     assert_eq!(setxattr(&c, "user.x", b"1", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
 

@@ -116,6 +116,7 @@ pub struct Origin {
     reads: bool,
     watches: bool,
     drops_privileges: bool,
+    leaves_whiteout: bool,
     synchronous: bool,
     request: Request,
     /// The node that the request is about, if that may be a directory.
@@ -139,14 +140,21 @@ impl Origin {
         Origin { drops_privileges, ..self }
     }
 
+    /// For a rename.
+    pub fn leaving_whiteout(self, leaves_whiteout: bool) -> Origin {
+        Origin { leaves_whiteout, ..self }
+    }
+
     /// For a change that may have to be saved before it is answered.
     pub fn saving(self, synchronous: bool) -> Origin {
         Origin { synchronous, ..self }
     }
 
     fn caller(self, standing: Standing) -> Caller {
-        let Origin { uid, gid, umask, reads, watches, drops_privileges, synchronous, .. } = self;
-        Caller { uid, gid, umask, reads, watches, drops_privileges, synchronous, standing }
+        let Origin {
+            uid, gid, umask, reads, watches, drops_privileges, leaves_whiteout, synchronous, ..
+        } = self;
+        Caller { uid, gid, umask, reads, watches, drops_privileges, leaves_whiteout, synchronous, standing }
     }
 
     fn about(self, node: NodeId) -> Origin {
@@ -227,6 +235,7 @@ impl<H: Host> Filesystem<H> {
             reads,
             watches,
             drops_privileges,
+            leaves_whiteout: false,
             synchronous: false,
             request,
             node,

@@ -13,26 +13,28 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
 use deputy_cluster::ClusterId;
-use deputy_driver::Driver;
+use deputy_proto::{Expiry, Ino, Name, Place};
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Uid, geteuid};
+use rustix::thread::gettid;
 use serde_json::{Value, to_value};
 use tracing::{debug, warn};
 
 use super::bulk::daemon::Site;
 use super::{Request, SOCKETS, socket_of};
 use crate::kernel::DeviceNumber;
+use crate::link;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
 use crate::options::Options;
 use crate::shell::Mount;
 use crate::visits::Visits;
+use crate::workspaces::{Record, Worker, Workspaces};
 
-/// The kernel numbers its requests from 2, and leaving uses 0.
-const OWN_CALL: CallId = CallId(1);
-const MAX_REQUEST_BYTES: usize = 2048;
+/// A user may be in thousands of groups.
+const MAX_REQUEST_BYTES: usize = 32 << 10;
 /// How long a command has to send its request, and to take the reply.
 const TURN: Duration = Duration::from_secs(2);
 /// The connections that one user may have at a time, and all together. Root's and the owner's are not counted.
@@ -45,16 +47,17 @@ pub(crate) struct Profile {
     pub(crate) cluster: ClusterId,
     pub(crate) options: Options,
     pub(crate) is_for_job: bool,
+    pub(crate) worker: Worker,
+    pub(crate) jobs_per_user: usize,
 }
 
 struct Responder {
-    /// Locked for a call, since all have one number.
-    driver: Mutex<Driver>,
     site: Site,
     ledger: &'static Ledger,
     profile: Profile,
     /// Whose the counted connections are.
     guests: Mutex<Vec<Uid>>,
+    workspaces: Workspaces,
 }
 
 /// The socket is left behind at the end, since another mount may have the device's number by then.
@@ -67,11 +70,9 @@ pub(crate) fn serve(
 ) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let (driver, site) = (
-        Mutex::new(mount.host().driver.clone()),
-        Site { mount, ledger, visits, device, cluster: profile.cluster },
-    );
-    let responder = Arc::new(Responder { driver, site, ledger, profile, guests: Mutex::default() });
+    let site = Site { mount, ledger, visits, device, cluster: profile.cluster };
+    let (guests, workspaces) = Default::default();
+    let responder = Arc::new(Responder { site, ledger, profile, guests, workspaces });
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {
             match listener.accept() {
@@ -106,7 +107,9 @@ impl Responder {
         }
         let responder = Arc::clone(self);
         let started = thread::Builder::new().name("command".into()).spawn(move || {
-            responder.converse(&stream, is_owner).unwrap_or_else(|error| debug!(%error, "a command left"));
+            responder
+                .converse(&stream, uid, is_owner)
+                .unwrap_or_else(|error| debug!(%error, "a command left"));
             responder.see_off(uid);
         });
         Ok(started.map(drop).inspect_err(|_| self.see_off(uid))?)
@@ -119,7 +122,7 @@ impl Responder {
         }
     }
 
-    fn converse(&self, mut stream: &UnixStream, is_owner: bool) -> Result<()> {
+    fn converse(&self, mut stream: &UnixStream, uid: Uid, is_owner: bool) -> Result<()> {
         stream.set_read_timeout(Some(TURN))?;
         stream.set_write_timeout(Some(TURN))?;
         // A request is sent in one piece.
@@ -131,18 +134,51 @@ impl Responder {
                 .bytes;
         let reply = match (serde_json::from_slice(&request[..len]), rights.drain().next()) {
             (Ok(Request::Bulk(order)), Some(RecvAncillaryMessage::ScmRights(descriptors))) => {
-                return self.site.obey(order, descriptors.collect(), stream);
+                return self.site.obey(order, None, descriptors.collect(), stream);
+            }
+            (Ok(Request::BulkFor(user, order)), Some(RecvAncillaryMessage::ScmRights(descriptors))) => {
+                return self.site.obey(order, Some(user), descriptors.collect(), stream);
+            }
+            (Ok(Request::StartJob), _) => {
+                if let Err(refusal) = self.start_job(stream, uid) {
+                    link::send(stream, &Err::<(), _>(format!("{refusal:#}")));
+                }
+                return Ok(());
+            }
+            (Ok(Request::WatchJob { dir, must_be_finished }), _) if is_owner => {
+                return self.workspaces.watch(stream, (self.profile.worker.key, dir), must_be_finished);
             }
             (request, _) => request
                 .context("the mount does not know this request")
-                .and_then(|it| self.answer(it, is_owner)),
+                .and_then(|it| self.answer(it, uid, is_owner)),
         };
         Ok(stream.write_all(&serde_json::to_vec(&reply.map_err(|error| format!("{error:#}")))?)?)
     }
 
-    fn answer(&self, request: Request, is_owner: bool) -> Result<Value> {
+    fn start_job(&self, stream: &UnixStream, user: Uid) -> Result<()> {
+        ensure!(!self.profile.is_for_job, "on a job's own mount, only root can start another job");
+        self.workspaces.start_keeper(stream, user, self.ledger.mountpoint(), self.profile.jobs_per_user)
+    }
+
+    fn answer(&self, request: Request, uid: Uid, is_owner: bool) -> Result<Value> {
         match request {
-            Request::Bulk(_) => bail!("it has come without a directory"),
+            Request::StartJob | Request::WatchJob { .. } => {
+                bail!("only root or the mount's owner may keep a job")
+            }
+            Request::ShowWorker => Ok(to_value(self.profile.worker)?),
+            Request::FinishJob { dir } => {
+                let verdict = Record::of(self.profile.worker.key, dir).take_verdict(uid)?;
+                Ok(to_value(verdict.inspect(|_| self.workspaces.forget(dir)))?)
+            }
+            Request::Bulk(_) | Request::BulkFor(..) => bail!("it has come without a directory"),
+            Request::Expire { dir, parent, name, keep, user } => {
+                ensure!(is_owner, "only root or the mount's owner may have a tree removed later");
+                let place =
+                    Place { dir: Ino(parent), name: Name::new(&name).context("no file can have that name")? };
+                let expiry =
+                    Box::new(Expiry { place, keep, due: None, clock: [0; 8], has_struck: false, user });
+                Ok(to_value(self.call(op::SetExpiry { dir: Ino(dir), expiry })?)?)
+            }
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
             Request::IsForJob => Ok(self.profile.is_for_job.into()),
@@ -170,11 +206,15 @@ impl Responder {
         report
     }
 
-    /// For calls that never wait.
     fn call<O: Operation>(&self, call: O) -> Result<O::Output, FsError> {
         let (sender, receiver) = mpsc::sync_channel(1);
-        let driver = self.driver.lock();
-        driver.call(OWN_CALL, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
+        // The kernel's numbers are lower, and each command has a thread.
+        let id = CallId(1 << 60 | u64::from(gettid().as_raw_pid().cast_unsigned()));
+        self.site
+            .mount
+            .host()
+            .driver
+            .call(id, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
         receiver.recv().expect("every call is answered")
     }
 }

@@ -1,7 +1,7 @@
 //! How commands reach a running mount: one JSON request and one reply, on a Unix socket named for its device.
 //!
 //! An ioctl would need a descriptor, and the kernel opens none before it has fresh attributes, which wait for
-//! the servers. This works while they are down. Only the commands in [`bulk`] go on talking.
+//! the servers. This works while they are down. Only the commands in [`bulk`] and those for jobs go on talking.
 
 pub(crate) mod bulk;
 mod listener;
@@ -23,7 +23,7 @@ use crate::kernel::DeviceNumber;
 
 pub(crate) const SOCKETS: &str = "/run/deputy-mounts";
 /// A mount that is running answers at once.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -40,6 +40,29 @@ pub(crate) enum Request {
     /// Answered with whether it is a job's own.
     IsForJob,
     Bulk(bulk::Order),
+    /// From root.
+    BulkFor(bulk::Ids, bulk::Order),
+    /// From root. The cluster is to remove `dir`, which has `name` in `parent`, as it does a kept tree of `user`.
+    Expire {
+        dir: u64,
+        parent: u64,
+        name: Vec<u8>,
+        keep: Duration,
+        user: u32,
+    },
+    /// Answered with a [`Worker`](crate::workspaces::Worker).
+    ShowWorker,
+    /// For a user who is not root. The stream becomes a [`link`](crate::link) to a new keeper.
+    StartJob,
+    /// From the keeper of the job in the directory with this number. The stream becomes a link.
+    WatchJob {
+        dir: u64,
+        must_be_finished: bool,
+    },
+    /// For a job whose keeper has ended. Answered with its [`Verdict`](crate::workspaces::Verdict), if there is such a job.
+    FinishJob {
+        dir: u64,
+    },
 }
 
 /// Asks the mount that `path` is on.
@@ -47,8 +70,15 @@ pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result
     exchange(connect(path)?, request)
 }
 
-fn ask_device<T: DeserializeOwned>(device: DeviceNumber, request: &Request) -> Result<T> {
-    exchange(UnixStream::connect(socket_of(device))?, request)
+/// For the requests after which the stream is a link.
+pub(crate) fn open_link(device: DeviceNumber, request: &Request) -> Result<UnixStream> {
+    let mut stream = UnixStream::connect(socket_of(device)).context("the machine's mount is not running")?;
+    stream.write_all(&serde_json::to_vec(request)?)?;
+    Ok(stream)
+}
+
+pub(crate) fn ask_device<T: DeserializeOwned>(device: DeviceNumber, request: &Request) -> Result<T> {
+    exchange(UnixStream::connect(socket_of(device)).context("its mount is not running")?, request)
 }
 
 fn connect(path: &Path) -> Result<UnixStream> {

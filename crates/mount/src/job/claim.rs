@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use deputy_client::{CallId, Caller, FsError, Hindrance, Limits, op};
 use deputy_driver::Driver;
@@ -32,19 +32,23 @@ impl Claimant<'_> {
         dir: Ino,
         label: &str,
         expiry: Option<Expiry>,
-        limits: Option<Limits>,
+        (limits, caller): (Option<Limits>, Caller),
         done: impl FnOnce(Result<Option<Hindrance>>) + Send + 'static,
     ) {
         let label = Bytes::from(label.to_owned());
         let call =
             op::Claim { dir, token: RandomState::new().hash_one(()), label, expiry: expiry.map(Box::new) };
         let driver = self.0.clone();
-        self.0.call(CALL, Caller::default(), call, move |outcome| match (outcome, limits) {
+        self.0.call(CALL, caller.clone(), call, move |outcome| match (outcome, limits) {
             (Ok(None), Some(limits)) => {
                 let call = op::SetQuota { dir, limits, counts_entries: true };
-                driver.call(CALL, Caller::default(), call, |it| {
-                    done(it.map(|()| None).context("cannot set the quota"))
+                driver.call(CALL, caller, call, |it| match it {
+                    Err(FsError::NotPermitted) => done(Err(anyhow!("only root may raise a quota"))),
+                    it => done(it.map(|()| None).context("cannot set the quota")),
                 })
+            }
+            (Err(FsError::NotPermitted), _) => {
+                done(Err(anyhow!("it is in another user's kept tree, whose removal a job would cancel")))
             }
             (outcome, _) => done(outcome.map_err(Into::into)),
         });

@@ -1,4 +1,4 @@
-//! The process behind a job's mount. It ends when its supervisor says so, or has died.
+//! The process behind a job's mount. It ends when its keeper says so, or has died.
 //!
 //! No mount follows it in its place, so it keeps no record of its losses, and none can be accepted.
 
@@ -21,13 +21,13 @@ use signal_hook::iterator::Signals;
 use tracing::{error, warn};
 
 use super::claim::Claimant;
-use super::keep::Wish;
-use super::link::{self, News, Order};
+use super::messages::{Claim, Mounted, News, Order};
 use super::receipt::Receipt;
+use super::user::User;
 use super::{graft, processes};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
-use crate::limits::LimitArgs;
+use crate::link;
 use crate::options::Options;
 use crate::service::{Service, Setting, default_label};
 use crate::view::View;
@@ -46,19 +46,19 @@ pub struct Args {
     existing: PathBuf,
     /// The job's directory
     dir: PathBuf,
-    #[command(flatten)]
-    limits: LimitArgs,
+    /// The job's name
+    name: String,
 }
 
 enum Event {
-    Grafted(Result<DeviceNumber>),
-    Found(u64, Wish, Result<Option<Expiry>>),
-    Claimed(u64, Wish, Result<Option<Hindrance>>),
+    Grafted(Result<Mounted>),
+    Found(Claim, Result<Option<Expiry>>),
+    Claimed(Claim, Result<Option<Hindrance>>),
     Checked {
         has_ended: bool,
     },
     Loss,
-    /// `None` if the supervisor has died.
+    /// `None` if the keeper has died.
     Order(Option<Order>),
     Disconnected,
 }
@@ -74,6 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let home = MountEntry::of(&args.existing)?.context("the machine's mount has gone")?;
     let (id, options): (ClusterId, Options) = control::ask(&args.existing, &Request::ShowOptions)?;
     let is_nested = control::ask(&args.existing, &Request::IsForJob)?;
+    let worker = control::ask(&args.existing, &Request::ShowWorker).ok();
     let cluster = options.cluster.load()?;
     ensure!(cluster.id == id, "{} now describes another cluster", options.cluster.path.display());
 
@@ -88,6 +89,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             is_secluded: true,
             is_claimed,
             is_for_job: true,
+            worker,
+            jobs_per_user: 0,
             on_loss: Box::new(move || _ = on_loss.send(Event::Loss)),
         };
         Service::start(&options, &cluster, setting, move |_| _ = on_end.send(Event::Disconnected))
@@ -104,11 +107,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
 
     let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
-    let daemon = Daemon { shared, claimed, path, limits: args.limits, link, sender };
+    let daemon = Daemon { shared, claimed, path, name: args.name, link, sender };
     let served = daemon.serve(&events);
     daemon.claimant().give_up();
-    // Its own supervisor has had its verdict, or will give none but failure.
     let is_saved = daemon.leave();
+    // Servers that have just gone away confirm nothing, though nothing is at stake.
+    let stakes = daemon.claimed.mount.host().driver.stakes();
+    link::send(
+        &daemon.link,
+        &News::Left { is_saved: is_saved || !stakes.has_unsaved_changes && !stakes.has_loss },
+    );
+    if is_saved {
+        [daemon.shared.visits, daemon.claimed.visits].iter().for_each(|it| it.notes.withdraw());
+    }
     if served.is_ok() && is_saved {
         receipt.sign();
     }
@@ -121,9 +132,10 @@ fn put_in_place(
     events: &Sender<Event>,
     graft: impl FnOnce(BorrowedFd<'_>) -> Result<()> + Send + 'static,
 ) -> Result<()> {
-    let (root, device, events) =
-        (service.connection.root().try_clone_to_owned()?, service.connection.device(), events.clone());
-    let graft = move || events.send(Event::Grafted(graft(root.as_fd()).map(|()| device))).ok();
+    let (root, events) = (service.connection.root().try_clone_to_owned()?, events.clone());
+    let (device, hears_all) = (service.connection.device(), service.hears_all);
+    let mounted = Mounted { device, hears_all, is_deaf: !hears_all && service.visits.hears_all() };
+    let graft = move || events.send(Event::Grafted(graft(root.as_fd()).map(|()| mounted))).ok();
     Ok(thread::Builder::new().name("graft".into()).spawn(graft).map(drop)?)
 }
 
@@ -133,7 +145,7 @@ struct Daemon {
     claimed: Service,
     /// The job's directory, from the root of the file system.
     path: PathBuf,
-    limits: LimitArgs,
+    name: String,
     link: UnixStream,
     sender: Sender<Event>,
 }
@@ -163,37 +175,39 @@ impl Daemon {
                 continue;
             };
             match event {
-                Event::Grafted(device) => {
-                    let device = device?;
-                    link::send(&self.link, &News::Ready(device));
-                    patience = if device == shared { patience } else { CHECK_INTERVAL };
+                Event::Grafted(mounted) => {
+                    let mounted = mounted?;
+                    link::send(&self.link, &News::Ready(mounted));
+                    patience = if mounted.device == shared { patience } else { CHECK_INTERVAL };
                 }
-                Event::Order(Some(Order::Claim { dir, force: true, wish })) => {
+                Event::Order(Some(Order::Claim(claim @ Claim { dir, force: true, .. }))) => {
                     has_forced = true;
                     let next = move |outcome| match outcome {
-                        Ok(()) => Event::Order(Some(Order::Claim { dir, force: false, wish })),
-                        Err(error) => Event::Claimed(dir, wish, Err(error)),
+                        Ok(()) => Event::Order(Some(Order::Claim(Claim { force: false, ..claim }))),
+                        Err(error) => Event::Claimed(claim, Err(error)),
                     };
                     self.claimant().force(Ino(dir), move |outcome| _ = sender.send(next(outcome)));
                 }
-                Event::Order(Some(Order::Claim { dir, force: false, wish })) => {
+                Event::Order(Some(Order::Claim(claim))) => {
                     self.claimant()
-                        .find_expiry(Ino(dir), move |it| _ = sender.send(Event::Found(dir, wish, it)));
+                        .find_expiry(Ino(claim.dir), move |it| _ = sender.send(Event::Found(claim, it)));
                 }
-                Event::Found(dir, wish, earlier) => {
-                    let expiry = wish.expiry(self.path.file_name(), earlier?)?;
-                    let done = move |it| _ = sender.send(Event::Claimed(dir, wish, it));
-                    self.claimant().claim(Ino(dir), &self.claimed.label, expiry, self.limits.get(), done);
+                Event::Found(claim, earlier) => {
+                    let (dir, expiry) = (Ino(claim.dir), claim.wish.expiry(self.path.file_name(), earlier?)?);
+                    let terms =
+                        (claim.limits.get(), claim.user.as_ref().map(User::as_caller).unwrap_or_default());
+                    let done = move |it| _ = sender.send(Event::Claimed(claim, it));
+                    self.claimant().claim(dir, &self.claimed.label, expiry, terms, done);
                 }
-                Event::Claimed(dir, wish, Ok(Some(Hindrance::Writer(_))))
+                Event::Claimed(claim, Ok(Some(Hindrance::Writer(_))))
                     if has_forced
                         && first_refusal.get_or_insert_with(Instant::now).elapsed() < TIME_TO_YIELD =>
                 {
                     thread::sleep(CHECK_INTERVAL / 2);
-                    _ = sender.send(Event::Order(Some(Order::Claim { dir, force: false, wish })));
+                    _ = sender.send(Event::Order(Some(Order::Claim(claim))));
                 }
-                Event::Claimed(_, _, Ok(Some(hindrance))) => bail!(hindrance),
-                Event::Claimed(dir, _, outcome) => {
+                Event::Claimed(_, Ok(Some(hindrance))) => bail!(hindrance),
+                Event::Claimed(Claim { dir, .. }, outcome) => {
                     let path = outcome.map(|_| self.path.clone())?;
                     if self.claimed.mount.host().driver.counters().spared_trees > 0 {
                         warn!(
@@ -211,7 +225,7 @@ impl Daemon {
                 Event::Loss => link::send(&self.link, &News::Loss),
                 Event::Order(Some(Order::Leave)) => return Ok(()),
                 Event::Order(None) => {
-                    return kill_job([shared, self.claimed.connection.device()])
+                    return kill_job([shared, self.claimed.connection.device()], &self.name)
                         .context("cannot end the job's processes");
                 }
                 Event::Disconnected => bail!("the kernel has ended the job's mount"),
@@ -220,10 +234,10 @@ impl Daemon {
     }
 }
 
-fn kill_job(devices: [DeviceNumber; 2]) -> io::Result<()> {
+fn kill_job(devices: [DeviceNumber; 2], name: &str) -> io::Result<()> {
     let deadline = Instant::now() + TIME_TO_DIE;
     loop {
-        let left = processes::with_mount(&devices)?;
+        let left = processes::with_mount(devices, name)?;
         processes::signal(&left.processes, Signal::KILL);
         processes::signal(&left.inner_daemons, Signal::CONT);
         if left.processes.is_empty() {

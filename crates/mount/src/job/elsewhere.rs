@@ -2,25 +2,23 @@
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fsync};
 use rustix::io::Errno;
 
 use super::graft::open_top;
 use super::inherited::kind;
-use crate::kernel::{DeviceNumber, MountTable, Tag, confirm_locks, request_syncfs};
+use crate::kernel::{DeviceNumber, MountNamespace, MountTable, Tag, confirm_locks, request_syncfs};
 use crate::visits::JobName;
 use crate::visits::notes::{Fate, Note, Stake};
 
-pub(super) struct Elsewhere {
-    job: JobName,
-    /// Copies of the descriptors that are on Deputy mounts, with the tags of those.
-    inherited: Vec<(OwnedFd, Tag)>,
-}
+/// Copies of the inherited descriptors that are on Deputy mounts, with the tags of those.
+#[derive(Default)]
+pub(super) struct Inherited(Vec<(OwnedFd, Tag)>);
 
-impl Elsewhere {
+impl Inherited {
     /// Call before the machine's mount is replaced.
-    pub(super) fn begin(job: JobName, descriptors: &[BorrowedFd<'_>]) -> Result<Elsewhere> {
+    pub(super) fn find(descriptors: &[BorrowedFd<'_>]) -> Result<Inherited> {
         let (table, mut inherited) = (MountTable::own()?, Vec::new());
         for &file in descriptors {
             let device = DeviceNumber::of_file(file)?;
@@ -28,22 +26,42 @@ impl Elsewhere {
                 inherited.push((file.try_clone_to_owned()?, tag));
             }
         }
-        Ok(Elsewhere { job, inherited })
+        Ok(Inherited(inherited))
     }
 
-    /// Waits for as long as those mounts, or their servers, are away.
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn save(&self) -> Result<()> {
-        let inherited = self.inherited.iter().try_for_each(|(file, _)| save_inherited(file.as_fd()));
-        inherited.context("what the job wrote through a descriptor that it inherited is not saved")?;
-        self.settle(Stake::Changes, request_syncfs)
+        let saved = self.0.iter().try_for_each(|(file, _)| save_inherited(file.as_fd()));
+        saved.context("what the job wrote through a descriptor that it inherited is not saved")
+    }
+}
+
+pub(super) struct Elsewhere {
+    pub(super) job: JobName,
+    pub(super) inherited: Inherited,
+}
+
+impl Elsewhere {
+    /// Waits for as long as those mounts, or their servers, are away. A step may have reached them in one of the `namespaces`.
+    pub(super) fn save(&self, namespaces: &[&MountNamespace]) -> Result<()> {
+        self.inherited.save()?;
+        self.settle(Stake::Changes, request_syncfs, namespaces)
             .context("what the job wrote to another Deputy mount is not known to be saved")?;
-        self.settle(Stake::Locks, confirm_locks)
+        self.settle(Stake::Locks, confirm_locks, namespaces)
             .context("the job's locks on another Deputy mount are not known to have held")
     }
 
-    fn settle(&self, stake: Stake, ask: fn(BorrowedFd<'_>) -> Result<(), Errno>) -> Result<()> {
+    fn settle(
+        &self,
+        stake: Stake,
+        ask: fn(BorrowedFd<'_>) -> Result<(), Errno>,
+        namespaces: &[&MountNamespace],
+    ) -> Result<()> {
         for note in Note::all_for(self.job, stake).context("cannot tell which mounts the job has used")? {
-            let answer = self.reach(note.mount).and_then(|mount| Ok(ask(mount.as_fd())?));
+            let answer = self.reach(note.mount, namespaces).and_then(|mount| Ok(ask(mount.as_fd())?));
             match note.fate()? {
                 Fate::Open => answer?,
                 Fate::Saved => {}
@@ -53,14 +71,18 @@ impl Elsewhere {
         Ok(())
     }
 
-    fn reach(&self, tag: Tag) -> Result<OwnedFd> {
-        if let Some((file, _)) = self.inherited.iter().find(|(_, it)| *it == tag) {
+    fn reach(&self, tag: Tag, namespaces: &[&MountNamespace]) -> Result<OwnedFd> {
+        if let Some((file, _)) = self.inherited.0.iter().find(|(_, it)| *it == tag) {
             return Ok(file.try_clone()?);
         }
-        let table = MountTable::own()?;
-        let mut mounts = table.iter().filter(|mount| mount.is_deputy && Tag::of(mount) == Some(tag));
-        let top = mounts.find_map(|mount| open_top(mount).transpose());
-        top.unwrap_or_else(|| Err(anyhow!("that mount has died, or is out of reach")))
+        let search = |table: MountTable| {
+            let mut mounts = table.visible().filter(|mount| mount.is_deputy && Tag::of(mount) == Some(tag));
+            mounts.find_map(|mount| open_top(mount).ok()?).context("that mount has died, or is out of reach")
+        };
+        let visit = |found: Result<OwnedFd>, it: &&MountNamespace| {
+            found.or_else(|_| it.visit(|it| search(it.table()?)))
+        };
+        namespaces.iter().fold(search(MountTable::own()?), visit)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Puts a job's mount in the place of the machine's, in the job's mount namespace.
 //!
 //! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
+//! Other jobs' public mounts are not, since they would stay when those jobs end.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -28,9 +29,11 @@ struct Graft<'a> {
 pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) -> Result<()> {
     let table = MountTable::own()?;
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
-    let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
+    let is_affected = |mount: &&MountEntry| {
+        table.lineage(mount).any(is_replaced) && !table.lineage(mount).any(|it| table.is_public(it))
+    };
     // Other trees of mounts are copied whole, since a path through a FUSE mount fails if that is dead, or a user's.
-    let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable);
+    let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable || table.is_public(it));
     let split = BTreeSet::from_iter(special.flat_map(|it| table.lineage(it)).map(|it| it.id));
     let is_in_a_copy = |mount: &MountEntry| {
         table.lineage(mount).skip(1).any(|it| !split.contains(&it.id) && table.is_visible(it))
@@ -173,7 +176,7 @@ pub(super) fn path_of(file: BorrowedFd<'_>) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
-fn clone(top: BorrowedFd<'_>, with_mounts_below: bool) -> Result<OwnedFd> {
+pub(super) fn clone(top: BorrowedFd<'_>, with_mounts_below: bool) -> Result<OwnedFd> {
     let mut flags =
         OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
     flags.set(OpenTreeFlags::AT_RECURSIVE, with_mounts_below);

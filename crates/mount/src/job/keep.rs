@@ -25,27 +25,34 @@ impl Keep {
     }
 }
 
-/// What a supervisor knows of the keeping of its job's directory.
+/// What a keeper knows of the keeping of its job's directory.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Wish {
     /// Without it, the directory is kept for as long as before.
     pub(super) keep: Option<Keep>,
     /// The number of its parent, if it is empty.
     pub(super) empty_in: Option<u64>,
+    /// Who has started the job. A time that a user sets removes only what that user could.
+    pub(super) user: u32,
 }
 
 impl Wish {
     /// For the directory called `name`, which has the `earlier` one. The time begins anew.
     pub(super) fn expiry(self, name: Option<&OsStr>, earlier: Option<Expiry>) -> Result<Option<Expiry>> {
-        let keep = match (self.keep, &earlier) {
-            (Some(Keep::For(keep)), _) | (None, &Some(Expiry { keep, .. })) => keep,
+        ensure!(
+            self.keep.is_none() || self.user == 0 || earlier.as_ref().is_none_or(|it| it.user == self.user),
+            "only root may change a --keep that another user has given"
+        );
+        let (keep, user) = match (self.keep, &earlier) {
+            (Some(Keep::For(keep)), _) => (keep, self.user),
+            (None, &Some(Expiry { keep, user, .. })) => (keep, user),
             (Some(Keep::ForGood), _) | (None, None) => return Ok(None),
         };
         let own = || Some(Place { dir: Ino(self.empty_in?), name: Name::new(name?.as_encoded_bytes())? });
         let place = earlier.map(|it| it.place).or_else(own).context(
             "--keep is only for a directory that is missing, empty or kept already, and is no mount point",
         )?;
-        Ok(Some(Expiry { place, keep, due: None, clock: [0; 8], has_struck: false }))
+        Ok(Some(Expiry { place, keep, due: None, clock: [0; 8], has_struck: false, user }))
     }
 }
 

@@ -1,182 +1,139 @@
-//! `deputy run`: a job on a mount of its own, in a mount namespace of its own.
+//! `deputy run` and `deputy job`: a job on a mount of its own, in a mount namespace of its own.
 //!
-//! The command's process makes the namespace, starts the mount's [`daemon`], and then [supervises](supervisor) the job. The daemon
-//! [takes the place](graft) of the machine's mount, whose options and environment it copies. Where the kernel keeps `syncfs` from FUSE, both it
-//! and the job run under the [`listener`]'s filter. Each of the two ends the job's [`processes`] if the other dies.
-//! The job itself gets a copy of the namespace, so that what it mounts hides neither the store nor `/proc` from them.
-//! That of another user also gets a [`terminal`] of its own.
-//! A job's directory is [claimed](claim), and served by a second connection of the same daemon.
+//! A job's *keeper* opens its [`workspace`]: it makes the namespace, and starts the mount's [`daemon`]. That [takes the place](graft) of the
+//! machine's mount, whose options and environment it copies. It [claims](claim) the job's directory, and serves it by a second connection,
+//! which the worker sees through [`public_mounts`]. Each of the two ends the job's [`processes`] if the other dies.
+//!
+//! Each [`step`] is started and [supervised](supervisor) by its caller's own process, which the keeper [admits](steps). Root's `deputy run` is
+//! the keeper of its own one step. Any other [`keeper`] is a process by itself.
+//!
+//! Where the kernel keeps `syncfs` from FUSE, the daemon and the steps run under a [`listener`]'s filter.
+//! A step of another user gets a [`terminal`] of its own.
 
+mod cache;
 mod claim;
+mod command;
 pub mod daemon;
 mod elsewhere;
+mod finish;
 mod graft;
 mod inherited;
 mod keep;
+pub mod keeper;
 mod keys;
-mod link;
 mod listener;
+mod messages;
+mod namespace;
 mod processes;
+mod public_mounts;
 mod receipt;
 mod seccomp;
+mod step;
+mod steps;
 mod supervisor;
 mod terminal;
 mod user;
+mod whereabouts;
 mod workplace;
+mod workspace;
 
 use std::ffi::OsString;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::io::{self, Write};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use deputy_cluster::ClusterId;
-use rustix::mount::{MountPropagationFlags, mount_change};
-use rustix::process::{fchdir, getpid};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use anyhow::{Context, Result, anyhow};
 
-use self::elsewhere::Elsewhere;
-use self::keep::{Keep, Wish};
-use self::seccomp::Filter;
+use self::command::Launch;
+pub use self::namespace::prepare_for_mounts;
+use self::step::Step;
 pub use self::supervisor::FAILURE;
-use self::supervisor::{Supervisor, say};
-use self::terminal::Session;
-use self::user::User;
-use self::workplace::{Destination, parent_if_empty};
-use crate::control::{self, Request};
-use crate::kernel::{choose_transport, has_own_mount_namespace};
-use crate::options::{Limits, Options};
-use crate::visits::JobName;
-use crate::visits::notes::Interest;
+use self::supervisor::say;
+use self::user::is_privileged;
+use self::whereabouts::Whereabouts;
+use self::workspace::{JobOptions, Plan};
+use crate::workspaces::Verdict;
 
 #[derive(clap::Args)]
-pub struct Args {
-    /// Where the command starts: a directory on a mount, which is made if it is missing
-    dir: PathBuf,
-    /// Run the command as this user, by name or number, who then owns a new DIR
-    #[arg(long)]
-    user: Option<String>,
+pub struct RunArgs {
     #[command(flatten)]
-    limits: crate::limits::LimitArgs,
-    /// Have the cluster remove DIR this long after the job's end or eviction, as in 90min or 2h; `none` cancels that
-    ///
-    /// DIR must be missing, empty or kept already. Without this option, a DIR that is kept stays so, and its time begins anew.
-    #[arg(long, value_name = "TIME", value_parser = Keep::parse)]
-    keep: Option<Keep>,
-    /// End another job's claim on DIR. If that job still runs, it fails
-    #[arg(long)]
-    force: bool,
+    options: JobOptions,
     /// The program and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
 
-/// Call before any thread is started. `daemon` runs [`daemon::run`], with the arguments that are added to it.
-pub fn run(args: Args, daemon: Command) -> ExitCode {
-    ExitCode::from(supervise(&args, daemon).unwrap_or_else(|error| {
+#[derive(clap::Subcommand)]
+pub enum JobCommand {
+    /// Claim a directory for a job, and return
+    ///
+    /// Where the kernel passes syncfs on, every program on this machine can then write there. Elsewhere only the job's steps can.
+    /// The exit status is 1 if the job is refused.
+    Start(JobOptions),
+    /// Run one step of a job, in its directory
+    ///
+    /// What COMMAND leaves running goes on until the job is finished. Its work is not known to be saved before then.
+    ///
+    /// The exit status is COMMAND's, or 128 and the number of the signal that killed it. It is 125 if the job has lost work, or the
+    /// step could not start; 126 if COMMAND cannot be run, and 127 if it is not found.
+    Exec {
+        /// The job's directory
+        dir: OsString,
+        /// The program and its arguments
+        #[arg(last = true, required = true)]
+        command: Vec<OsString>,
+    },
+    /// End a job's steps, save everybody's work in its directory, and end its claim
+    ///
+    /// The exit status is 0 only if all is saved. It is 125 if work was lost, and 1 for any other failure.
+    Finish(finish::Args),
+}
+
+/// Call before any thread is started. The job's other processes get the options in `logging`.
+pub fn run(args: RunArgs, logging: &[&str]) -> ExitCode {
+    status(if is_privileged() { run_as_keeper(args, logging) } else { run_as_step(args) })
+}
+
+/// Likewise.
+pub fn obey(command: JobCommand, logging: &[&str]) -> Result<ExitCode> {
+    match command {
+        JobCommand::Start(options) => keeper::start(options, false, logging).map(|_| ExitCode::SUCCESS),
+        JobCommand::Exec { dir, command } => Ok(status(step::exec(dir.as_ref(), &command))),
+        JobCommand::Finish(args) => finish::run(&args),
+    }
+}
+
+fn status(outcome: Result<u8>) -> ExitCode {
+    ExitCode::from(outcome.unwrap_or_else(|error| {
         say(format_args!("{error:#}"));
         FAILURE
     }))
 }
 
-fn supervise(args: &Args, mut daemon: Command) -> Result<u8> {
+fn run_as_keeper(RunArgs { options, command }: RunArgs, logging: &[&str]) -> Result<u8> {
     let inherited = inherited::descriptors()?;
-    let find_user = |name| User::find(name).with_context(|| format!("--user {name}"));
-    let user = args.user.as_deref().map(find_user).transpose()?;
-    let destination = Destination::find(&args.dir, user.is_some());
-    let destination = destination.with_context(|| args.dir.display().to_string())?;
-    let (_, options): (ClusterId, Options) = control::ask(&destination.existing, &Request::ShowOptions)?;
-    let terminal = match user.as_ref().filter(|user| user.is_another()) {
-        Some(user) => {
-            terminal::prepare(&inherited, user.uid).context("cannot give the job a terminal of its own")?
-        }
-        None => None,
-    };
-    let (terminal, session) = terminal.unzip();
-    let command_in = command(&args.command, user.clone(), session, &options)?;
-    options.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
-    // How it logs is for the job to say.
-    let is_for_log = |name: &OsString| name.as_encoded_bytes().starts_with(b"DEPUTY_LOG");
-    daemon.env_clear().envs(options.environment.variables.into_iter().filter(|(name, _)| !is_for_log(name)));
-    let name = JobName::assume()?;
-    let _interest = Interest::declare(name).context("cannot keep track of the job's work on other mounts")?;
-    let elsewhere = Elsewhere::begin(name, &inherited)?;
-    enter_namespace().context("cannot make a mount namespace, which takes root")?;
-    std::env::set_current_dir("/")?;
-    // Inside another job, that one's listener serves this mount too.
-    if choose_transport(true).deafness.is_some()
-        && let Err(error) = listener::start()
-    {
-        say(format_args!("cannot install a seccomp filter for syncfs: {error}"));
-    }
-    daemon.arg(&destination.existing).arg(&destination.dir).args(args.limits.words());
-    let (mut supervisor, device) = Supervisor::start(daemon)?;
-    let claim = |dir: OwnedFd| {
-        let empty_in = args.keep.map(|_| parent_if_empty(dir.as_fd())).transpose()?.flatten();
-        let wish = Wish { keep: args.keep, empty_in };
-        let claimed = supervisor.claim(graft::inode(dir.as_fd())?, args.force, wish)?;
-        destination.enter(dir, claimed, elsewhere)
-    };
-    let workplace = match destination.make(device, user.as_ref()).and_then(claim) {
-        Ok(workplace) => workplace,
-        Err(error) => {
-            supervisor.dismiss_daemon();
-            return Err(error.context(args.dir.display().to_string()));
-        }
-    };
-    let mut command = command_in(workplace.dir().try_clone_to_owned()?);
-    command.env("PWD", &destination.dir);
-    supervisor.run(command, terminal, workplace)
+    let plan = Plan::for_root(options)?;
+    let launch = Launch::for_root(&command, plan.user.clone(), &plan.mount, &inherited)?;
+    let mut workspace = plan.open(&inherited, false, logging)?;
+    let status = workspace.run(launch)?;
+    conclude(status, workspace.finish(status != 0))
 }
 
-/// Has `syncfs` reach the mounts that this process makes from now on, as in a job. Call on the main thread.
-pub fn prepare_for_mounts() -> io::Result<()> {
-    if choose_transport(has_own_mount_namespace()).deafness.is_none() {
-        return Ok(());
-    }
-    enter_namespace().and_then(|()| listener::start())
-}
-
-/// The machine's mounts propagate in, and none goes out.
-#[allow(unsafe_code)]
-fn enter_namespace() -> io::Result<()> {
-    // SAFETY: the table of descriptors stays shared.
-    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
-    Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
-}
-
-/// Returns what makes the command, given its directory. It gets the limits that this process has now.
-#[allow(unsafe_code)]
-fn command(
-    words: &[OsString],
-    user: Option<User>,
-    session: Option<Session>,
-    options: &Options,
-) -> Result<impl FnOnce(OwnedFd) -> Command + use<>> {
-    let mut command = Command::new(&words[0]);
-    let mut filter = None;
-    if user.as_ref().is_some_and(User::is_another) {
-        keys::variables(options)?.into_iter().for_each(|name| _ = command.env_remove(name));
-        filter = Some(Filter::against_typing().context("cannot keep the job from typing into the terminal")?);
-    }
-    command.args(&words[1..]).envs(user.iter().flat_map(User::environment));
-    let (limits, supervisor) = (Limits::own(), getpid());
-    let prepare = move |dir: &OwnedFd| {
-        let parent = session.as_ref().map_or(Ok(supervisor), |it| it.begin(supervisor))?;
-        // First, so that it moves along into the new namespace. No rename or link crosses from one to the other.
-        fchdir(dir)?;
-        // SAFETY: the table of descriptors is left alone.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
-        filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
-        limits.impose()?;
-        user.iter().try_for_each(User::assume)?;
-        processes::die_with(parent)
+fn run_as_step(RunArgs { options, command }: RunArgs) -> Result<u8> {
+    let (inherited, dir) = (inherited::descriptors()?, options.dir.clone());
+    let keeper = keeper::start(options, true, &[])?;
+    let step = Whereabouts::of(dir.as_ref()).and_then(|it| Step::join(&it, &command, &inherited));
+    let (mut step, status) = match step.with_context(|| dir.display().to_string()).and_then(Step::run) {
+        Ok(begun) => begun,
+        Err(error) => return finish::ask(&keeper, true).map_err(Into::into).and(Err(error)),
     };
-    Ok(move |dir| {
-        // SAFETY: it makes only system calls, and neither allocates nor locks.
-        unsafe { command.pre_exec(move || prepare(&dir)) };
-        command
-    })
+    let status = step.end().map_or_else(|error| (say(format_args!("{error:#}")), FAILURE).1, |()| status);
+    conclude(
+        status,
+        step.leave_and(move || finish::ask(&keeper, status != 0).context(finish::KEEPER_HAS_DIED))?,
+    )
+}
+
+fn conclude(status: u8, Verdict { loss, unpublished, log }: Verdict) -> Result<u8> {
+    let _ = io::stderr().write_all(log.as_bytes());
+    loss.or(unpublished).map_or(Ok(status), |failure| Err(anyhow!(failure)))
 }

@@ -1,21 +1,20 @@
 //! Finding a job's processes. Those in the daemon's session are the mount's own, and never count.
 //! Nor does the daemon of a job inside it, which saves and ends by itself once its supervisor has gone.
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::thread;
+use std::{fs, io};
 
 use nix::unistd::{self, getsid};
-use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
-use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-use crate::kernel::{DeviceNumber, MountTable};
+use crate::kernel::{DeviceNumber, Inside, MountNamespace, MountTable};
 
+/// It has the job's name in the environment of each step.
+pub(super) const JOB_VARIABLE: &str = "DEPUTY_JOB";
+const MAX_NAMES: usize = 20;
 /// What a job's daemon calls itself.
 pub(super) const DAEMON_NAME: &CStr = c"deputy-jobmount";
 
@@ -26,38 +25,45 @@ pub(super) struct Found {
 }
 
 /// This process's, but for the children that are `strangers` and theirs. For a subreaper there is none only if none is left.
-pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Found> {
+pub(super) fn descendants(strangers: &[Pid], daemon: Option<Pid>) -> io::Result<Found> {
     let mut own = children(getpid())?;
     own.retain(|child| !strangers.contains(child));
     Ok(with_descendants(own, daemon))
 }
 
-/// Those that have one of the daemon's mounts, which have `devices`, with their descendants.
-pub(super) fn with_mount(devices: &[DeviceNumber]) -> io::Result<Found> {
-    let has_mount = |process: &Pid| {
-        mounts_of(*process).is_ok_and(|table| table.iter().any(|mount| devices.contains(&mount.device)))
+/// Those of the job called `name`, whose mounts have the devices `shared` and `claimed`, with their descendants. The whole worker may have the
+/// second, and so may a container that is not the job's.
+pub(super) fn with_mount([shared, claimed]: [DeviceNumber; 2], name: &str) -> io::Result<Found> {
+    let variable = format!("{JOB_VARIABLE}={name}");
+    let has_variable = |process: Pid| {
+        fs::read(format!("/proc/{process}/environ"))
+            .is_ok_and(|all| all.split(|&byte| byte == 0).any(|it| it == variable.as_bytes()))
+    };
+    let has_mount = |&process: &Pid| {
+        mounts_of(process).is_ok_and(|table| {
+            table.iter().any(|it| it.device == shared)
+                || table.iter().any(|it| it.device == claimed && !table.is_public(it))
+                    && has_variable(process)
+        })
     };
     let all = fs::read_dir("/proc")?.flatten().filter_map(|entry| parse(entry.file_name().to_str()?));
-    Ok(with_descendants(all.filter(has_mount).collect(), getpid()))
+    Ok(with_descendants(all.filter(has_mount).collect(), Some(getpid())))
 }
 
 /// All that its namespace has. A process's own table has only those below its root.
-#[allow(unsafe_code)]
-fn mounts_of(process: Pid) -> io::Result<MountTable> {
+fn mounts_of(process: Pid) -> anyhow::Result<MountTable> {
     if !fs::read_link(format!("/proc/{process}/root")).is_ok_and(|root| root != Path::new("/")) {
-        return MountTable::of(process);
+        return Ok(MountTable::of(process)?);
     }
-    let visit = || {
-        let (namespace, own) =
-            (File::open(format!("/proc/{process}/ns/mnt"))?, File::open("/proc/thread-self")?);
-        // SAFETY: the table of descriptors stays shared.
-        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
-        move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Mount))?;
-        let mut text = Vec::new();
-        File::from(openat(own, "mountinfo", OFlags::CLOEXEC, Mode::empty())?).read_to_end(&mut text)?;
-        Ok(MountTable::parse(&text))
+    MountNamespace::of(process)?.visit(Inside::table)
+}
+
+/// As `ps` shows them, each once.
+pub(super) fn names(processes: &[Pid]) -> String {
+    let name = |process| {
+        Some(fs::read_to_string(format!("/proc/{process}/comm")).ok()?.trim_end().escape_debug().to_string())
     };
-    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, visit)?.join().expect("a panic aborts"))
+    Vec::from_iter(BTreeSet::from_iter(processes.iter().take(MAX_NAMES).filter_map(name))).join(", ")
 }
 
 pub(super) fn signal(processes: &[Pid], signal: Signal) {
@@ -73,13 +79,13 @@ pub(super) fn die_with(parent: Pid) -> io::Result<()> {
     if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
 }
 
-fn with_descendants(mut unvisited: Vec<Pid>, daemon: Pid) -> Found {
+fn with_descendants(mut unvisited: Vec<Pid>, daemon: Option<Pid>) -> Found {
     let mut found = Found::default();
     while let Some(process) = unvisited.pop() {
         // Not rustix's, which has no way to name a session outside this PID namespace.
         let session = getsid(Some(unistd::Pid::from_raw(process.as_raw_pid())));
         let leader = session.ok().and_then(|it| Pid::from_raw(it.as_raw()));
-        if leader == Some(daemon) || found.processes.contains(&process) {
+        if daemon.is_some() && leader == daemon || found.processes.contains(&process) {
             continue;
         }
         if leader.is_some_and(is_daemon) {

@@ -1,6 +1,4 @@
-//! The parent of a job and of its mount's daemon, and the subreaper of all that the job starts.
-//!
-//! The job's work is saved only once its last process has gone, so nothing can follow the verdict.
+//! The parent of a step's command, and the subreaper of all that this starts. In a job's keeper it is also the parent of the mount's daemon.
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
@@ -8,7 +6,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -24,13 +21,11 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SI
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
-use super::keep::Wish;
-use super::link::{self, News, Order};
+use super::messages::{Claim, Mounted, News, Order};
 use super::processes::{self, Found};
 use super::receipt::Receipt;
 use super::terminal::{Terminal, Unconnected};
-use super::workplace::Workplace;
-use crate::kernel::DeviceNumber;
+use crate::link;
 use crate::task::Task;
 
 /// The status for lost work, and for every other failure that is not the command's. The next two are as in a shell.
@@ -44,111 +39,153 @@ const GRACE: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// A save that takes this long is mentioned.
 const SLOW_SAVE: Duration = Duration::from_secs(10);
+/// How long the news that a daemon has sent before its end may take to be read.
+const LAST_NEWS: Duration = Duration::from_secs(30);
 /// A shell's status for a death by signal is this plus its number.
 const SIGNALLED: i32 = 128;
 
 enum Event {
     ChildEnded,
-    Signal { number: i32, is_from_terminal: bool },
-    Loss,
-    Ready(DeviceNumber),
-    Saved(Result<()>),
+    Signal {
+        number: i32,
+        is_from_terminal: bool,
+    },
+    /// `None` once the link has ended.
+    News(Option<News>),
+    Finish {
+        has_failed: bool,
+    },
+    FrontHasDied,
+    WorkDone,
 }
 
 pub(super) struct Supervisor {
+    /// To the job's daemon, or else to its keeper.
     link: UnixStream,
     events: Receiver<Event>,
     sender: Sender<Event>,
     signals: Handle,
     /// The children that this process had before its `exec`, such as a shell makes for `> >(tee log)`.
     strangers: Vec<Pid>,
-    daemon: Pid,
-    has_daemon: bool,
+    /// In a keeper.
+    daemon: Option<Pid>,
+    /// Whether the other end of the link is known to have died.
+    is_alone: bool,
+    has_heard_all: bool,
     has_loss: bool,
+    /// Once somebody wants the job or the step to end, whether it has failed.
+    end: Option<bool>,
+    front: Front,
     /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
     inner_daemons: FxHashSet<Pid>,
     /// Of those in other PID namespaces.
     receipts: FxHashMap<Pid, Option<Receipt>>,
     has_inner_loss: bool,
-    claimed: Option<DeviceNumber>,
+    mounted: Option<Mounted>,
+    /// Whether the daemon has saved all, once it has left.
+    last_save: Option<bool>,
     /// Until it has been reaped.
     command: Option<Pid>,
     terminal: Option<Terminal>,
+    relay: Option<JoinHandle<()>>,
     status: Option<u8>,
     /// When a signal asked for the end, and no command was left to take it.
     interruption: Option<Instant>,
-    saved: Option<Result<()>>,
+    is_work_done: bool,
     /// The thread that writes the latest message, after all earlier ones.
     speaker: Option<JoinHandle<()>>,
 }
 
+/// The process that waits for a step's status.
+#[derive(PartialEq)]
+enum Front {
+    Waits,
+    HasDied,
+    IsDone,
+}
+
 impl Supervisor {
-    /// Returns once the mount is in place. Until the command starts, signals have their usual effect.
-    pub(super) fn start(mut daemon: Command) -> Result<(Supervisor, DeviceNumber)> {
+    /// Until the command starts, signals have their usual effect.
+    pub(super) fn of_step(link: &UnixStream) -> Result<Supervisor> {
         let strangers = processes::children(getpid()).context("cannot list this process's children")?;
         set_child_subreaper(Some(getpid()))?;
         let (sender, events) = mpsc::channel();
-        let signals = watch_signals(sender.clone())?;
-        let (link, its_end) = UnixStream::pair()?;
-        daemon.stdin(OwnedFd::from(its_end)).stdout(Stdio::null());
-        let mut child = detach(&mut daemon).spawn().context("cannot start the job's mount")?;
-        drop(daemon);
-
-        let mut news = link::receive(&link)?;
-        let Some(News::Ready(device)) = news.next() else {
-            bail!("the job's mount did not start ({})", child.wait()?);
-        };
-        let on_news = sender.clone();
-        let pass_on = move |news| match news {
-            News::Ready(device) => _ = on_news.send(Event::Ready(device)),
-            News::Loss => _ = on_news.send(Event::Loss),
-        };
-        thread::Builder::new().name("news".into()).spawn(move || news.for_each(pass_on))?;
-        let (daemon, has_daemon) = (Pid::from_child(&child), true);
-        let (has_loss, command, terminal, status, interruption, saved, speaker) = Default::default();
-        let supervisor = Supervisor {
-            link,
+        let (on_signal, on_news, news) = (sender.clone(), sender.clone(), link::receive(link)?);
+        let signals = watch_signals(&[SIGCHLD], move |event| _ = on_signal.send(event))?;
+        let pass_on = move || news.map(Some).chain([None]).for_each(|it| _ = on_news.send(Event::News(it)));
+        thread::Builder::new().name("news".into()).spawn(pass_on)?;
+        Ok(Supervisor {
+            link: link.try_clone()?,
             events,
             sender,
             signals,
             strangers,
-            daemon,
-            has_daemon,
-            has_loss,
+            daemon: None,
+            is_alone: false,
+            has_heard_all: false,
+            has_loss: false,
+            end: None,
+            front: Front::Waits,
             inner_daemons: FxHashSet::default(),
             receipts: FxHashMap::default(),
             has_inner_loss: false,
-            claimed: None,
-            command,
-            terminal,
-            status,
-            interruption,
-            saved,
-            speaker,
-        };
-        Ok((supervisor, device))
+            mounted: None,
+            last_save: None,
+            command: None,
+            terminal: None,
+            relay: None,
+            status: None,
+            interruption: None,
+            is_work_done: false,
+            speaker: None,
+        })
     }
 
-    /// Returns the device of the claimed directory's mount, once that is in place. The daemon says why it could not be.
-    pub(super) fn claim(&mut self, dir: u64, force: bool, wish: Wish) -> Result<DeviceNumber> {
-        link::send(&self.link, &Order::Claim { dir, force, wish });
-        self.wait_until(None, |it| it.claimed.is_some() || it.is_doomed());
-        self.claimed.context("it could not be claimed")
+    /// Returns once the mount is in place. The daemon says why it could not be.
+    pub(super) fn of_daemon(mut daemon: Command) -> Result<(Supervisor, Mounted)> {
+        let (link, its_end) = UnixStream::pair()?;
+        let mut supervisor = Supervisor::of_step(&link)?;
+        daemon.stdin(OwnedFd::from(its_end)).stdout(Stdio::null());
+        let child = detach(&mut daemon).spawn().context("cannot start the job's mount")?;
+        drop(daemon);
+        supervisor.daemon = Some(Pid::from_child(&child));
+        let mounted = supervisor.await_mount().context("the job's mount did not start")?;
+        Ok((supervisor, mounted))
     }
 
-    /// Returns the status to exit with.
-    pub(super) fn run(
-        mut self,
-        mut command: Command,
-        terminal: Option<Unconnected>,
-        workplace: Workplace,
-    ) -> Result<u8> {
-        // One that is ignored, as under nohup, stays so for the command.
-        let ignored = Task(std::process::id()).ignored_signals();
-        let forwarded = FORWARDED.into_iter().chain(terminal.is_some().then_some(SIGTSTP));
-        for signal in forwarded.filter(|signal| ignored & 1 << (signal - 1) == 0) {
-            self.signals.add_signal(signal)?;
+    /// Returns once the claimed directory's mount is in place.
+    pub(super) fn claim(&mut self, claim: Claim) -> Result<Mounted> {
+        link::send(&self.link, &Order::Claim(claim));
+        self.await_mount().context("it could not be claimed")
+    }
+
+    fn await_mount(&mut self) -> Option<Mounted> {
+        self.wait_until(None, |it| it.mounted.is_some() || it.is_doomed());
+        self.mounted.take()
+    }
+
+    /// Returns what has the job finished, given whether it has failed.
+    pub(super) fn finisher(&self) -> impl Fn(bool) + use<> {
+        let sender = self.sender.clone();
+        move |has_failed| _ = sender.send(Event::Finish { has_failed })
+    }
+
+    /// The step is killed when `front` ends.
+    pub(super) fn heed_front(&self, front: &UnixStream) -> Result<()> {
+        let (messages, sender) = (link::receive(front)?, self.sender.clone());
+        let wait = move || (messages.for_each(|()| {}), sender.send(Event::FrontHasDied).ok());
+        Ok(thread::Builder::new().name("front".into()).spawn(wait).map(drop)?)
+    }
+
+    pub(super) fn outlive_front(&mut self) {
+        if self.front == Front::Waits {
+            self.front = Front::IsDone;
         }
+    }
+
+    /// Returns when the command has ended, with its status. If the job ends first, so do all of the step's processes.
+    pub(super) fn run(&mut self, (mut command, terminal): (Command, Option<Unconnected>)) -> Result<u8> {
+        heed_signals(&self.signals, terminal.is_some().then_some(SIGTSTP))?;
         match (command.spawn(), terminal) {
             (Ok(child), None) => self.command = Some(Pid::from_child(&child)),
             (Ok(_), Some(terminal)) => {
@@ -163,42 +200,86 @@ impl Supervisor {
                     Some(if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE });
             }
         }
-        self.wait_until(None, |it| it.status.is_some() || it.is_doomed());
-        self.end_processes().context("cannot find the job's processes")?;
-        let relay = self.terminal.take().map(Terminal::hang_up);
-
-        let workplace = Arc::new(workplace);
-        let saved = self.save(Arc::clone(&workplace));
-        let mut report = Vec::new();
-        if saved.is_err() && self.has_daemon && !self.is_interrupted() {
-            workplace.describe_losses(&mut report);
+        self.wait_until(None, |it| it.status.is_some() || it.must_end());
+        if self.status.is_none() {
+            self.end_processes()?;
+            self.reap();
         }
-        self.dismiss_daemon();
-        relay.map(JoinHandle::join);
-        self.speaker.take().map(JoinHandle::join);
-        let _ = io::stderr().write_all(&report);
-        saved?;
+        Ok(self.status.unwrap_or(FAILURE))
+    }
+
+    /// Returns when the job must end, with whether it has failed.
+    pub(super) fn await_finish(&mut self) -> bool {
+        if heed_signals(&self.signals, None).is_ok() {
+            self.wait_until(None, Supervisor::must_end);
+        }
+        self.end.unwrap_or(true)
+    }
+
+    pub(super) fn must_end(&self) -> bool {
+        self.end.is_some() || self.must_kill() || self.interruption.is_some()
+    }
+
+    pub(super) fn has_processes(&mut self) -> Result<bool> {
+        self.reap();
+        let found = processes::descendants(&self.strangers, self.daemon)?;
+        Ok(found.processes.len() + found.inner_daemons.len() > 0)
+    }
+
+    /// Returns when all have ended, or must.
+    pub(super) fn await_processes(&mut self) -> Result<()> {
+        while !self.must_end() && self.has_processes()? {
+            self.handle_event(None);
+        }
+        Ok(())
+    }
+
+    /// Ends the step's terminal, if it has one of its own.
+    pub(super) fn hang_up(&mut self) {
+        self.relay = self.terminal.take().map(Terminal::hang_up).or(self.relay.take());
+    }
+
+    /// Returns once the step's output and this process's messages have been written.
+    pub(super) fn await_messages(&mut self) {
+        [self.relay.take(), self.speaker.take()].into_iter().flatten().for_each(|it| _ = it.join());
+    }
+
+    pub(super) fn check_inner_jobs(&self) -> Result<()> {
         ensure!(
             !self.has_inner_loss
                 && self.receipts.values().all(|it| it.as_ref().is_some_and(Receipt::is_signed)),
             "a job that was still running inside this one is not known to have saved its work"
         );
-        Ok(self.status.unwrap_or(FAILURE))
+        Ok(())
     }
 
-    /// It says goodbye to the servers, so that nobody waits for its rights.
-    pub(super) fn dismiss_daemon(&mut self) {
+    pub(super) fn check_fate(&self) -> Result<()> {
+        ensure!(!self.has_loss, "the job has lost work");
+        ensure!(!self.is_alone, "the job's mount has died, and its unsaved work is lost");
+        Ok(())
+    }
+
+    pub(super) fn can_ask_daemon(&self) -> bool {
+        !self.is_alone && !self.is_interrupted()
+    }
+
+    /// It says goodbye to the servers, so that nobody waits for its rights. Returns whether it is known to have saved all.
+    pub(super) fn dismiss_daemon(&mut self) -> bool {
         link::send(&self.link, &Order::Leave);
-        let is_over = |it: &Supervisor| !it.has_daemon || it.is_interrupted();
-        while !is_over(self) && !Task(self.daemon.as_raw_pid().cast_unsigned()).has_ended() {
+        let is_over = |it: &Supervisor| it.is_alone || it.is_interrupted();
+        let daemon = self.daemon.map(|it| Task(it.as_raw_pid().cast_unsigned()));
+        while !is_over(self) && daemon.is_some_and(|it| !it.has_ended()) {
             self.handle_event(Some(LOOK_INTERVAL));
         }
         // It can't be reaped while one of its threads waits for the disk of the cache, which may have stalled.
         self.wait_until(Some(Instant::now() + GRACE), is_over);
+        let is_heard = |it: &Supervisor| it.last_save.is_some() || it.has_heard_all || it.is_interrupted();
+        self.wait_until(Some(Instant::now() + LAST_NEWS), is_heard);
+        self.last_save == Some(true)
     }
 
     /// Does not wait for whoever reads the job's standard error.
-    fn mention(&mut self, text: &'static str) {
+    fn mention(&mut self, text: impl Display + Send + 'static) {
         let earlier = self.speaker.take();
         let speak = move || {
             earlier.map(JoinHandle::join);
@@ -208,7 +289,11 @@ impl Supervisor {
     }
 
     fn is_doomed(&self) -> bool {
-        self.has_loss || !self.has_daemon
+        self.has_loss || self.is_alone
+    }
+
+    fn must_kill(&self) -> bool {
+        self.is_doomed() || self.front == Front::HasDied
     }
 
     fn is_interrupted(&self) -> bool {
@@ -225,10 +310,19 @@ impl Supervisor {
         Ok(found)
     }
 
-    fn end_processes(&mut self) -> io::Result<()> {
+    pub(super) fn end_processes(&mut self) -> Result<()> {
+        self.signal_processes_until_gone().context("cannot find the job's processes")
+    }
+
+    fn signal_processes_until_gone(&mut self) -> io::Result<()> {
         let mut left = self.find_processes()?;
-        if !left.processes.is_empty() && !self.is_doomed() {
-            self.mention("ending the processes that have outlived the command");
+        if !left.processes.is_empty() && !self.must_kill() {
+            let which = if self.status.is_some() {
+                "have outlived the command"
+            } else {
+                "run as the job is finished"
+            };
+            self.mention(format!("ending the processes that {which}: {}", processes::names(&left.processes)));
             processes::signal(&left.processes, Signal::TERM);
             processes::signal(&left.processes, Signal::CONT);
         }
@@ -238,7 +332,7 @@ impl Supervisor {
             if self.is_doomed() {
                 left.processes.append(&mut left.inner_daemons);
             }
-            if self.is_doomed() || Instant::now() >= deadline {
+            if self.must_kill() || Instant::now() >= deadline {
                 processes::signal(&left.processes, Signal::KILL);
             }
             self.handle_event(Some(LOOK_INTERVAL));
@@ -247,24 +341,36 @@ impl Supervisor {
         Ok(())
     }
 
-    fn save(&mut self, workplace: Arc<Workplace>) -> Result<()> {
-        let is_over = |it: &Supervisor| it.saved.is_some() || it.is_doomed() || it.is_interrupted();
+    /// `save` waits for the servers.
+    pub(super) fn save<T: Send + 'static>(
+        &mut self,
+        save: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.await_work(save, Supervisor::is_doomed)
+    }
+
+    /// Has a thread do `work`, and waits for that unless it `is_in_vain` or a signal interrupts.
+    pub(super) fn await_work<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+        is_in_vain: fn(&Supervisor) -> bool,
+    ) -> Result<T> {
+        let is_over = |it: &Supervisor| it.is_work_done || is_in_vain(it) || it.is_interrupted();
+        let (sender, (result, outcome)) = (self.sender.clone(), mpsc::channel());
+        self.is_work_done = false;
         if !is_over(self) {
-            let sender = self.sender.clone();
-            thread::Builder::new()
-                .name("save".into())
-                .spawn(move || sender.send(Event::Saved(workplace.save())).ok())?;
+            let work = move || (result.send(work()).ok(), sender.send(Event::WorkDone).ok());
+            thread::Builder::new().name("save".into()).spawn(work)?;
             self.wait_until(Some(Instant::now() + SLOW_SAVE), is_over);
         }
         if !is_over(self) {
             self.mention("waiting for the job's work to be saved");
             self.wait_until(None, is_over);
         }
-        if let Some(saved) = self.saved.take() {
-            return saved;
+        if let Ok(outcome) = outcome.try_recv() {
+            return outcome;
         }
-        ensure!(!self.has_loss, "the job has lost work");
-        ensure!(self.has_daemon, "the job's mount has died, and its unsaved work is lost");
+        self.check_fate()?;
         bail!("interrupted before the job's work was known to be saved")
     }
 
@@ -283,16 +389,25 @@ impl Supervisor {
                 None if matches!(number, SIGUSR1 | SIGUSR2 | SIGTSTP) => {}
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
-            Event::Loss => self.has_loss = true,
-            Event::Ready(device) => self.claimed = Some(device),
-            Event::Saved(saved) => self.saved = Some(saved),
+            Event::News(Some(News::Loss)) => self.has_loss = true,
+            Event::News(Some(News::Ready(mounted))) => self.mounted = Some(mounted),
+            Event::News(Some(News::Left { is_saved })) => self.last_save = Some(is_saved),
+            Event::News(Some(News::End)) => _ = self.end.get_or_insert(false),
+            // A daemon's death counts once it has been reaped.
+            Event::News(None) => {
+                (self.has_heard_all, self.is_alone) = (true, self.is_alone || self.daemon.is_none())
+            }
+            Event::Finish { has_failed } => _ = self.end.get_or_insert(has_failed),
+            Event::FrontHasDied if self.front == Front::Waits => self.front = Front::HasDied,
+            Event::FrontHasDied => {}
+            Event::WorkDone => self.is_work_done = true,
         }
     }
 
     fn reap(&mut self) {
         while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
             self.strangers.retain(|&stranger| stranger != child);
-            self.has_daemon &= child != self.daemon;
+            self.is_alone |= Some(child) == self.daemon;
             self.has_inner_loss |= self.inner_daemons.remove(&child) && status.exit_status() != Some(0);
             if self.command.take_if(|command| *command == child).is_some() {
                 let status = status.exit_status().or(status.terminating_signal().map(|it| SIGNALLED + it));
@@ -340,8 +455,25 @@ pub(super) fn say(text: impl Display) {
     let _ = writeln!(io::stderr(), "deputy: {text}");
 }
 
-fn watch_signals(events: Sender<Event>) -> io::Result<Handle> {
-    let mut signals = SignalsInfo::<WithRawSiginfo>::new([SIGCHLD])?;
+/// For the process in front of a step's `supervisor`. A terminal signals both.
+pub(super) fn forward_signals(supervisor: Pid) -> io::Result<()> {
+    let forward = move |event| {
+        if let Event::Signal { number, is_from_terminal: false } = event {
+            processes::signal(&[supervisor], Signal::from_named_raw(number).expect("it is forwarded"));
+        }
+    };
+    heed_signals(&watch_signals(&[], forward)?, None)
+}
+
+/// One that is ignored, as under nohup, stays so for the command.
+fn heed_signals(signals: &Handle, further: Option<i32>) -> io::Result<()> {
+    let ignored = Task(std::process::id()).ignored_signals();
+    let mut heeded = FORWARDED.into_iter().chain(further).filter(|signal| ignored & 1 << (signal - 1) == 0);
+    heeded.try_for_each(|signal| signals.add_signal(signal))
+}
+
+fn watch_signals(first: &[i32], heed: impl Fn(Event) + Send + 'static) -> io::Result<Handle> {
+    let mut signals = SignalsInfo::<WithRawSiginfo>::new(first)?;
     let handle = signals.handle();
     let event = |signal: libc::siginfo_t| match signal.si_signo {
         SIGCHLD => Event::ChildEnded,
@@ -353,7 +485,7 @@ fn watch_signals(events: Sender<Event>) -> io::Result<Handle> {
     let watch = move || {
         // The other threads keep the mask that this process was started with, for the command.
         SigSet::empty().thread_set_mask().expect("the mask is valid");
-        signals.forever().for_each(|signal| _ = events.send(event(signal)))
+        signals.forever().map(event).for_each(heed)
     };
     thread::Builder::new().name("signals".into()).spawn(watch)?;
     Ok(handle)

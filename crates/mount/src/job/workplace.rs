@@ -16,7 +16,7 @@ use super::elsewhere::Elsewhere;
 use super::graft::{find, inode, path_of};
 use super::user::User;
 use crate::control;
-use crate::kernel::{DeviceNumber, MountEntry, MountTable, request_syncfs};
+use crate::kernel::{DeviceNumber, MountEntry, MountNamespace, MountTable, request_syncfs};
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -24,7 +24,7 @@ const MAX_LINKS: u32 = 40;
 /// Where a job is to run. Both paths are resolved.
 pub(super) struct Destination {
     pub(super) dir: PathBuf,
-    /// `dir`, or its nearest ancestor that exists.
+    /// `dir`, or its nearest ancestor that exists and is in no other job's public mount.
     pub(super) existing: PathBuf,
 }
 
@@ -32,17 +32,21 @@ impl Destination {
     /// A user could otherwise have root make or enter any directory for them, so `is_for_user` heeds only root's symbolic links.
     pub(super) fn find(dir: &Path, is_for_user: bool) -> Result<Destination> {
         let (mut existing, mut rest, mut links) = (PathBuf::new(), std::path::absolute(dir)?, 0);
+        let table = MountTable::own()?;
+        let public_at = |path: &Path| table.walk(path).filter(|it| table.is_public(it));
         loop {
             let mut components = rest.components();
             let Some(component) = components.next() else { break };
             let (next, after) = (existing.join(component), components.as_path());
             rest = match fs::symlink_metadata(&next) {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
+                // Its job has ended.
+                Err(_) if public_at(&next).is_some() => break,
                 Err(error) => return Err(error.into()),
                 Ok(link) if link.is_symlink() => {
                     ensure!(
                         !is_for_user || link.uid() == 0,
-                        "{} is a user's symbolic link, and with --user only root's are followed",
+                        "{} is a user's symbolic link, and here only root's are followed",
                         next.display()
                     );
                     links += 1;
@@ -59,9 +63,13 @@ impl Destination {
                 }
             };
         }
+        let dir = existing.components().chain(rest.components()).collect();
+        if let Some(parent) = public_at(&existing).and_then(|it| it.mountpoint.parent()) {
+            existing = parent.to_owned();
+        }
         ensure!(MountEntry::of(&existing)?.is_some_and(|it| it.is_deputy), "it is not on a Deputy mount");
         ensure!(rest.components().all(|it| it != Component::ParentDir), "`..` follows a missing directory");
-        Ok(Destination { dir: existing.components().chain(rest.components()).collect(), existing })
+        Ok(Destination { dir, existing })
     }
 
     /// Call once the job's mount, which has `device`, is in place.
@@ -104,7 +112,7 @@ impl Destination {
     }
 }
 
-fn enter(device: DeviceNumber, start: BorrowedFd<'_>, path: &Path) -> Result<OwnedFd> {
+pub(super) fn enter(device: DeviceNumber, start: BorrowedFd<'_>, path: &Path) -> Result<OwnedFd> {
     let dir = find(start, &path.join("."))?;
     ensure!(DeviceNumber::of_file(dir.as_fd())? == device, "it has left its mount meanwhile");
     Ok(dir)
@@ -169,9 +177,9 @@ impl Workplace {
     }
 
     /// Waits for as long as the servers are away.
-    pub(super) fn save(&self) -> Result<()> {
+    pub(super) fn save(&self, namespaces: &[&MountNamespace]) -> Result<()> {
         request_syncfs(self.dir.as_fd()).context("the job's work is not saved")?;
-        self.elsewhere.save()?;
+        self.elsewhere.save(namespaces)?;
         // To remove a directory is to unmount it in all other namespaces.
         ensure!(
             MountEntry::of(&path_of(self.dir()))?.is_some(),

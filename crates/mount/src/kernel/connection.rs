@@ -1,6 +1,7 @@
 //! A FUSE file system that is made out of sight, and put in place only once it is ready.
 
 use std::fs::File;
+use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
@@ -15,16 +16,17 @@ use rustix::mount::{
     move_mount, open_tree, unmount,
 };
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use serde::{Deserialize, Serialize};
 
 use super::device_number::DeviceNumber;
-use super::guardian::Guardian;
+use super::guardian::{Guardian, open_switch};
 use super::loop_device::LoopDevice;
-use super::tag::Tag;
+use super::tag::{Purpose, Tag};
 
 const DEVICE: &str = "/dev/fuse";
 const NAME: &str = "deputy";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Transport {
     /// `fuseblk`, over a loop device.
     Block,
@@ -146,6 +148,7 @@ impl Connection {
     /// Nothing is answered until the session runs.
     pub(crate) fn open<F: Filesystem>(
         transport: Transport,
+        purpose: Purpose,
         restrictions: Restrictions,
         filesystem: F,
     ) -> Result<(Connection, Session<F>)> {
@@ -153,7 +156,7 @@ impl Connection {
         let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
         let device = File::options().read(true).write(true).open(DEVICE);
         let device = device.with_context(|| format!("cannot open {DEVICE}, which takes root"))?;
-        let (attributes, tag) = (restrictions.attributes(), Tag::draw());
+        let (attributes, tag) = (restrictions.attributes(), Tag::draw(purpose));
         let mount = new_mount(transport, &source, device.as_fd(), Some(tag), &[], attributes)?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
@@ -166,6 +169,17 @@ impl Connection {
 
     pub(crate) fn superblock(&self, device: OwnedFd) -> Superblock {
         Superblock { id: self.id, transport: self.transport, source: self.source.clone(), device }
+    }
+
+    /// Returns a function that ends the connection. Calls then fail wherever it is still mounted.
+    pub(crate) fn aborter(&self) -> impl Fn() + use<> {
+        let id = self.id;
+        move || {
+            let abort = |switch| Ok(File::from(switch).write_all(b"1")?);
+            if let Err(error) = open_switch(id.0).and_then(abort) {
+                tracing::debug!(%error, "the connection ends only with this process");
+            }
+        }
     }
 
     pub(crate) fn tag(&self) -> Tag {

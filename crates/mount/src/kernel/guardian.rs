@@ -21,19 +21,23 @@ const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; echo >&2; 
 /// Where the top of the cgroups of version 2 is: alone, or beside those of version 1. To mount it anew would reset its options.
 const TOP_CGROUP: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 
+/// A write to it aborts the connection that has this number.
+pub(super) fn open_switch(connection: u32) -> Result<OwnedFd> {
+    // A private mount, since not every system has one at /sys/fs/fuse/connections.
+    let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_create(&context)?;
+    let controls = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+    let switch = format!("{connection}/abort");
+    Ok(openat(controls, switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
 /// Aborts the connection when it is dropped, or when the thread that started it dies.
 pub(super) struct Guardian(Child);
 
 impl Guardian {
     /// `connection` is the kernel's number for it.
     pub(super) fn start(connection: u32) -> Result<Guardian> {
-        // A private mount, since not every system has one at /sys/fs/fuse/connections.
-        let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&context)?;
-        let controls = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        let switch = format!("{connection}/abort");
-        let switch = openat(controls, switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
-        let guardian = Guardian::with_switch(switch)?;
+        let guardian = Guardian::with_switch(open_switch(connection)?)?;
         // A container may allow no other.
         guardian
             .move_to_top_cgroup()

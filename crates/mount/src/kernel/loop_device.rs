@@ -22,6 +22,14 @@ pub(super) struct LoopDevice {
 }
 
 impl LoopDevice {
+    /// Whether this process can open a free one.
+    #[allow(unsafe_code)]
+    pub(super) fn is_on_offer() -> bool {
+        // SAFETY: this request takes no argument.
+        let ask = |control: File| unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE as _) };
+        open(CONTROL).map(ask).is_ok_and(|number| open(&format!("/dev/loop{number}")).is_ok())
+    }
+
     #[allow(unsafe_code)]
     pub(super) fn new() -> Result<LoopDevice> {
         let backing = memfd_create("deputy", MemfdFlags::CLOEXEC)?;

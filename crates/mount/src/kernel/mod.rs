@@ -25,9 +25,12 @@ pub(crate) use file_leases::{LeaseFinder, leased_files};
 pub(crate) use mount_table::{MountEntry, MountTable};
 pub(crate) use mounts_below::mounted_at;
 pub(crate) use namespaces::{
-    ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,
-    is_deputy_root,
+    Inside, MountNamespace, ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace,
+    hold_mount_namespace, is_deputy_root, pid_namespace,
 };
 pub(crate) use own_calls::{Errand, OwnCalls};
-pub(crate) use syncfs::{Choice, LOCKS_XATTR, SYNCFS_XATTR, choose_transport, confirm_locks, request_syncfs};
-pub(crate) use tag::Tag;
+pub(crate) use syncfs::{
+    Choice, LOCKS_XATTR, SYNCFS_XATTR, choose_transport, choose_transport_after, confirm_locks,
+    request_syncfs,
+};
+pub(crate) use tag::{Purpose, Tag};

@@ -1,26 +1,31 @@
 //! What a mount must see to if it runs in a container.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use rustix::process::Pid;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, fstat, openat, statx};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::{Pid, fchdir};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::mount_table::{MountEntry, MountTable};
 
 /// The inode of the one namespace that has all processes.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
-fn sees_every_process() -> io::Result<bool> {
-    Ok(fs::metadata("/proc/self/ns/pid")?.ino() == FIRST_PID_NAMESPACE)
+/// The inode of this process's.
+pub(crate) fn pid_namespace() -> io::Result<u64> {
+    Ok(fs::metadata("/proc/self/ns/pid")?.ino())
 }
 
 /// Callers outside the mount's PID namespace are refused. A mount that would be passed on to them had better say so at once.
 pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
-    if sees_every_process()? {
+    if pid_namespace()? == FIRST_PID_NAMESPACE {
         return Ok(());
     }
     let mount =
@@ -75,4 +80,70 @@ pub(crate) fn is_deputy_root(path: &Path) -> io::Result<bool> {
 /// it unmounts, and waits for ever for its own answer.
 pub(crate) fn hold_mount_namespace() -> io::Result<()> {
     File::open("/proc/self/ns/mnt").map(std::mem::forget)
+}
+
+pub(crate) struct MountNamespace(pub(crate) OwnedFd);
+
+impl MountNamespace {
+    pub(crate) fn own() -> io::Result<MountNamespace> {
+        Ok(MountNamespace(File::open("/proc/self/ns/mnt")?.into()))
+    }
+
+    pub(crate) fn of(process: Pid) -> io::Result<MountNamespace> {
+        Ok(MountNamespace(File::open(format!("/proc/{process}/ns/mnt"))?.into()))
+    }
+
+    pub(crate) fn try_clone(&self) -> io::Result<MountNamespace> {
+        self.0.try_clone().map(MountNamespace)
+    }
+
+    /// Whether it belongs to this process's user namespace. In any other, a user could lift `nodev` and `nosuid` from what is mounted there.
+    #[allow(unsafe_code)]
+    pub(crate) fn is_roots(&self) -> io::Result<bool> {
+        // The request must not reach a file that only poses as a namespace.
+        if !fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?
+            .as_os_str()
+            .as_encoded_bytes()
+            .starts_with(b"mnt:[")
+        {
+            return Ok(false);
+        }
+        // SAFETY: this request takes no argument, and returns a new descriptor.
+        let owner = unsafe {
+            OwnedFd::from_raw_fd(nix::Error::result(libc::ioctl(self.0.as_raw_fd(), libc::NS_GET_USERNS))?)
+        };
+        Ok(fstat(owner)?.st_ino == fs::metadata("/proc/self/ns/user")?.ino())
+    }
+
+    /// Does `work` on a thread that has entered it, at its root. `/proc` may be anything there.
+    #[allow(unsafe_code)]
+    pub(crate) fn visit<T: Send>(&self, work: impl FnOnce(&Inside) -> Result<T> + Send) -> Result<T> {
+        let visit = || {
+            let inside = Inside(File::open("/proc/thread-self")?);
+            // SAFETY: the table of descriptors stays shared.
+            unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+            move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Mount))?;
+            work(&inside)
+        };
+        thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, visit)?.join().expect("a panic aborts")
+        })
+    }
+}
+
+/// A visiting thread's own directory in `/proc`.
+pub(crate) struct Inside(File);
+
+impl Inside {
+    pub(crate) fn table(&self) -> Result<MountTable> {
+        let mut text = Vec::new();
+        File::from(openat(&self.0, "mountinfo", OFlags::CLOEXEC, Mode::empty())?).read_to_end(&mut text)?;
+        Ok(MountTable::parse(&text))
+    }
+
+    /// Unmounts the topmost of `mount` and what lies on it.
+    pub(crate) fn detach(&self, mount: BorrowedFd<'_>) -> Result<()> {
+        fchdir(&self.0)?;
+        Ok(unmount(format!("fd/{}", mount.as_raw_fd()), UnmountFlags::DETACH)?)
+    }
 }

@@ -19,6 +19,8 @@ use rustix::fs::{Mode, OFlags, getxattr, openat, syncfs};
 
 use super::attr::NO_INODE;
 use super::connection::{Connection, Restrictions, Transport};
+use super::loop_device::LoopDevice;
+use super::tag::Purpose;
 
 /// To ask for this extended attribute is to call `syncfs`. For its namespace the kernel checks no permission and keeps no
 /// cache, so that is one request, on a file of any kind. It fails for good once the daemon has died.
@@ -69,6 +71,14 @@ pub(crate) fn choose_transport(is_secluded: bool) -> Choice {
     }
 }
 
+/// For a job. If the machine's mount has `proven` that this kernel passes `syncfs` on, another trial would only cost time.
+pub(crate) fn choose_transport_after(proven: Option<Transport>, is_secluded: bool) -> Choice {
+    match proven.filter(|&it| it == Transport::Plain || LoopDevice::is_on_offer()) {
+        Some(transport) => Choice { transport, deafness: None, needs_filter: false },
+        None => choose_transport(is_secluded),
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("the kernel answers syncfs by itself")]
 struct Unheard;
@@ -76,7 +86,7 @@ struct Unheard;
 /// Returns whether it came through a listener.
 fn prove(transport: Transport, is_secluded: bool) -> Result<bool> {
     let (connection, session) =
-        Connection::open(transport, Restrictions::default(), Witness { is_secluded })?;
+        Connection::open(transport, Purpose::Machine, Restrictions::default(), Witness { is_secluded })?;
     thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
     let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     match syncfs(root) {

@@ -240,7 +240,7 @@ impl Callers for Linux {
     }
 
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
-        Task::from(thread).credentials(uid)
+        Task::from(thread).credentials_of_request(uid)
     }
 
     fn is_own(&self, thread: Tid) -> bool {

@@ -638,12 +638,12 @@ impl Filesystem for Adapter {
         let from = or_refuse!(self.dentry(dir, name), reply);
         let to = or_refuse!(self.dentry(new_dir, new_name), reply);
         let exchanges = flags == RenameFlags::RENAME_EXCHANGE;
-        if !exchanges && !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+        if !exchanges && !(RenameFlags::RENAME_NOREPLACE | RenameFlags::RENAME_WHITEOUT).contains(flags) {
             return reply.error(Errno::EINVAL);
         }
         let (fs, origin) = self.begin(request);
         let claimed = self.sibling(request).filter(|(it, _)| it.is_claimed());
-        let rename = move |origin| async move {
+        let rename = move |origin: Origin| async move {
             if let Some(claimed) = claimed {
                 Box::pin(fs.save_claim_below(origin, &from, claimed)).await?;
                 if exchanges {
@@ -653,7 +653,8 @@ impl Filesystem for Adapter {
             if exchanges {
                 return Box::pin(fs.exchange(origin, from, to)).await;
             }
-            fs.rename(origin, from, to, flags.is_empty()).await
+            let origin = origin.leaving_whiteout(flags.contains(RenameFlags::RENAME_WHITEOUT));
+            fs.rename(origin, from, to, !flags.contains(RenameFlags::RENAME_NOREPLACE)).await
         };
         self.answer_cacheable(
             reply,

@@ -182,6 +182,12 @@ impl Linux {
             .map(drop)
     }
 
+    /// Has the kernel drop the attributes and pages of all `nodes`. It may block.
+    pub(super) fn invalidate_all(&self, nodes: &[NodeId]) {
+        // It fails only if the kernel has no such inode, or the connection has ended.
+        nodes.iter().for_each(|it| _ = self.channel.wait().notifier.inval_inode(INodeNo(it.0), 0, 0));
+    }
+
     /// What a `syncfs` by `thread` does for this connection.
     pub(super) async fn save_all(&self, origin: Origin, thread: Tid) -> Result<()> {
         let fs = self.mount.wait();

@@ -25,17 +25,23 @@ pub(crate) struct Departure {
     is_unmounted: AtomicBool,
     outcome: OnceLock<Result<(), String>>,
     tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    abort: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Departure {
     pub(crate) fn new(fs: &'static Mount, save_timeout: Duration) -> Departure {
-        let (creates, is_unmounted, outcome, tidy_up) = Default::default();
-        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up }
+        let (creates, is_unmounted, outcome, tidy_up, abort) = Default::default();
+        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up, abort }
     }
 
     /// Has `umount` wait for `tidy_up` too.
     pub(crate) fn before_umount_returns(&self, tidy_up: impl Fn() + Send + Sync + 'static) {
         self.tidy_up.get_or_init(|| Box::new(tidy_up));
+    }
+
+    /// Has the connection ended by `abort` before the claim is.
+    pub(crate) fn before_end_of_claim(&self, abort: impl Fn() + Send + Sync + 'static) {
+        self.abort.get_or_init(|| Box::new(abort));
     }
 
     /// The main thread reports the outcome.
@@ -51,6 +57,11 @@ impl Departure {
             let (driver, began) = (&self.fs.host().driver, Instant::now());
             let allowed = if driver.hides_directory_times() { self.save_timeout } else { Duration::ZERO };
             let saved = self.save();
+            if let Some(abort) = self.abort.get() {
+                self.await_creates(began);
+                self.empty_kernels_cache();
+                abort();
+            }
             if self.fs.is_claimed()
                 && self.call(
                     op::Unclaim {},
@@ -65,15 +76,37 @@ impl Departure {
             if !driver.shut_down(allowed.saturating_sub(began.elapsed()).max(GOODBYE_TIMEOUT)) {
                 tracing::warn!("not every shard heard goodbye; others may wait out the recall timeout");
             }
-            while !self.creates.are_over()
-                && !self.is_unmounted.load(SeqCst)
-                && began.elapsed() <= self.save_timeout
-            {
-                thread::sleep(POLL_INTERVAL);
-            }
+            self.await_creates(began);
             saved
         };
         self.outcome.get_or_init(leave).clone()
+    }
+
+    fn await_creates(&self, began: Instant) {
+        while !self.creates.are_over()
+            && !self.is_unmounted.load(SeqCst)
+            && began.elapsed() <= self.save_timeout
+        {
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// A container may outlive the claim, and the kernel would go on answering it even after an abort. No name is found
+    /// without its directory's attributes.
+    fn empty_kernels_cache(&self) {
+        let (fs, (sender, emptied)) = (self.fs, mpsc::sync_channel(1));
+        let empty = move || {
+            fs.host().invalidate_all(&fs.claimed_nodes());
+            sender.send(())
+        };
+        // A program can keep a page locked for as long as it likes.
+        if thread::Builder::new().name("invalidate".into()).spawn(empty).is_err()
+            || emptied.recv_timeout(self.save_timeout).is_err()
+        {
+            tracing::warn!(
+                "the kernel may go on showing parts of the job's directory to those who are still in it"
+            );
+        }
     }
 
     fn save(&self) -> Result<(), String> {

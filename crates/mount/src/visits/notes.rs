@@ -10,11 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
+use rustix::process::Uid;
 
-use super::lineage::{Job, JobName};
+use super::lineage::{DIR, Job, JobName};
 use crate::kernel::Tag;
-
-const DIR: &str = "/run/deputy-mounts/visits";
 
 /// What a job has on another mount.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -71,11 +70,12 @@ impl Notes {
     pub(super) fn leave(&self, job: Job, stake: Stake) -> io::Result<()> {
         let (lost_locks, mut left) = ((self.lost_locks)(), self.left.lock());
         if left.iter().all(|note| (note.job, note.stake) != (job, stake)) {
-            if !job.is_certain || !Interests::open()?.has(job.name)? {
+            let interests = Interests::open()?;
+            if !job.is_certain || !interests.has(job.name)? {
                 return Err(ErrorKind::NotFound.into());
             }
-            left.extract_if(.., |note| note.job.is_known_to_be_over()).for_each(|over| self.remove(&over));
-            DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
+            left.extract_if(.., |note| interests.lacks(note.job.name)).for_each(|over| self.remove(&over));
+            make_dir()?;
             let file = File::options().append(true).create(true).open(self.path(job, stake))?;
             left.push(Left { job, stake, file, lost_locks });
         }
@@ -114,6 +114,10 @@ impl Notes {
     fn path(&self, job: Job, stake: Stake) -> PathBuf {
         format!("{DIR}/{}{}", stake.start_of_name(job.name), self.tag.wait()).into()
     }
+}
+
+fn make_dir() -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(DIR)
 }
 
 /// One as its job finds it.
@@ -164,6 +168,11 @@ impl Interest {
         interests.lock(libc::F_OFD_SETLK, libc::F_RDLCK, job)?;
         Ok(Interest(interests, job))
     }
+
+    /// Has mounts take a process of `user` that bears the job's name for one of its supervisors.
+    pub(crate) fn extend_to(&self, user: Uid) -> io::Result<()> {
+        make_dir().and_then(|()| File::create(self.1.mark(user.as_raw()))).map(drop)
+    }
 }
 
 struct Interests(File);
@@ -175,6 +184,10 @@ impl Interests {
 
     fn has(&self, job: JobName) -> io::Result<bool> {
         Ok(self.lock(libc::F_OFD_GETLK, libc::F_WRLCK, job)? != libc::F_UNLCK)
+    }
+
+    fn lacks(&self, job: JobName) -> bool {
+        self.has(job).is_ok_and(|has| !has)
     }
 
     /// Returns the kind of lock that `command` has found.
@@ -190,7 +203,7 @@ impl Interests {
 
 impl Drop for Interest {
     fn drop(&mut self) {
-        let is_over = |job| job == self.1 || self.0.has(job).is_ok_and(|has| !has);
+        let is_over = |job| job == self.1 || self.0.lacks(job);
         let job_of = |note: &fs::DirEntry| JobName::parse(note.file_name().to_str()?.split_once('.')?.0);
         for note in fs::read_dir(DIR).into_iter().flatten().flatten() {
             if job_of(&note).is_some_and(is_over) {

@@ -5,7 +5,7 @@
 use std::sync::OnceLock;
 
 use deputy_client::{Found, LookupResult, op};
-use deputy_kernel_cache::Dentry;
+use deputy_kernel_cache::{Dentry, NodeId};
 use deputy_proto::{Ino, Place};
 
 use crate::errno::Result;
@@ -23,6 +23,11 @@ impl<H: Host> Filesystem<H> {
     pub fn cover(&self, dir: Ino) {
         self.claimed.cover.dir.get_or_init(|| dir);
         self.cache.lock().mount_claim_on(dir);
+    }
+
+    /// For the connection that serves a claim: all that its kernel has.
+    pub fn claimed_nodes(&self) -> Vec<NodeId> {
+        self.claimed.nodes.lock().all().map(NodeId::of).collect()
     }
 
     /// Whether this is a job's other connection.

@@ -62,6 +62,10 @@ impl Nodes {
         self.known.get_mut(&ino)
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = Ino> {
+        self.known.keys().copied()
+    }
+
     pub(super) fn has(&self, ino: Ino) -> bool {
         self.known.get(&ino).is_some_and(|it| it.lookups > 0)
     }

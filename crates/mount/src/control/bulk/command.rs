@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::frames::Sender;
-use super::{News, Order, archive};
+use super::versions::copy_one_version;
+use super::{Ids, News, Order, archive};
 use crate::control::{self, Request};
 
 #[derive(clap::Args)]
@@ -63,11 +64,50 @@ pub fn remove(RemoveArgs { path, force }: RemoveArgs) -> Result<()> {
 
 pub fn clone(CloneArgs { src, dir }: CloneArgs) -> Result<()> {
     let (parent, name) = split(&dir)?;
-    let descriptors = [open(parent, OFlags::DIRECTORY)?, open(&src, OFlags::NOFOLLOW)?];
+    let (parent_of_copy, first) = (open(parent, OFlags::DIRECTORY)?, open(&src, OFlags::NOFOLLOW)?);
     ensure!(fs::symlink_metadata(&dir).is_err(), "{} exists", dir.display());
     let is_within = || Some(fs::canonicalize(parent).ok()?.starts_with(fs::canonicalize(&src).ok()?));
     ensure!(src.is_symlink() || is_within() != Some(true), "cannot copy {} into itself", src.display());
-    Conversation::begin(parent, Order::Clone { name }, &descriptors)?.hear(&src, &counter())
+    control::connect(parent)?;
+    let (own, place) = (Delegate(None), (parent_of_copy.as_fd(), OsStr::from_bytes(&name)));
+    let copy = |version: BorrowedFd<'_>| own.copy(version, place.0, place.1, &src);
+    // A path such as `.` or `link/` names no entry that could be replaced.
+    let entry = split(&src)
+        .ok()
+        .filter(|_| !src.as_os_str().as_bytes().ends_with(b"/") || !src.components().as_path().is_symlink());
+    let Some((above, name)) = entry else { return copy(first.as_fd()) };
+    let (above, again) = (open(above, OFlags::DIRECTORY)?, || Ok(open(&src, OFlags::NOFOLLOW).ok()));
+    copy_one_version(first, (above.as_fd(), OsStr::from_bytes(&name)), again, copy, || {
+        own.remove(place.0, place.1, &dir)
+    })
+}
+
+/// Gives orders by descriptors, with a user's rights in place of root's if it has one. `shown` is a tree's path in messages.
+pub(crate) struct Delegate(pub(crate) Option<Ids>);
+
+impl Delegate {
+    pub(crate) fn copy(
+        &self,
+        original: BorrowedFd<'_>,
+        dir: BorrowedFd<'_>,
+        name: &OsStr,
+        shown: &Path,
+    ) -> Result<()> {
+        self.give(Order::Clone { name: name.as_bytes().to_vec() }, &[dir, original], shown)
+    }
+
+    pub(crate) fn remove(&self, dir: BorrowedFd<'_>, name: &OsStr, shown: &Path) -> Result<()> {
+        self.give(Order::Remove { name: name.as_bytes().to_vec(), force: false }, &[dir], shown)
+    }
+
+    fn give(&self, order: Order, descriptors: &[BorrowedFd<'_>], shown: &Path) -> Result<()> {
+        let request = match self.0.clone() {
+            Some(user) => Request::BulkFor(user, order),
+            None => Request::Bulk(order),
+        };
+        let stream = control::connect(format!("/proc/self/fd/{}", descriptors[0].as_raw_fd()).as_ref())?;
+        Conversation::on(stream, &request, descriptors)?.hear(shown, &counter())
+    }
 }
 
 pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
@@ -122,11 +162,15 @@ pub(super) struct Conversation(BufReader<UnixStream>);
 impl Conversation {
     /// Returns once the mount that `path` is on has taken the order.
     pub(super) fn begin(path: &Path, order: Order, descriptors: &[OwnedFd]) -> Result<Conversation> {
-        let (stream, request) = (control::connect(path)?, serde_json::to_vec(&Request::Bulk(order))?);
         let descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
+        Conversation::on(control::connect(path)?, &Request::Bulk(order), &descriptors)
+    }
+
+    fn on(stream: UnixStream, request: &Request, descriptors: &[BorrowedFd<'_>]) -> Result<Conversation> {
+        let request = serde_json::to_vec(request)?;
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut rights = SendAncillaryBuffer::new(&mut space);
-        rights.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rights.push(SendAncillaryMessage::ScmRights(descriptors));
         if let Err(error) = sendmsg(&stream, &[IoSlice::new(&request)], &mut rights, SendFlags::NOSIGNAL) {
             bail!("the mount takes no command, and may have too many: {error}");
         }

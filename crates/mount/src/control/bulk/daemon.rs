@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use deputy_client::Limits;
+use deputy_client::{Credentials, Limits};
 use deputy_cluster::ClusterId;
 use deputy_filesystem::{Bulk, Commander, Errno, Item, NamedAccount};
 use deputy_kernel_cache::Tid;
@@ -24,7 +24,7 @@ use rustix::net::UCred;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, geteuid};
 
-use super::{News, Order, QuotaReport, frames};
+use super::{Ids, News, Order, QuotaReport, frames};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 use crate::loss::ledger::Ledger;
@@ -47,15 +47,15 @@ pub(crate) struct Site {
 }
 
 /// What a descriptor shows its caller.
-struct Shown {
-    ino: Ino,
-    mount: MountEntry,
+pub(crate) struct Shown {
+    pub(crate) ino: Ino,
+    pub(crate) mount: MountEntry,
     /// From the root of the file system, as the kernel last knew it.
-    path: Option<PathBuf>,
+    pub(crate) path: Option<PathBuf>,
 }
 
 impl Shown {
-    fn by(descriptor: OwnedFd, table: &MountTable, caller: Pid) -> Result<Shown> {
+    pub(crate) fn by(descriptor: OwnedFd, table: &MountTable, caller: Pid) -> Result<Shown> {
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let stat = statx(&descriptor, "", how, StatxFlags::INO | StatxFlags::MNT_ID)?;
         let mount =
@@ -78,15 +78,25 @@ fn from_root(mount: &MountEntry, path: &Path) -> Option<PathBuf> {
     Some(mount.root.join(path.strip_prefix(&mount.mountpoint).ok()?))
 }
 
-/// Where in the file system something is mounted on a mount that `counts`.
-fn mountpoints(table: &MountTable, counts: impl Fn(&MountEntry) -> bool) -> impl Iterator<Item = PathBuf> {
-    table.iter().filter_map(move |it| {
+/// Where in the file system something is mounted on a mount that `counts`. A job's public mount shows what lies beneath it.
+pub(crate) fn mountpoints(
+    table: &MountTable,
+    counts: impl Fn(&MountEntry) -> bool,
+) -> impl Iterator<Item = PathBuf> {
+    table.iter().filter(|it| !table.is_public(it)).filter_map(move |it| {
         from_root(table.get(it.parent).filter(|parent| parent.id != it.id && counts(parent))?, &it.mountpoint)
     })
 }
 
 impl Site {
-    pub(crate) fn obey(self, order: Order, descriptors: Vec<OwnedFd>, stream: &UnixStream) -> Result<()> {
+    /// `user` takes the place of the caller, who must be root.
+    pub(crate) fn obey(
+        self,
+        order: Order,
+        user: Option<Ids>,
+        descriptors: Vec<OwnedFd>,
+        stream: &UnixStream,
+    ) -> Result<()> {
         stream.set_read_timeout(None)?;
         stream.set_write_timeout(None)?;
         let out = Mutex::new(stream);
@@ -94,7 +104,7 @@ impl Site {
             let line = serde_json::to_string(&news).expect("it has no map") + "\n";
             out.lock().write_all(line.as_bytes()).is_ok()
         };
-        let outcome = self.work(order, descriptors, stream, &tell);
+        let outcome = self.work(order, user, descriptors, stream, &tell);
         tell(outcome.map_or_else(|error| News::Refused(format!("{error:#}")), |()| News::Done));
         Ok(())
     }
@@ -102,12 +112,19 @@ impl Site {
     fn work(
         self,
         order: Order,
+        user: Option<Ids>,
         descriptors: Vec<OwnedFd>,
         stream: &UnixStream,
         tell: &(impl Fn(News) -> bool + Sync),
     ) -> Result<()> {
         let peer = socket_peercred(stream)?;
         let mut who = identify(peer, if let Order::Unpack { umask } = order { umask } else { 0 })?;
+        if let Some(Ids { uid, gid, groups }) = user {
+            ensure!(peer.uid.is_root(), "only root may act for another user");
+            let credentials =
+                Credentials { groups: Some(groups), protects_links: true, ..Credentials::default() };
+            (who.uid, who.gid, who.credentials) = (uid, gid, Arc::new(credentials));
+        }
         let (process, table) = (who.process, MountTable::of(peer.pid)?);
         let shown =
             descriptors.into_iter().map(|it| Shown::by(it, &table, peer.pid)).collect::<Result<Vec<_>>>()?;

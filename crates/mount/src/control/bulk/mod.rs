@@ -10,6 +10,7 @@ pub(crate) mod daemon;
 mod frames;
 pub mod quota;
 mod sparse;
+pub(crate) mod versions;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,14 @@ pub(crate) enum Order {
         limits: LimitArgs,
         lists_all: bool,
     },
+}
+
+/// A user for whom root gives an order.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ids {
+    pub(crate) uid: u32,
+    pub(crate) gid: u32,
+    pub(crate) groups: Vec<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,329 @@
+//! `deputy job`: a job of many steps, which the whole worker can join, with or without root.
+
+use std::fs;
+use std::process::Command;
+
+use deputy_local::Node;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
+use crate::jobs::{Job, evict_job};
+use crate::kept_trees::await_removals;
+use crate::loss::{cluster_with, without_store};
+use crate::syncfs::is_running;
+
+/// `as N COMMAND...` runs that as the user N, and `status COMMAND...` prints the status in place of the output.
+/// `why PATTERN COMMAND...` prints what of its messages matches. `deputy` is a copy that any user can run.
+const PRELUDE: &str = r#"
+    chmod 755 .; [[ -e bin/deputy ]] || { mkdir bin; cp "$0" bin/deputy; }; PATH=$PWD/bin:$PATH
+    as() { setpriv --reuid $1 --regid $1 --clear-groups "${@:2}"; }
+    status() { "$@" &>/dev/null && echo 0 || echo $?; }
+    why() { "${@:2}" 2>&1 | grep -o -m1 -e "$1" || :; }
+"#;
+
+/// Runs `script` in the cluster's directory, and in the machine's own mount namespace.
+fn on_the_worker(cluster: &TestCluster, script: &str) -> String {
+    succeed(&mut worker(cluster, script))
+}
+
+fn worker(cluster: &TestCluster, script: &str) -> Command {
+    let mut bash = Command::new("bash");
+    bash.args(["-euo", "pipefail", "-c", &[PRELUDE, script].concat(), DEPUTY])
+        .current_dir(cluster.layout.root());
+    bash
+}
+
+/// Only where the kernel passes `syncfs` on is a job's directory shown, and can a user start a job on the test's mounts.
+fn hears_all() -> bool {
+    let release = bash("/".as_ref(), "uname -r");
+    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
+    (numbers.next(), numbers.next()) >= (Some(6), Some(18))
+}
+
+/// The keeper and the daemon of the job in `mnt0/job`.
+fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
+    let words = format!("\0{}\0deputy:", cluster.mount(0).join("job").display());
+    let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
+    let daemon =
+        all.find(|it| fs::read_to_string(it.join("cmdline")).is_ok_and(|it| it.contains(&words))).unwrap();
+    let status = fs::read_to_string(daemon.join("status")).unwrap();
+    let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap().trim().parse().unwrap();
+    ["PPid:", "Pid:"].map(|name| Pid::from_raw(field(name)).unwrap())
+}
+
+#[test]
+fn steps_share_a_claim_and_what_they_leave_running_ends_with_the_job() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        deputy job start mnt0/job --files 100
+        deputy job exec mnt0/job -- sh -c 'echo 1 >f; sleep 1000 >/dev/null 2>&1 & echo $! >pid; echo' | wc -l
+        deputy job exec mnt0/job -- sh -c 'kill -0 $(cat pid) && echo 2 >>f; [ $PWD = $(pwd -P) ]; exit 7' || echo $?
+        status deputy job exec mnt0/job -- ./missing
+        why busy touch mnt1/job/g
+        why 'is claimed by' deputy job start mnt0/job
+        status deputy job start mnt1/job
+        deputy job finish mnt0/job --json
+        cat mnt1/job/f; status kill -0 $(<mnt1/job/pid); touch mnt1/job/g mnt0/job/h
+        status deputy job finish mnt0/job; status deputy job exec mnt0/job -- true"#;
+    let verdict = r#"{"path":"mnt0/job","saved":true,"lost":false,"error":null}"#;
+    let expected = format!("1\n7\n127\nbusy\nis claimed by\n1\n{verdict}\n1\n2\n1\n1\n125\n");
+    assert_eq!(on_the_worker(&cluster, script), expected);
+}
+
+#[test]
+fn finishing_a_job_ends_a_step_that_runs_and_a_step_dies_with_its_caller() {
+    let cluster = cluster_with("true");
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let step = |script| {
+        Job::start(&mut worker(&cluster, &format!("exec deputy job exec mnt0/job -- sh -c '{script}'")))
+    };
+    let mut killed = step("trap \"\" TERM; sleep 1000 & echo $$ $!; wait");
+    let processes = killed.processes();
+    kill_process(killed.supervisor(), Signal::KILL).unwrap();
+    eventually("it is ended", || !processes.iter().copied().any(is_running));
+    let [mut signalled, mut running] =
+        [(); 2].map(|()| step("trap \"echo >>ended; exit 3\" TERM; echo; while :; do sleep 0.1; done"));
+    signalled.line();
+    running.line();
+    kill_process(signalled.supervisor(), Signal::TERM).unwrap();
+    assert_eq!(signalled.end().0, Some(3));
+    on_the_worker(&cluster, "deputy job finish mnt0/job");
+    assert_ne!(running.end().0, Some(0));
+    assert!(cluster.mount(1).join("job/ended").exists());
+}
+
+#[test]
+fn the_worker_writes_in_a_jobs_directory_and_a_container_that_outlives_it_gets_no_old_answer() {
+    const CONTAINER: &str = "
+import errno, os
+os.mkdir('d'); open('d/f', 'w').write('old'); os.symlink('f', 'd/l')
+file, dir = os.open('d/f', os.O_RDONLY), os.open('d', os.O_RDONLY)
+looks = [lambda: os.pread(file, 9, 0), lambda: os.stat(file), lambda: os.listdir(dir), lambda: os.stat('d/f'),
+    lambda: os.stat('d/g'), lambda: os.readlink('d/l'), lambda: open('new', 'w')]
+def outcome(look):
+    try: return look() and 'ok'
+    except OSError as error: return errno.errorcode[error.errno]
+for _ in range(50): seen = set(map(outcome, looks))
+print(*sorted(seen), flush=True); input()
+print(*set(map(outcome, looks)))";
+    let cluster = cluster_with("true");
+    if !hears_all() {
+        let script = "deputy job start mnt0/job; why busy touch mnt0/job/f; deputy job finish mnt0/job";
+        return assert_eq!(on_the_worker(&cluster, script), "busy\n");
+    }
+    on_the_worker(&cluster, "deputy job start mnt0/job; echo runner >mnt0/job/script");
+    let script =
+        r#"exec unshare --mount sh -ec 'mount --mkdir --bind mnt0/job box; cd box; python3 -c "$CONTAINER"'"#;
+    let mut container = Job::start(worker(&cluster, script).env("CONTAINER", CONTAINER));
+    assert_eq!(container.line(), "ENOENT ok");
+    let script = "deputy job exec mnt0/job -- cat script d/f; deputy job finish mnt0/job; cat mnt0/job/d/f; echo new >mnt1/job/d/f";
+    assert_eq!(on_the_worker(&cluster, script), "runner\noldold");
+    container.go_on();
+    assert_eq!(container.line(), "ENOTCONN");
+}
+
+#[test]
+fn a_jobs_loss_ends_its_steps_and_is_kept_for_whoever_finishes_it() {
+    let cluster = cluster_with("mkdir job; echo 0 >job/dam");
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let [keeper, _] = processes_of_job(&cluster);
+    without_store(&cluster, || {
+        let script =
+            "exec deputy job exec mnt0/job -- bash -c 'echo 1 1<>dam; echo 1 >part; echo; sleep 1000'";
+        let mut step = Job::start(&mut worker(&cluster, script));
+        step.line();
+        evict_job(&cluster, &cluster.mount(0).join("job"));
+        assert_eq!(step.end().0, Some(125));
+    });
+    eventually("the keeper has ended", || !is_running(keeper));
+    if hears_all() {
+        assert_eq!(on_the_worker(&cluster, "why 'not connected' sync -f mnt0/job"), "not connected\n");
+    }
+    let script = r#"
+        status deputy job exec mnt0/job -- true
+        why 'awaits `deputy job finish`' deputy job start mnt0/job
+        deputy job finish mnt0/job --json 2>said | grep -o '"lost":true' || echo ${PIPESTATUS[0]}
+        grep -q job/part said; ls mnt0/job
+        deputy run mnt0/job --force -- true"#;
+    assert_eq!(on_the_worker(&cluster, script), "125\nawaits `deputy job finish`\n\"lost\":true\n125\ndam\n");
+}
+
+#[test]
+fn a_job_whose_processes_are_all_killed_has_lost_work_and_can_be_replaced_by_force() {
+    let cluster = cluster_with("true");
+    for (next, said) in [
+        ("status deputy job finish mnt0/job; ls mnt0/job", "125\n"),
+        (
+            "deputy job start mnt0/job --force; deputy job exec mnt0/job -- touch f; deputy job finish mnt0/job; ls mnt0/job",
+            "f\n",
+        ),
+    ] {
+        on_the_worker(&cluster, "deputy job start mnt0/job --force");
+        let processes = processes_of_job(&cluster);
+        crate::harness::stop(&processes);
+        processes.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
+        eventually("they are dead", || !processes.into_iter().any(is_running));
+        assert_eq!(on_the_worker(&cluster, next), said);
+    }
+}
+
+#[test]
+fn a_user_runs_jobs_in_a_directory_of_their_own_with_their_own_rights() {
+    let cluster = cluster_with(
+        "mkdir -p own/{closed/roots,limited,above/job} others; chown -R 4321 own; chown 0 own/closed/roots own/above
+         chmod 700 own/closed/roots",
+    );
+    if !hears_all() {
+        return;
+    }
+    let script = r#"
+        as 4321 deputy run mnt0/own/a -- sh -c 'id -u; touch f ../beside; exit 3' || echo $?
+        as 4321 deputy job start mnt0/own/a --user 4321
+        why "only the job's user or root" as 4322 deputy job exec mnt0/own/a -- true
+        why "only the job's user or root" as 4322 deputy job finish mnt0/own/a
+        as 4321 deputy job exec mnt0/own/a -- touch g; deputy job exec mnt0/own/a -- id -u
+        why busy touch mnt1/own/a/h
+        as 4321 deputy job finish mnt0/own/a; ls mnt1/own/a
+        refusal() { why "$1" as 4321 deputy job start "${@:2}"; }
+        refusal "is another user's" mnt0/others
+        refusal "./roots is another user's" mnt0/own/closed
+        refusal 'only root may end' mnt0/own/a --force
+        refusal 'only root may name' mnt0/own/a --user 0
+        refusal 'right to remove' mnt0/own/above/job --keep 0s
+        deputy quota mnt0/own/limited --files 10 >/dev/null
+        for more in 11 none; do refusal 'only root may raise' mnt0/own/limited --files $more; done
+        as 4321 deputy run mnt0/own/limited --files 9 --bytes 1M -- true; deputy quota --json mnt0/own/limited | grep -o 'files_limit":9'
+        deputy run mnt0/kept --keep 1h -- install -d -o 4321 inner; refusal "another user's kept tree" mnt0/kept/inner
+        deputy run mnt0/own/roots --user 4321 --keep 1h -- mkdir d; as 4321 deputy run mnt0/own/roots -- true
+        for time in none 2h; do refusal 'only root may change' mnt0/own/roots --keep $time; done
+        refusal "another user's kept tree" mnt0/own/roots/d"#;
+    let expected = "4321\n3\nonly the job's user or root\nonly the job's user or root\n4321\nbusy\nf\ng\nis another user's\n\
+        ./roots is another user's\nonly root may end\nonly root may name\nright to remove\nonly root may raise\nonly root may raise\n\
+        files_limit\":9\nanother user's kept tree\nonly root may change\nonly root may change\nanother user's kept tree\n";
+    assert_eq!(on_the_worker(&cluster, script), expected);
+}
+
+#[test]
+fn a_users_jobs_are_bounded_and_their_keep_removes_only_what_that_user_could() {
+    let cluster =
+        cluster_with("mkdir -p own/roots/d; touch own/roots/d/f; chown 4321 own; chmod 777 own/roots");
+    if !hears_all() {
+        return;
+    }
+    let script = r#"
+        mkdir farm; touch farm.log; deputy mount farm --cluster cluster.toml --cache-size 0 --jobs-per-user 1 2>farm.log &
+        trap 'kill $!; wait' EXIT
+        until grep -q 'mounted path' farm.log; do kill -0 $!; sleep 0.05; done
+        as 4321 deputy job start farm/own/job --keep 0s
+        why 'may have 1 jobs' as 4321 deputy job start farm/own/second
+        as 4321 deputy job exec farm/own/job -- sh -c 'mkdir -p mine/d; touch mine/d/f; chmod 0 mine/d'
+        deputy run farm/own/third -- true; mkdir -p farm/own/job/mine/roots; touch farm/own/job/mine/roots/f
+        as 4321 deputy job finish farm/own/job"#;
+    assert_eq!(on_the_worker(&cluster, script), "may have 1 jobs\n");
+    await_removals(&cluster);
+    assert_eq!(
+        bash(&cluster.mount(1), "cd own/.deputy-left-*; find | sort | xargs"),
+        ". ./mine ./mine/roots ./mine/roots/f\n"
+    );
+}
+
+#[test]
+fn a_users_job_fails_if_the_machines_mount_loses_what_a_step_wrote_beside_its_directory() {
+    let cluster = cluster_with("mkdir own; chown 4321 own");
+    if !hears_all() {
+        return;
+    }
+    on_the_worker(&cluster, "as 4321 deputy job start mnt0/own/job");
+    without_store(&cluster, || {
+        on_the_worker(&cluster, "as 4321 deputy job exec mnt0/own/job -- sh -c 'echo data >../result'");
+        succeed(&mut cluster.command("evict --label mount-0"));
+        eventually("the mount has heard", || {
+            cluster.log(Node::Mount(0)).contains("unsaved changes are lost")
+        });
+    });
+    crate::harness::accept_loss(&cluster.mount(0));
+    assert_eq!(on_the_worker(&cluster, "status as 4321 deputy job finish mnt0/own/job"), "125\n");
+}
+
+/// Without a loop device a new kernel keeps `syncfs` to itself, as an old one does.
+#[test]
+fn where_syncfs_needs_a_filter_only_steps_get_in_and_theirs_arrives() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        mount --bind /dev/null /dev/loop-control
+        deputy job start mnt0/job --user 4321; why busy touch mnt0/job/f
+        step='grep -q "^Seccomp:.2" /proc/self/status; echo data >$PWD/$0; sync -f .'
+        deputy job exec mnt0/job -- sh -ec "$step" by-root
+        as 4321 deputy job exec mnt0/job -- sh -ec "$step" by-user
+        why "can't be shown" unshare --mount setpriv --reuid 4321 deputy job exec mnt0/job -- true"#;
+    assert_eq!(
+        crate::jobs::on_another_machine(&cluster, &[PRELUDE, script].concat()),
+        "busy\ncan't be shown\n"
+    );
+    kill_process(processes_of_job(&cluster)[1], Signal::KILL).unwrap();
+    assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+    assert_eq!(list(&cluster.mount(1).join("job")), ["by-root", "by-user"]);
+}
+
+#[test]
+fn a_user_leads_root_to_no_other_job_by_a_symbolic_link_or_a_rename() {
+    let cluster = cluster_with("mkdir -p open/above; chmod 777 open; ln -s open/above roots");
+    let script = r#"
+        deputy job start mnt0/open/above/job; deputy job exec mnt0/roots/job -- true
+        as 4321 ln -s above/job mnt0/open/42
+        why "only root's are followed" deputy job exec mnt0/open/42 -- true
+        why "only root's are followed" deputy job finish mnt0/open/42
+        mv mnt0/open/{above,43}; why 'has been moved' deputy job finish mnt0/open/43/job
+        mv mnt0/open/{43,above}; deputy job finish mnt0/open/above/job
+        deputy job start mnt0/open/42; deputy job finish mnt0/open/42"#;
+    assert_eq!(on_the_worker(&cluster, script), "only root's are followed\n".repeat(2) + "has been moved\n");
+}
+
+#[test]
+fn a_cache_is_cloned_into_a_job_and_replaced_only_by_one_that_succeeds() {
+    let cluster = cluster_with("mkdir caches; chown 4321 caches");
+    let script = r#"
+        cached() { deputy run mnt0/$1 --user 4321 --cache mnt0/caches/uv:.cache/uv -- sh -ec "$2"; }
+        cached first 'ls .cache/uv; echo 1 >.cache/uv/one'
+        cached failed 'ln .cache/uv/one linked; echo 2 >>linked; exit 3' || echo $?
+        cached failed 'cat .cache/uv/one .cache/uv.deputy-replaced/one | xargs'
+        for name in early late dropped; do
+            deputy job start mnt0/$name --user 4321 --cache mnt0/caches/uv:uv; deputy job exec mnt0/$name -- touch uv/$name
+        done
+        deputy job finish mnt0/early; deputy job finish mnt0/late; deputy job finish mnt0/dropped --failed
+        cd mnt1/caches; stat -c '%n %u %h' uv/*; cd ../..
+        why 'is not published' cached escape 'rm -r .cache/uv; ln -s ../../first .cache/uv'
+        refusal() { why "$1" deputy job start mnt0/refused --user ${3:-4321} --cache "$2"; }
+        refusal 'could not replace' mnt0/caches/uv:uv 4322
+        refusal 'DEST must be' mnt0/caches/uv:../uv
+        refusal 'not on the mount' mnt1/caches/uv:uv
+        refusal overlaps mnt0/refused/uv:uv
+        ls mnt1/caches/uv | xargs"#;
+    let expected = "3\n1 1 2\nuv/late 4321 1\nuv/one 4321 1\nis not published\ncould not replace\nDEST must be\nnot on the mount\noverlaps\nlate one\n";
+    assert_eq!(on_the_worker(&cluster, script), expected);
+    if hears_all() {
+        let script = "as 4321 deputy run mnt0/caches/job --cache mnt0/caches/uv:uv -- mv uv/late uv/own; ls mnt1/caches/uv | xargs";
+        assert_eq!(on_the_worker(&cluster, script), "one own\n");
+    }
+}
+
+#[test]
+fn an_overlay_has_its_upper_layer_on_a_mount_or_in_a_job() {
+    const CHANGES: &str = r#"
+        mkdir -p lower/{gone,moved} upper work merged; cd lower; echo old | tee kept renamed removed gone/f moved/f >/dev/null
+        chown 6 kept; chmod 666 kept; cd ..
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged; cd merged
+        setpriv --bounding-set -all sh -ec 'echo new >>kept; mv renamed other; rm -r removed gone; mkdir gone; mv moved there; sync -f .'
+        grep -r . | sort | xargs; cd ..; umount merged; stat -c '%n %F %t' upper/{renamed,removed}"#;
+    let cluster = cluster_with("true");
+    let script = r#"
+        mkdir farm; touch farm.log; "$0" mount farm --xattrs --cluster cluster.toml --cache-size 0 2>farm.log &
+        trap 'kill $!; wait' EXIT
+        until grep -q 'mounted path' farm.log; do kill -0 $!; sleep 0.05; done
+        mkdir farm/plain; (cd farm/plain; bash -ec "$CHANGES"); "$0" run farm/job -- bash -ec "$CHANGES""#;
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "bash", "-ec", script, DEPUTY]).env("CHANGES", CHANGES);
+    let expected = "kept:new kept:old other:old there/f:old\n\
+        upper/renamed character special file 0\nupper/removed character special file 0\n";
+    assert_eq!(succeed(shell.current_dir(cluster.layout.root())), expected.repeat(2));
+}

@@ -1,0 +1,278 @@
+//! `--cache SRC:DEST`: a shared cache is cloned into the job, and replaced by the job's copy once that has succeeded and is saved.
+//!
+//! All of it is done with the rights of the job's user. The new version is put together in a directory beside SRC, and changes places with
+//! the old one. That directory has an expiry from the start, so neither a crash nor the old version stays for good.
+
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{
+    Access, AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, accessat, fstat, mkdirat, openat2,
+    renameat, renameat_with, unlinkat,
+};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::graft::{inode, path_of};
+use super::user::User;
+use crate::control::bulk::command::Delegate;
+use crate::control::bulk::versions::{self, copy_one_version};
+use crate::control::{self, Request};
+use crate::kernel::{DeviceNumber, request_syncfs};
+use crate::visits::JobName;
+
+pub(super) const MAX_CACHES: usize = 16;
+/// A publication that takes longer fails.
+const TIME_TO_PUBLISH: Duration = Duration::from_secs(3600);
+/// A clone of an old version that takes longer starts over.
+const TIME_TO_CLONE: Duration = Duration::from_secs(30);
+/// Each takes another job's first publication at that very moment, or a removal.
+const ATTEMPTS: usize = 8;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct CacheOption {
+    /// The absolute path of the directory that has SRC.
+    pub(super) parent: OsString,
+    pub(super) name: OsString,
+    dest: OsString,
+}
+
+impl CacheOption {
+    pub(super) fn parse(text: OsString) -> Result<CacheOption, String> {
+        let colon = text.as_bytes().iter().rposition(|&byte| byte == b':').ok_or("it must be SRC:DEST")?;
+        let [src, dest] = [&text.as_bytes()[..colon], &text.as_bytes()[colon + 1..]]
+            .map(|it| Path::new(OsStr::from_bytes(it)));
+        let src = std::path::absolute(src).map_err(|error| format!("SRC: {error}"))?;
+        let (parent, name) = src.parent().zip(src.file_name()).ok_or("SRC must end in a name")?;
+        let dest = PathBuf::from_iter(dest.components().filter(|&it| it != Component::CurDir));
+        let option = CacheOption { parent: parent.into(), name: name.into(), dest: dest.into() };
+        option.check().map(|()| option).map_err(|error| error.to_string())
+    }
+
+    /// A user's may not have come from `parse`.
+    fn check(&self) -> Result<()> {
+        let is_name = |it: Component<'_>| matches!(it, Component::Normal(_));
+        ensure!(Path::new(&self.name).file_name() == Some(&self.name), "SRC must end in a name");
+        ensure!(
+            !self.dest.is_empty() && Path::new(&self.dest).components().all(is_name),
+            "DEST must be a relative path below the job's directory, without `..`"
+        );
+        Ok(())
+    }
+
+    pub(super) fn src(&self) -> PathBuf {
+        Path::new(&self.parent).join(&self.name)
+    }
+}
+
+pub(super) fn check_all(options: &[CacheOption]) -> Result<()> {
+    ensure!(options.len() <= MAX_CACHES, "a job can have {MAX_CACHES} caches");
+    for (index, one) in options.iter().enumerate() {
+        one.check()?;
+        let overlap = |a: &Path, b: &Path| a.starts_with(b) || b.starts_with(a);
+        let clashes = |other: &CacheOption| {
+            overlap(one.dest.as_ref(), other.dest.as_ref()) || overlap(&one.src(), &other.src())
+        };
+        ensure!(!options[..index].iter().any(clashes), "two caches overlap at {}", one.src().display());
+    }
+    Ok(())
+}
+
+pub(super) struct Cache {
+    option: CacheOption,
+    /// On the job's own mount.
+    parent: OwnedFd,
+    user: Option<User>,
+}
+
+impl Cache {
+    /// Call before the claim, which a refusal then spares. `dir` is the job's directory, on its mount with `device`.
+    pub(super) fn find(
+        option: &CacheOption,
+        dir: &Path,
+        device: DeviceNumber,
+        user: Option<&User>,
+    ) -> Result<Cache> {
+        let find = || {
+            // Nothing is made on another file system.
+            let nearest =
+                Path::new(&option.parent).ancestors().find(|it| it.exists()).unwrap_or("/".as_ref());
+            ensure!(
+                DeviceNumber::at(nearest)? == device,
+                "it is not on the mount that has the job's directory"
+            );
+            let src = nearest.canonicalize()?.join(option.src().strip_prefix(nearest)?);
+            ensure!(!src.starts_with(dir) && !dir.starts_with(&src), "it overlaps the job's directory");
+            std::fs::create_dir_all(&option.parent)?;
+            let parent = openat2(CWD, &option.parent, DIRECTORY, Mode::empty(), ResolveFlags::NO_MAGICLINKS)?;
+            ensure!(DeviceNumber::of_file(parent.as_fd())? == device, "it has left its mount meanwhile");
+            ensure_replaceable(parent.as_fd(), &option.name)
+                .context("the job's user could not replace it")?;
+            Ok(parent)
+        };
+        let parent = acting(user, find).with_context(|| format!("--cache {}", option.src().display()))?;
+        Ok(Cache { option: option.clone(), parent, user: user.cloned() })
+    }
+
+    pub(super) fn parent(&self) -> BorrowedFd<'_> {
+        self.parent.as_fd()
+    }
+
+    /// `dir` is the job's claimed directory. A missing SRC gives an empty DEST.
+    pub(super) fn fill(&self, dir: BorrowedFd<'_>) -> Result<()> {
+        let (dest, src) = (Path::new(&self.option.dest), self.option.src());
+        let name = dest.file_name().expect("it has been checked");
+        let fill = || {
+            let place = self.acting(|| {
+                dest.parent().into_iter().flatten().try_fold(dir.try_clone_to_owned()?, make_or_enter)
+            })?;
+            self.clear(place.as_fd(), name)?;
+            let open = || self.acting(|| Ok(unless_missing(enter(self.parent.as_fd(), &self.option.name))?));
+            let Some(first) = open()? else { return self.acting(|| make_or_enter(place, name).map(drop)) };
+            let copy = |version: BorrowedFd<'_>| self.delegate().copy(version, place.as_fd(), name, &src);
+            let undo = || self.delegate().remove(place.as_fd(), name, dest);
+            copy_one_version(first, (self.parent.as_fd(), &self.option.name), open, copy, undo)
+        };
+        fill().with_context(|| format!("--cache {}", src.display()))
+    }
+
+    /// What an earlier job has left under that name gets another, in case that was no cache.
+    fn clear(&self, place: BorrowedFd<'_>, name: &OsStr) -> Result<()> {
+        if self
+            .acting(|| Ok(matches!(unlinkat(place, name, AtFlags::REMOVEDIR), Ok(()) | Err(Errno::NOENT))))?
+        {
+            return Ok(());
+        }
+        let aside = OsString::from_iter([name, ".deputy-replaced".as_ref()]);
+        self.delegate().remove(place, &aside, aside.as_ref())?;
+        self.acting(|| Ok(renameat(place, name, place, &aside)?))
+    }
+
+    /// Call once the job's work is saved. The last step is saved by the next sync.
+    pub(super) fn publish(&self, dir: BorrowedFd<'_>, job: JobName, index: usize) -> Result<()> {
+        let (parent, name, dest) = (self.parent.as_fd(), &self.option.name, Path::new(&self.option.dest));
+        let publish = || {
+            let new = OsString::from(format!(".deputy-new-{}-{index}", job.number()));
+            let (copy, bench) = self.acting(|| {
+                let copy = enter(dir, dest.as_os_str()).with_context(|| dest.display().to_string())?;
+                mkdirat(parent, &new, Mode::from_raw_mode(0o755))?;
+                let bench = enter(parent, &new)?;
+                let is_ours = fstat(&bench)?.st_uid == rustix::process::geteuid().as_raw();
+                ensure!(
+                    is_ours && path_of(bench.as_fd()).read_dir()?.next().is_none(),
+                    "{} is another's",
+                    new.display()
+                );
+                // Whatever the umask, a clone must be able to see that its version is whole.
+                rustix::fs::chmod(path_of(bench.as_fd()), Mode::from_raw_mode(0o755))?;
+                Ok((copy, bench))
+            })?;
+            self.expire(bench.as_fd(), &new, TIME_TO_PUBLISH)?;
+            let replace = || {
+                self.delegate().copy(copy.as_fd(), bench.as_fd(), versions::TREE.as_ref(), dest)?;
+                request_syncfs(parent)?;
+                self.acting(|| Ok(take_place(bench.as_fd(), parent, name)?))
+            };
+            let outcome = replace();
+            let tidy_up = || match &outcome {
+                Ok(Some(old)) => {
+                    let home = versions::home_of(*old);
+                    self.acting(|| Ok(renameat_with(parent, &new, parent, &home, RenameFlags::NOREPLACE)?))?;
+                    self.expire(bench.as_fd(), &home, TIME_TO_CLONE)
+                }
+                Ok(None) => self.acting(|| Ok(unlinkat(parent, &new, AtFlags::REMOVEDIR)?)),
+                Err(_) => self.expire(bench.as_fd(), &new, Duration::ZERO),
+            };
+            tidy_up().unwrap_or_else(|error| {
+                tracing::warn!("an old version of {} may stay: {error:#}", name.display())
+            });
+            outcome.map(drop)
+        };
+        publish().with_context(|| {
+            format!("the job's work is saved, but {} is not published", self.option.src().display())
+        })
+    }
+
+    fn expire(&self, dir: BorrowedFd<'_>, name: &OsStr, keep: Duration) -> Result<()> {
+        let (parent, user) =
+            (inode(self.parent.as_fd())?, self.user.as_ref().map_or(0, |it| it.uid().as_raw()));
+        let request =
+            Request::Expire { dir: inode(dir)?, parent, name: name.as_bytes().to_vec(), keep, user };
+        control::ask_device(DeviceNumber::of_file(dir)?, &request)
+    }
+
+    fn acting<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        acting(self.user.as_ref(), work)
+    }
+
+    fn delegate(&self) -> Delegate {
+        Delegate(self.user.as_ref().filter(|it| it.is_another()).map(User::ids))
+    }
+}
+
+const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+fn acting<T: Send>(user: Option<&User>, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    match user {
+        Some(user) => user.acting(|| Ok(work()))?,
+        None => work(),
+    }
+}
+
+/// It follows no symbolic link, and stays on the mount.
+fn enter(start: BorrowedFd<'_>, path: &OsStr) -> Result<OwnedFd, Errno> {
+    openat2(
+        start,
+        path,
+        DIRECTORY,
+        Mode::empty(),
+        ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV,
+    )
+}
+
+fn make_or_enter(dir: OwnedFd, name: &OsStr) -> Result<OwnedFd> {
+    match mkdirat(&dir, name, Mode::from_raw_mode(0o777)) {
+        Ok(()) | Err(Errno::EXIST) => enter(dir.as_fd(), name),
+        Err(errno) => Err(errno),
+    }
+    .with_context(|| name.display().to_string())
+}
+
+fn unless_missing<T>(outcome: Result<T, Errno>) -> Result<Option<T>, Errno> {
+    outcome.map(Some).or_else(|errno| if errno == Errno::NOENT { Ok(None) } else { Err(errno) })
+}
+
+/// The exchange checks all of it again.
+fn ensure_replaceable(parent: BorrowedFd<'_>, name: &OsStr) -> io::Result<()> {
+    let may_change = |dir| accessat(dir, ".", Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS);
+    may_change(parent)?;
+    let Some(src) = unless_missing(enter(parent, name))? else { return Ok(()) };
+    may_change(src.as_fd())?;
+    let (own, above) = (rustix::process::geteuid().as_raw(), fstat(parent)?);
+    let is_sticky = Mode::from_raw_mode(above.st_mode).contains(Mode::SVTX);
+    if is_sticky && ![0, above.st_uid, fstat(&src)?.st_uid].contains(&own) {
+        Err(Errno::PERM.into())
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the inode number of the version that has had the name.
+fn take_place(bench: BorrowedFd<'_>, parent: BorrowedFd<'_>, name: &OsStr) -> Result<Option<u64>, Errno> {
+    for _ in 0..ATTEMPTS {
+        let rename = |how| renameat_with(bench, versions::TREE, parent, name, how);
+        if unless_missing(rename(RenameFlags::EXCHANGE))?.is_some() {
+            return Ok(Some(rustix::fs::statat(bench, versions::TREE, AtFlags::SYMLINK_NOFOLLOW)?.st_ino));
+        }
+        match rename(RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => {}
+            outcome => return outcome.map(|()| None),
+        }
+    }
+    Err(Errno::AGAIN)
+}

@@ -1,0 +1,82 @@
+//! `deputy job finish`.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde_json::json;
+
+use super::messages::Request;
+use super::supervisor::{FAILURE, say};
+use super::whereabouts::Whereabouts;
+use crate::workspaces::Verdict;
+use crate::{control, link};
+
+pub(super) const KEEPER_HAS_DIED: &str = "the job's keeper has died, and its work is not known to be saved";
+pub(super) const NO_JOB: &str = "no job has been started there on this mount";
+/// A keeper that is just ending takes a connection, and drops it.
+const ATTEMPTS: usize = 100;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job's directory
+    dir: PathBuf,
+    // Gains nothing to measure. Off since most jobs succeed. Turn it on after a step has failed. No journal entry.
+    /// The job has failed, so publish none of its caches. Its work is saved all the same
+    #[arg(long)]
+    failed: bool,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
+    /// Print one JSON object, with `path`, `saved`, `lost` and `error`
+    #[arg(long)]
+    json: bool,
+}
+
+pub(super) fn run(args: &Args) -> Result<ExitCode> {
+    let verdict = finish(&args.dir, args.failed).with_context(|| args.dir.display().to_string());
+    let (is_saved, is_lost, error) = match verdict {
+        Ok(Verdict { loss, unpublished, log }) => {
+            let _ = io::stderr().write_all(log.as_bytes());
+            (loss.is_none(), loss.is_some(), loss.or(unpublished))
+        }
+        Err(error) => (false, false, Some(format!("{error:#}"))),
+    };
+    error.iter().for_each(say);
+    let status = if is_lost { FAILURE } else { error.is_some().into() };
+    if args.json {
+        let report =
+            json!({ "path": args.dir.to_string_lossy(), "saved": is_saved, "lost": is_lost, "error": error });
+        // The status must not depend on it.
+        let _ = writeln!(io::stdout(), "{report}");
+    }
+    Ok(status.into())
+}
+
+fn finish(dir: &Path, has_failed: bool) -> Result<Verdict> {
+    let Whereabouts { ino, device, record, .. } = Whereabouts::of(dir)?;
+    for _ in 0..ATTEMPTS {
+        let Some(keeper) = record.connect()? else {
+            let verdict: Option<_> = control::ask_device(device, &control::Request::FinishJob { dir: ino })?;
+            return verdict.context(NO_JOB);
+        };
+        if let Ok(answer) = exchange(&keeper, has_failed) {
+            return answer.map_err(|refusal| anyhow!(refusal));
+        }
+    }
+    bail!("the job's keeper takes no command, and may have too many")
+}
+
+/// Waits for as long as the servers are away.
+pub(super) fn ask(keeper: &UnixStream, has_failed: bool) -> io::Result<Verdict> {
+    exchange(keeper, has_failed)?.map_err(io::Error::other)
+}
+
+/// Returns once the keeper has ended.
+fn exchange(mut keeper: &UnixStream, has_failed: bool) -> io::Result<Result<Verdict, String>> {
+    link::send(keeper, &Request::Finish { has_failed });
+    let (answer, _) = link::receive_with(keeper)?;
+    let _ = keeper.read(&mut [0]);
+    Ok(answer)
+}
