@@ -9,12 +9,14 @@
 //! | `directories` | Busy shared directories, off the shard with most queries | A directory moves once |
 //! | `leaders` | Leaders, off a slow server or the busiest one | A move must gain a fifth, and a shard then rests. A slow server is passed over for longer each time |
 //! | `replicas` | The replicas of a server that has long been silent | They don't move back |
+//! | `spreading` | Followers, off the fullest server | A move must gain a tenth, for a minute |
 
 mod directories;
 mod leaders;
 mod order;
 mod replicas;
 mod report;
+mod spreading;
 mod view;
 
 use std::collections::BTreeMap;
@@ -26,6 +28,7 @@ use self::directories::Directories;
 use self::leaders::Leaders;
 pub use self::order::Order;
 pub use self::report::{Report, ShardReport};
+use self::spreading::Spreading;
 use self::view::{Heard, View};
 
 /// Every other time here counts these, so a balancer's own stall makes nobody silent.
@@ -57,12 +60,13 @@ pub struct Balancer {
     yields_for: u32,
     directories: Directories,
     leaders: Leaders,
+    spreading: Spreading,
 }
 
 impl Balancer {
     pub fn new(config: Config) -> Balancer {
-        let (servers, calm_rounds, yields_for, directories, leaders) = Default::default();
-        Balancer { config, servers, calm_rounds, yields_for, directories, leaders }
+        let (servers, calm_rounds, yields_for, directories, leaders, spreading) = Default::default();
+        Balancer { config, servers, calm_rounds, yields_for, directories, leaders, spreading }
     }
 
     pub fn set_shards(&mut self, shards: u16) {
@@ -89,7 +93,7 @@ impl Balancer {
 
         let mut orders = self.directories.plan(&view);
         if self.yields_for == 0 {
-            let replacement = replicas::plan(&view);
+            let replacement = replicas::plan(&view).or_else(|| self.spreading.plan(&view));
             let placements = replacement.map_or_else(|| self.leaders.plan(&view), |it| vec![it]);
             orders.extend(placements.into_iter().map(|(shard, placement)| {
                 (shard, Order::Place { version: view.shard(shard).members.version, placement })

@@ -10,7 +10,7 @@ use crate::report::ShardReport;
 use crate::view::View;
 
 /// A newcomer must have room for so many times the shard.
-const ROOM_FACTOR: u64 = 2;
+pub(crate) const ROOM_FACTOR: u64 = 2;
 /// More silent servers than one in so many are probably a partition, and the rest may not hold their shards.
 const MANY: usize = 3;
 

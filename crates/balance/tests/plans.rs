@@ -60,7 +60,9 @@ impl Cluster {
         for (&id, report) in ids.iter().zip(&self.servers) {
             let led = self.shards.iter().filter(|it| it.leader == id && Some(it.shard) != self.overridden);
             if let Some(report) = report {
-                self.balancer.on_report(id, Report { shards: led.cloned().collect(), ..report.clone() });
+                let room_bytes = report.room_bytes.saturating_sub(self.held(id));
+                self.balancer
+                    .on_report(id, Report { shards: led.cloned().collect(), room_bytes, ..report.clone() });
             }
         }
         let obey = |(_, shard, order): (_, ShardId, Order)| {
@@ -70,6 +72,10 @@ impl Cluster {
             (shard, order)
         };
         self.balancer.round(&ids).into_iter().map(obey).collect()
+    }
+
+    fn held(&self, server: ServerId) -> u64 {
+        self.shards.iter().filter(|it| it.members.placement.contains(&server)).map(|it| it.bytes).sum()
     }
 
     fn load(&mut self, changes: &[u64]) {
@@ -227,4 +233,36 @@ fn no_shard_is_placed_for_a_minute_after_an_operator_has_changed_the_servers() {
     cluster.run(599);
     cluster.server(0).roster += 1;
     assert_eq!((cluster.run(59).len(), cluster.run(10).len()), (0, 1));
+}
+
+/// Sixteen servers of 1 GiB with 32 shards, which have from `megabytes` to three times that. Those of the first server are the largest.
+fn uneven(megabytes: u64) -> Cluster {
+    let mut cluster = Cluster::new(16, 32);
+    for (number, shard) in (0..).zip(&mut cluster.shards) {
+        let fifths = if shard.members.placement.contains(&ServerId(0)) { 15 } else { 5 + number % 7 };
+        shard.bytes = (megabytes * fifths / 5) << 20;
+    }
+    cluster
+}
+
+#[test]
+fn followers_leave_the_fullest_servers_until_that_gains_little() {
+    let mut cluster = uneven(50);
+    let fullest = |cluster: &Cluster| (0..16).map(|it| cluster.held(ServerId(it))).max().unwrap();
+    let (mean, leaders) = (cluster.shards.iter().map(|it| it.bytes).sum::<u64>() * 3 / 16, cluster.leaders());
+    assert!(fullest(&cluster) > mean * 13 / 10, "{} of {mean}", fullest(&cluster));
+    assert_eq!(cluster.run(59), []);
+    let moves = cluster.run(2000).len();
+    assert!(fullest(&cluster) < mean * 12 / 10 && moves < 16, "{} of {mean} in {moves}", fullest(&cluster));
+    assert_eq!(cluster.run(2000), []);
+    assert_eq!(cluster.leaders(), leaders);
+    assert!(cluster.shards.iter().all(|it| BTreeSet::from_iter(&it.members.placement).len() == 3));
+}
+
+#[test]
+fn no_follower_moves_for_room_while_there_is_plenty_or_a_server_is_silent() {
+    assert_eq!(uneven(5).run(500), []);
+    let mut cluster = uneven(50);
+    cluster.servers[3] = None;
+    assert_eq!(cluster.run(500), []);
 }

@@ -64,3 +64,11 @@ Both steps have since become [one](../operating/merging-the-servers.md#replacing
 ## Not built
 
 `deputy add-shards`, a second move of a directory, and moves of directories with over 8,192 entries.
+
+## Replicas by bytes
+
+On 36 servers the fullest had twice the emptiest's load, and its disk ended a run. A cluster is full when one server is, so that halves what it holds.
+The balancer now moves one follower a minute off the fullest server, by the share of its room that it has used, since servers may differ in size. It picks the move that leaves the fuller of the two emptiest.
+
+A move must gain a tenth for a whole minute, since a farm's trees come and go in a quarter of an hour and a move copies gigabytes. Servers that are under 30% full are left alone for the same reason.
+With six replicas on a server, the smallest step is about a sixth of it, so the fullest ends up to a fifth above the mean. Swaps of two replicas would do better, at twice the copying. This has run only against the balancer's model of a cluster.
