@@ -55,3 +55,5 @@ The others were still waiting for the store.
 - A server takes as many packets at 80,000 changes a second as at 800,000, and that is all that its tunnel carries. They are upkeep, which a home server for each mount removes.
 - The store took about 450 writes a second, and clients answered by making their packs smaller. [They now make them larger.](../decisions/contents/pacing.md#a-store-that-is-short-of-requests)
 - 27 of the collector's requests to delete ran out of their 60 s.
+
+**The next question:** with homes, one index, packed inodes and larger packs, does the same job end, and what stops it then? One machine has no tunnel that fills.
