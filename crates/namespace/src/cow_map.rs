@@ -11,35 +11,39 @@ const BUCKET_BITS: u32 = 10;
 /// replicated may depend on it.
 #[derive(Clone)]
 pub struct CowMap<V> {
+    /// Empty until the first write, so that a search of a map that is never used touches no memory.
     buckets: Vec<Option<Arc<FxHashMap<u64, V>>>>,
 }
 
 impl<V> Default for CowMap<V> {
     fn default() -> Self {
-        CowMap { buckets: std::iter::repeat_with(|| None).take(1 << BUCKET_BITS).collect() }
+        CowMap { buckets: Vec::new() }
     }
 }
 
 impl<V: Clone> CowMap<V> {
     #[inline]
     pub fn get(&self, key: u64) -> Option<&V> {
-        self.buckets[bucket_of(key)].as_ref()?.get(&key)
+        self.buckets.get(bucket_of(key))?.as_ref()?.get(&key)
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: u64) -> Option<&mut V> {
-        Arc::make_mut(self.buckets[bucket_of(key)].as_mut()?).get_mut(&key)
+        Arc::make_mut(self.buckets.get_mut(bucket_of(key))?.as_mut()?).get_mut(&key)
     }
 
     pub fn get_or_default(&mut self, key: u64) -> &mut V
     where
         V: Default,
     {
+        if self.buckets.is_empty() {
+            self.buckets.resize_with(1 << BUCKET_BITS, || None);
+        }
         Arc::make_mut(self.buckets[bucket_of(key)].get_or_insert_default()).entry(key).or_default()
     }
 
     pub fn remove(&mut self, key: u64) -> Option<V> {
-        let slot = &mut self.buckets[bucket_of(key)];
+        let slot = self.buckets.get_mut(bucket_of(key))?;
         let bucket = Arc::make_mut(slot.as_mut()?);
         let value = bucket.remove(&key);
         if bucket.capacity() > 64.max(8 * bucket.len()) {
@@ -54,7 +58,7 @@ impl<V: Clone> CowMap<V> {
 
     /// Filters one bucket. Successive values of `turn` go round them all, to spread a sweep over time.
     pub fn retain_some(&mut self, turn: u64, mut keep: impl FnMut(&mut V) -> bool) {
-        if let Some(bucket) = &mut self.buckets[turn as usize % (1 << BUCKET_BITS)] {
+        if let Some(Some(bucket)) = self.buckets.get_mut(turn as usize % (1 << BUCKET_BITS)) {
             Arc::make_mut(bucket).retain(|_, value| keep(value));
         }
     }

@@ -15,6 +15,8 @@ pub(crate) const SLOTS: usize = u64::BITS as usize;
 const PAGE_BYTES: u64 = 240;
 /// A page that is being filled grows by at least so much, until its last slot is used.
 const GROWTH_BYTES: usize = 320;
+/// With less growth than this, another model would not repay the time that it takes to try one.
+const MIN_GROWN_BYTES: usize = 128;
 
 #[derive(Clone)]
 pub struct Page {
@@ -99,7 +101,7 @@ impl Page {
         self.set_row(slot, row.bytes());
         if old_len != 0 {
             self.grown_bytes += row.bytes().len().saturating_sub(old_len);
-            if self.grown_bytes > self.row_bytes() / 4 {
+            if self.grown_bytes > (self.row_bytes() / 4).max(MIN_GROWN_BYTES) {
                 self.try_model(Model::of(&inode));
             }
         }

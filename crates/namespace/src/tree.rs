@@ -292,9 +292,15 @@ impl Namespace {
 
     /// Takes an inode out, with no check. Losing its last name does not do this: it may still be open.
     pub fn remove(&mut self, ino: Ino) {
+        self.remove_as(ino, None)
+    }
+
+    /// With `last_attr`, if those have yet to be stored.
+    #[inline]
+    fn remove_as(&mut self, ino: Ino, last_attr: Option<Attr>) {
         if let Some(old) = self.keeping_exits(ino, |it| it.inodes.remove(ino)) {
             self.uncount(&old);
-            note_effect(&mut self.effects, ino, &old);
+            note_attr(&mut self.effects, ino, &last_attr.unwrap_or(old.attr), old.dir());
             self.discharge(ino, &old.attr);
             self.undo.push(|| Undo::Inode(ino, Some(old)));
             self.put_xattrs(ino, Xattrs::default());
@@ -460,17 +466,19 @@ impl Namespace {
         time: Timestamp,
     ) -> bool {
         let Removal { target, retained } = removed;
-        let is_private = |inode: InodeRef<'_>| {
-            let Inode { attr, access, .. } = &*inode;
-            access.writer == session && !access.is_known && attr.nlink == 1 && attr.kind == target.kind
-        };
-        let is_unlinked = !retained
+        let Some(&Inode { attr, access, .. }) = self.get(target.ino).as_deref() else { return false };
+        let is_private =
+            access.writer == session && !access.is_known && attr.nlink == 1 && attr.kind == target.kind;
+        let is_unlinked = is_private
+            && !retained
             && target.kind != Kind::Dir
-            && self.get(target.ino).is_some_and(is_private)
             && self.change_entry(place, Some(target), None, time).is_ok();
         if is_unlinked {
-            self.apply_effect(&Effect::Unlinked { removed, time }, session);
-            self.remove(target.ino);
+            // Its row is not packed again only to be dropped.
+            let mut attr = attr;
+            attr.unlinked(time);
+            note_attr(&mut self.effects, target.ino, &attr, None);
+            self.remove_as(target.ino, Some(attr));
         }
         is_unlinked
     }
@@ -690,11 +698,16 @@ impl Namespace {
     }
 }
 
-/// The products don't depend on each other, so this takes a few nanoseconds.
 #[inline]
 fn note_effect(digest: &mut u64, ino: Ino, inode: &Inode) {
-    let Attr { kind, perm, uid, gid, nlink, size, atime, mtime, ctime } = inode.attr;
-    let (parent, entries) = inode.dir().map_or((0, 0), |dir| (dir.parent.0, dir.entries.len() as u64));
+    note_attr(digest, ino, &inode.attr, inode.dir())
+}
+
+/// The products don't depend on each other, so this takes a few nanoseconds.
+#[inline]
+fn note_attr(digest: &mut u64, ino: Ino, attr: &Attr, dir: Option<&Dir>) {
+    let Attr { kind, perm, uid, gid, nlink, size, atime, mtime, ctime } = *attr;
+    let (parent, entries) = dir.map_or((0, 0), |dir| (dir.parent.0, dir.entries.len() as u64));
     let mode = u64::from(nlink) << 32 | u64::from(perm) << 16 | kind as u64;
     let [atime, mtime, ctime] = [atime, mtime, ctime].map(|it| it.0.cast_unsigned());
     let words =

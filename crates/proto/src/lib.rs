@@ -4,6 +4,7 @@
 
 mod acl;
 mod attr;
+mod batch_codec;
 mod certificate;
 mod claim;
 mod codec;
@@ -39,6 +40,7 @@ mod xattrs;
 
 pub use acl::Acl;
 pub use attr::{Attr, Birth, Kind, Settings, Target};
+pub use batch_codec::{decode_records, encode_records};
 pub use certificate::CertificateName;
 pub use claim::{Claim, Expiry};
 pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, decode, decode_next, encode, encode_into};

@@ -207,27 +207,21 @@ pub struct Seen {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub seq: Seq,
-    /// An encoded `Vec<Record>`. It goes into the log as it came.
+    /// From [`encode_records`](crate::encode_records). It goes into the log as it came.
     pub records: Bytes,
 }
 
 impl Batch {
     /// A record can take a hundred times more memory than it does on the wire, so their number is capped.
-    pub const MAX_RECORDS: usize = 1 << 17;
+    pub const MAX_RECORDS: usize = crate::batch_codec::MAX_RECORDS;
 
     pub fn decode(&self) -> Result<Vec<Record>, DecodeError> {
-        match postcard::take_from_bytes(&self.records)? {
-            (count, _) if count > Self::MAX_RECORDS => Err(DecodeError::TooManyRecords(count)),
-            _ => crate::decode(&self.records),
-        }
+        crate::decode_records(&self.records, crate::Format::NEWEST)
     }
 
     /// The length of `records` without any [resident](Record::Resident) bytes, which are no part of the tree.
     pub fn tree_bytes(&self) -> usize {
-        match postcard::take_from_bytes::<(usize, Record)>(&self.records) {
-            Ok(((_, Record::Resident(_)), rest)) => rest.len(),
-            _ => self.records.len(),
-        }
+        crate::batch_codec::after_resident_bytes(&self.records).unwrap_or(&self.records).len()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use deputy_admin::Call;
 use deputy_net::{Greeting, GreetingReply, Inbox, Purpose, ToClient, ToServer};
-use deputy_proto::{Record, Request, decode, encode};
+use deputy_proto::{Format, Request, decode, decode_records, encode, encode_records};
 use deputy_replica::PeerMessage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,8 +30,9 @@ fn read(frame: &[u8]) {
     let _ = (Greeting::read(frame, Default::default()), GreetingReply::read(frame));
     if let Some(ToServer { request: Request::Batch(batch) | Request::BatchToVet(batch), .. }) =
         round_trip(frame)
+        && let Ok(records) = batch.decode()
     {
-        round_trip::<Vec<Record>>(&batch.records);
+        assert_eq!(decode_records(&encode_records(&records), Format::NEWEST), Ok(records));
     }
     round_trip::<ToClient>(frame);
     round_trip::<PeerMessage>(frame);

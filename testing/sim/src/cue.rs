@@ -1,6 +1,6 @@
 //! Moments at which a fault does the most harm. Most of a run is quiet, so faults wait for one.
 
-use deputy_proto::{Record, Request, decode};
+use deputy_proto::{Record, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cue {
@@ -32,7 +32,7 @@ impl Cue {
             Request::Hello { .. } => Some(Cue::Greeting),
             Request::Query { .. } | Request::NextPart { .. } => Some(Cue::Query),
             Request::Batch(batch) | Request::BatchToVet(batch) => {
-                decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
+                batch.decode().ok()?.into_iter().find_map(of_record)
             }
             Request::Renew { .. }
             | Request::RoutineRenew { .. }

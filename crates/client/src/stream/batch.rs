@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Birth, Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
-    Settings, Span, Xattrs, decode, encode_into,
+    Birth, Change, Edits, Format, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId,
+    Record, Settings, Span, Xattrs, decode_records, encode_records,
 };
 
 use super::delivery::{Delivery, Upload};
@@ -218,15 +218,13 @@ impl OpenBatch {
     pub(super) fn seal(self, rt: &mut Runtime, own: PackId, ways: (usize, &mut Lodging)) -> SealedBatch {
         let OpenBatch { records, modified, pack, first_written_at, wire_bytes, summary, .. } = self;
         debug_assert!(modified.is_empty(), "modified inodes are written out first");
-        let mut encoded = Vec::with_capacity(wire_bytes);
-        encode_into(&records, &mut encoded);
         let written_at = first_written_at.unwrap_or(rt.now());
         let delivery =
             (pack.len() > 0).then(|| Box::new(Delivery::begin(rt, own, pack, written_at, &records, ways)));
         let needs_vetting = Record::need_vetting(&records);
         let spans_shards = needs_vetting || matches!(records.last(), Some(Record::Prepare { .. }));
         SealedBatch {
-            records: encoded.into(),
+            records: encode_records(&records),
             count: records.len(),
             wire_bytes,
             delivery,
@@ -267,6 +265,6 @@ impl SealedBatch {
     }
 
     pub(super) fn decode(&self) -> Vec<Record> {
-        decode(&self.records).expect("this client encoded it")
+        decode_records(&self.records, Format::NEWEST).expect("this client encoded it")
     }
 }

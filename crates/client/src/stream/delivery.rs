@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Chunk, Instant, PackId, Progress, Record, Request, Resident, Whereabouts, decode, encode, probe,
+    Chunk, Format, Instant, PackId, Progress, Record, Request, Resident, Whereabouts, decode_records,
+    encode_records, probe,
 };
 
 use super::diversion::{Diversion, Diverted};
@@ -164,7 +165,12 @@ impl Delivery {
         let Stage::Searching(search) = std::mem::replace(&mut self.stage, Stage::Durable) else {
             return None;
         };
-        self.dispatch(rt, || decode(records).expect("this client encoded it"), search.chunks(), lodging)
+        self.dispatch(
+            rt,
+            || decode_records(records, Format::NEWEST).expect("this client encoded it"),
+            search.chunks(),
+            lodging,
+        )
     }
 
     /// Sets the bytes that are in none of the shared `chunks` on their way. Returns what to tell the index.
@@ -215,7 +221,7 @@ impl Delivery {
         } else if !parts.is_empty() {
             self.start_upload(rt, pack, parts, chunks);
         }
-        self.diverted = Some((diversion, encode(&records).into()));
+        self.diverted = Some((diversion, encode_records(&records)));
         offer
     }
 

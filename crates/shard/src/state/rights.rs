@@ -27,10 +27,16 @@ pub(crate) struct Rights {
     name_rights: BTreeMap<SessionId, usize>,
 }
 
-/// The range that one session was last found to write. It saves a search among thousands for each record of a
+/// The range, or the whole directory, that one session was last found to write. It saves a search among thousands for each record of a
 /// batch, and must be dropped at any record that could give a right up.
 #[derive(Default)]
-pub(super) struct LastRange(Option<(Ino, NameRange)>);
+pub(super) struct LastRange(Option<(Ino, Span)>);
+
+impl LastRange {
+    pub(super) fn is_whole_of(&self, dir: Ino) -> bool {
+        matches!(self.0, Some((last, Span::Whole)) if last == dir)
+    }
+}
 
 /// The rights of live sessions, for reading.
 #[derive(Clone, Copy)]
@@ -113,13 +119,18 @@ impl<'a> Holders<'a> {
 
     #[inline]
     pub(super) fn writes_name(self, session: SessionId, place: &Place, last: &mut LastRange) -> bool {
-        let is_same =
-            last.0.as_ref().is_some_and(|(dir, range)| *dir == place.dir && range.contains(&place.name));
-        if is_same || self.writes_whole(session, place.dir) {
+        let covers =
+            |span: &Span| if let Span::Names(range) = span { range.contains(&place.name) } else { true };
+        if last.0.as_ref().is_some_and(|(dir, span)| *dir == place.dir && covers(span)) {
+            return true;
+        }
+        if self.writes_whole(session, place.dir) {
+            last.0 = Some((place.dir, Span::Whole));
             return true;
         }
         let found = self.split(place.dir).and_then(|split| split.written_range(&place.name));
-        last.0 = found.filter(|&(_, holder)| holder == session).map(|(range, _)| (place.dir, range));
+        last.0 =
+            found.filter(|&(_, holder)| holder == session).map(|(range, _)| (place.dir, Span::Names(range)));
         last.0.is_some()
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use deputy_collector::Tally;
 use deputy_home::Bulletin;
 use deputy_proto::{
-    Handback, Health, Instant, Note, Principal, Record, Refusal, Reply, Request, RouteNews, ServerId,
-    ShardId, Spaces, Whereabouts, decode, encode, probe,
+    Handback, Health, Instant, Note, Principal, Refusal, Reply, Request, RouteNews, ServerId, ShardId,
+    Spaces, Whereabouts, decode, encode, probe,
 };
 use deputy_replica::{
     Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
@@ -108,7 +108,7 @@ impl Server {
 pub(super) fn describe(request: &Request) -> String {
     match request {
         Request::Batch(batch) | Request::BatchToVet(batch) => {
-            format!("batch {} {:?}", batch.seq, decode::<Vec<Record>>(&batch.records))
+            format!("batch {} {:?}", batch.seq, batch.decode())
         }
         Request::Handback(Handback { after, batch }) => {
             format!("handback {} after {after} {:?}", batch.seq, batch.decode())
