@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deputy_fsck::{Entry, Inspection, Summary, Violation};
 use deputy_net::{Roster, Version};
-use deputy_proto::{Ino, Mode, Name, PackId, Principal, ServerId, SessionId, ShardId, Span};
+use deputy_proto::{Ino, Mode, Name, PackId, Principal, ServerId, SessionId, ShardId, Span, Volume};
 use deputy_replica::{Order, Position};
 use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
@@ -82,8 +82,35 @@ pub enum LeaderCall {
     Upgrade(u16),
     /// `bool`: whether that has been applied. Puts in the log that what the override of this era has left is repaired.
     Repaired { era: u64 },
+    /// `Vec<JobTop>`: all that the shard has.
+    JobTops,
+    /// `Option<JobTop>`
+    JobTop(Ino),
+    /// `Vec<Option<Volume>>`: the stamp of each.
+    Stamps(Vec<Ino>),
+    /// `BTreeMap<Volume, Amount>`
+    VolumeSizes(BTreeSet<Volume>),
+    /// `Vec<(Name, Ino)>`
+    List { dir: Ino },
+    /// [`PartSizes`](deputy_namespace::PartSizes)
+    SizesBelow(Vec<(u32, Ino)>),
+    /// `()`, once that is saved.
+    EndClaims(Vec<Volume>),
     /// [`Harm`]: the files that need bytes which these packs lack. It may take minutes.
     FindHarm { packs: Vec<DoubtfulPack>, reads_contents: bool },
+}
+
+/// A directory that a job has claimed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobTop {
+    pub volume: Volume,
+    /// That of the job's sessions, with the name of its certificate.
+    pub label: String,
+    pub age: Option<Duration>,
+    /// How long the tree is to be kept after the job.
+    pub keep: Option<Duration>,
+    /// What is left of that, once it has begun.
+    pub left: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 //! The operator's subcommands that act through the admin protocol.
 
 pub mod add_shards;
+pub mod du;
 pub mod evict;
 pub mod fsck;
+pub mod jobs;
 pub mod overrule;
 pub mod revoke;
 pub mod servers;

@@ -6,6 +6,7 @@ mod client;
 pub mod commands;
 mod error;
 pub mod issued;
+mod jobs;
 mod lost_shards;
 mod membership;
 mod paths;
@@ -16,12 +17,13 @@ mod trees;
 
 pub use audit::Findings;
 pub use call::{
-    Audit, Call, Declined, DoubtfulPack, Examination, Focus, Harm, Holder, LeaderCall, MAX_ANSWER_BYTES,
-    MAX_CALL_BYTES, ReplicaReport, ServerReport, Versions,
+    Audit, Call, Declined, DoubtfulPack, Examination, Focus, Harm, Holder, JobTop, LeaderCall,
+    MAX_ANSWER_BYTES, MAX_CALL_BYTES, ReplicaReport, ServerReport, Versions,
 };
 pub use client::Admin;
 pub use deputy_history::Twin;
 pub use error::AdminError;
+pub use jobs::{Job, Worker};
 pub use scrub::Progress;
 pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus};
 pub use trees::TreeSize;

@@ -1,6 +1,6 @@
 //! Between paths and inodes, one step at a time and from shard to shard. Symbolic links are not followed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
 
@@ -44,13 +44,38 @@ impl Admin {
         Ok(format!("/{}", names.join("/")))
     }
 
+    /// The same for many that `shards` keep, each of whose parents is listed once. One that has just been removed is left out.
+    pub fn paths_of(&mut self, dirs: &[(ShardId, Ino)]) -> Result<BTreeMap<Ino, String>, AdminError> {
+        let (mut by_parent, mut paths) = (BTreeMap::<Ino, BTreeSet<Ino>>::new(), BTreeMap::new());
+        for &(shard, dir) in dirs {
+            if dir == Ino::ROOT {
+                paths.insert(dir, "/".to_owned());
+            } else if let Some((_, parent)) = unless_gone(self.about(shard, LeaderCall::Parent { dir }))? {
+                by_parent.entry(parent).or_default().insert(dir);
+            }
+        }
+        for (dir, children) in by_parent {
+            let Some(above) = unless_gone(self.path_of(dir.origin(), dir))? else { continue };
+            for (name, ino) in unless_gone(self.list(dir))?.unwrap_or_default() {
+                paths.extend(
+                    children.contains(&ino).then(|| (ino, format!("{}/{name}", above.trim_end_matches('/')))),
+                );
+            }
+        }
+        Ok(paths)
+    }
+
+    pub fn list(&mut self, dir: Ino) -> Result<Vec<(Name, Ino)>, AdminError> {
+        self.about(dir.origin(), LeaderCall::List { dir }).map(|(_, entries)| entries)
+    }
+
     /// The shard that keeps `ino`, and who holds rights on it there.
     pub fn holders(&mut self, ino: Ino) -> Result<(ShardId, Vec<Holder>), AdminError> {
         self.about(ino.origin(), LeaderCall::Holders(ino))
     }
 
     /// Asks about an inode, following it if it has moved, which it does at most once. Says who answered.
-    fn about<T: DeserializeOwned>(
+    pub(crate) fn about<T: DeserializeOwned>(
         &mut self,
         shard: ShardId,
         request: LeaderCall,
@@ -61,5 +86,14 @@ impl Admin {
             }
             answer => Ok((shard, answer?)),
         }
+    }
+}
+
+fn unless_gone<T>(outcome: Result<T, AdminError>) -> Result<Option<T>, AdminError> {
+    match outcome {
+        Err(AdminError::NoSuchPath(_) | AdminError::Declined { reason: Declined::NoSuchInode(_), .. }) => {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }

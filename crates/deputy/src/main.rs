@@ -19,11 +19,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{CommandFactory, Parser, Subcommand};
-use deputy_admin::commands::{add_shards, evict, fsck, overrule, revoke, servers, store, upgrade, who};
+use deputy_admin::commands::{
+    add_shards, du, evict, fsck, jobs, overrule, revoke, servers, store, upgrade, who,
+};
+use deputy_mount::paths;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("DEPUTY_COMMIT"), ")");
 
@@ -121,9 +124,15 @@ enum Command {
     Top(top::Args),
     /// Check that a live cluster's tree, packs and replicas are sound
     Fsck(fsck::Args),
-    /// Show which sessions hold rights on a path
+    /// List the jobs that have claims, with their workers and sizes
+    Jobs(jobs::Args),
+    /// Show how many files and bytes a directory and its largest entries have
+    ///
+    /// The servers count what is saved, so no mount is needed and no job is disturbed.
+    Du(du::Args),
+    /// Show which job has claimed a path, and which sessions hold rights on it
     Who(who::Args),
-    /// End a client's session, and lose what it has not saved
+    /// End a client's session or all of a worker's, and lose what those have not saved
     Evict(evict::Args),
     /// Shut out a client's certificate for good, and lose what its mounts have not saved
     Revoke(revoke::Args),
@@ -205,7 +214,13 @@ impl Command {
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Fsck(args) => fsck::run(args),
-            Command::Who(args) => who::run(args),
+            Command::Jobs(args) => jobs::run(args),
+            Command::Du(mut args) => {
+                paths::lead_from_root(&mut args.path, &mut args.cluster).and_then(|()| du::run(args))
+            }
+            Command::Who(mut args) => {
+                paths::lead_from_root(&mut args.path, &mut args.cluster).and_then(|()| who::run(args))
+            }
             Command::Evict(args) => evict::run(args),
             Command::Revoke(args) => revoke::run(args),
             Command::AddShards(args) => add_shards::run(args),

@@ -1,13 +1,66 @@
 //! How soon free memory goes back to the kernel. Choose before starting threads.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
+use mimalloc::MiMalloc;
+use rustix::mm::{Advice, madvise};
 
 /// How many milliseconds the allocator keeps free pages. Its bindings have no name for this option.
 const PURGE_DELAY: mi_option_t = 15;
 /// Huge pages and kept ones can add a gigabyte to a server, whatever its limit.
 const ROOMY_BYTES: u64 = 8 << 30;
+
+/// Each FUSE connection gets a zeroed buffer just above this size, and uses a sixteenth of it.
+const HUGE_BYTES: usize = 16 << 20;
+/// A multiple of any size of page.
+const PAGE_ALIGNMENT: usize = 64 << 10;
+
+/// mimalloc, but for huge blocks of zeros. It would write all of those, which takes longer than the rest of a job's start.
+pub(crate) struct Allocator;
+
+// SAFETY: every block is mimalloc's.
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are the same.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: likewise.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: likewise.
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: all that is written or dropped lies within the new block. Private pages that are dropped read as zeros.
+        unsafe {
+            if layout.size() <= HUGE_BYTES {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = MiMalloc.alloc(layout);
+            if !block.is_null() {
+                let head = block.align_offset(PAGE_ALIGNMENT);
+                let whole = (layout.size() - head) / PAGE_ALIGNMENT * PAGE_ALIGNMENT;
+                let dropped =
+                    madvise(block.add(head).cast(), whole, Advice::LinuxDontNeed).map_or(0, |()| whole);
+                block.write_bytes(0, head);
+                block.add(head + dropped).write_bytes(0, layout.size() - head - dropped);
+            }
+            block
+        }
+    }
+}
 
 /// For a mount, which shares its machine with the real work. Contents pass through in buffers of every size, and
 /// leave gaps between what stays.
@@ -44,6 +97,14 @@ fn keep_free_pages(milliseconds: c_long) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_huge_block_of_zeros_has_none_of_what_was_there_before() {
+        for more in [1, 4096, PAGE_ALIGNMENT + 7] {
+            drop(std::hint::black_box(vec![1_u8; HUGE_BYTES + more]));
+            assert!(std::hint::black_box(vec![0_u8; HUGE_BYTES + more]).iter().all(|&byte| byte == 0));
+        }
+    }
 
     #[test]
     #[allow(unsafe_code)]

@@ -12,9 +12,9 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -73,10 +73,11 @@ impl Placement {
 
     /// `device` is the connection, only ever polled.
     pub(crate) fn start(&'static self, device: BorrowedFd<'static>) -> io::Result<()> {
-        let trial = thread::spawn(|| {
-            set_policy(gettid(), libc::SCHED_IDLE).and(set_policy(gettid(), libc::SCHED_OTHER))
-        });
-        trial.join().expect("system calls don't panic")?;
+        // It is tried on a thread that sleeps, since a busy machine would leave one that runs waiting.
+        let ((tell, told), (_trial, end)) = (mpsc::channel(), mpsc::channel::<()>());
+        thread::Builder::new().spawn(move || (tell.send(gettid()), end.recv()))?;
+        let sleeper = told.recv().expect("it has started");
+        set_policy(sleeper, libc::SCHED_IDLE).and(set_policy(sleeper, libc::SCHED_OTHER))?;
         let alarm = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         let guards = alarm.try_clone()?;
         thread::Builder::new().name("guard".into()).spawn(move || self.guard(device, &guards))?;

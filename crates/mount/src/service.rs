@@ -23,6 +23,7 @@ use crate::kernel::{
     hold_mount_namespace,
 };
 use crate::loss::ledger::Ledger;
+use crate::metrics::Jobs;
 use crate::new_servers;
 use crate::options::Options;
 use crate::shell::{Adapter, Departure, Linux, Mount};
@@ -68,6 +69,7 @@ pub(crate) struct Service {
     pub(crate) visits: &'static Visits,
     pub(crate) connection: Connection,
     pub(crate) packs: Packs,
+    pub(crate) jobs: &'static Jobs,
     /// As its sessions have it.
     pub(crate) label: String,
     pub(crate) transport: Transport,
@@ -150,7 +152,9 @@ impl Service {
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
         let hears_all = deafness.is_none() && !needs_filter;
         let own_key = || xxh3_64(format!("{}{}", cluster.id, ledger.mountpoint().display()).as_bytes());
+        let jobs: &'static Jobs = Box::leak(Box::default());
         let profile = Profile {
+            jobs,
             worker: Worker {
                 key: setting.worker.map_or_else(own_key, |it| it.key),
                 proven: hears_all.then_some(transport),
@@ -183,6 +187,7 @@ impl Service {
             packs,
             label,
             transport,
+            jobs,
             hears_all,
             synchronous,
             caveat,

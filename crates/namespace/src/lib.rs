@@ -22,4 +22,5 @@ pub use effect::{Effect, Scope, effects, portion};
 pub use inode::{Access, Dir, Inode, InodeRef};
 pub use page::Page as InodePage;
 pub use stamps::StampPage;
+pub use tree::sizes::PartSizes;
 pub use tree::{BirthPage, InvalidChange, Namespace};

@@ -3,6 +3,7 @@
 mod births;
 mod exits;
 mod quotas;
+pub(crate) mod sizes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

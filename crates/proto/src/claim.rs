@@ -22,6 +22,11 @@ impl Claim<'_> {
     pub fn of(xattrs: &Xattrs) -> Option<Claim<'_>> {
         postcard::from_bytes(xattrs.get(Claim::XATTR)?).ok()
     }
+
+    /// When that was made, by its client's clock. It is stored after the claim, where older ones end.
+    pub fn time_of(xattrs: &Xattrs) -> Option<Timestamp> {
+        postcard::from_bytes::<(Claim<'_>, Timestamp)>(xattrs.get(Claim::XATTR)?).ok().map(|(_, time)| time)
+    }
 }
 
 /// Has the cluster remove a job's tree. It too is a hidden attribute of the top, and outlasts the claim.
@@ -53,7 +58,7 @@ impl Expiry {
 
 impl Xattrs {
     #[must_use]
-    pub fn with_claim(self, claim: Option<Claim<'_>>) -> Xattrs {
+    pub fn with_claim(self, claim: Option<(Claim<'_>, Timestamp)>) -> Xattrs {
         self.with(Claim::XATTR, claim)
     }
 

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
-use deputy_namespace::{Dir, InodeRef};
+use deputy_namespace::{Dir, InodeRef, Namespace};
 use deputy_net::{BlockingLink, Credentials, Link, LinkError, Roster};
 use deputy_proto::{Ino, Name, ServerId, ShardId};
 use deputy_replica::{PlaceError, Replica, Role};
@@ -18,7 +18,7 @@ use serde::Serialize;
 use tracing::{debug, info, warn};
 
 use crate::shared::Shared;
-use crate::{audit, status, vouching};
+use crate::{audit, jobs, status, vouching};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const VOUCHING_TIME: Duration = Duration::from_secs(5);
@@ -187,9 +187,36 @@ impl Operator<'_> {
             LeaderCall::AddShards { first, placements } => {
                 self.answer(self.add_shards(shard, first, placements))
             }
-            LeaderCall::TreeSizes => {
-                let tree = self.shared.on_leader(shard, |replica| Ok(replica.machine().namespace().clone()));
-                self.answer(tree.map(|tree| tree.tree_sizes()))
+            LeaderCall::TreeSizes => self.answer_from_copy(shard, Namespace::tree_sizes),
+            LeaderCall::JobTops => self.answer_from_copy(shard, |tree| {
+                Vec::from_iter(tree.all_xattrs().filter_map(|(dir, xattrs)| jobs::top(tree, dir, xattrs)))
+            }),
+            LeaderCall::JobTop(dir) => self.answer(self.shared.on_leader(shard, move |replica| {
+                let tree = replica.machine().namespace();
+                match find(replica.machine(), dir) {
+                    Err(Declined::NoSuchInode(_)) => Ok(None),
+                    found => found.map(|_| jobs::top(tree, dir, &tree.xattrs(dir))),
+                }
+            })),
+            LeaderCall::Stamps(inodes) => {
+                self.answer_from_copy(shard, |tree| Vec::from_iter(inodes.iter().map(|&it| tree.volume(it))))
+            }
+            LeaderCall::VolumeSizes(volumes) => {
+                self.answer_from_copy(shard, |tree| tree.volume_sizes(&volumes))
+            }
+            LeaderCall::SizesBelow(tops) => self.answer_from_copy(shard, |tree| tree.sizes_below(tops)),
+            LeaderCall::List { dir } => self.answer(self.directory(shard, dir).map(|dir| {
+                Vec::from_iter(
+                    dir.entries.iter().filter_map(|(name, target)| Some((Name::new(name)?, target.ino))),
+                )
+            })),
+            LeaderCall::EndClaims(volumes) => {
+                warn!(shard = shard.0, claims = volumes.len(), "an operator is ending a worker's claims");
+                let shared = self.shared;
+                let outcome = self.while_alive(|| jobs::end_claims(shared, volumes))?;
+                self.answer(
+                    outcome.map_err(|error| Declined::Failed(format!("cannot end claims: {error:#}"))),
+                )
             }
             LeaderCall::Format => {
                 self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().format().number())))
@@ -238,6 +265,19 @@ impl Operator<'_> {
                 self.answer(self.shared.on_leader(shard, place))
             }
         }
+    }
+
+    /// `search` may read all of the shard.
+    fn answer_from_copy<T: Serialize + Send>(
+        &mut self,
+        shard: ShardId,
+        search: impl FnOnce(&Namespace) -> T + Send,
+    ) -> Result<(), LinkError> {
+        let answer = match self.shared.on_leader(shard, |replica| Ok(replica.machine().namespace().clone())) {
+            Ok(tree) => Ok(self.while_alive(|| search(&tree))?),
+            Err(declined) => Err(declined),
+        };
+        self.answer(answer)
     }
 
     fn holders(&self, shard: ShardId, ino: Ino) -> Result<Vec<Holder>, Declined> {

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use deputy_balance::{Balancer, Config, Order, ROUND, Report, ShardReport};
 use deputy_client::op;
-use deputy_cluster::Cluster;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Role;
 use tracing::{debug, info, warn};
@@ -22,12 +21,7 @@ const SHARD_PATIENCE: Duration = Duration::from_secs(1);
 /// Any more in one round are dropped.
 pub(crate) const MAX_REPORTS: usize = 1024;
 
-pub(crate) fn run(
-    shared: &Shared,
-    cluster: &Cluster,
-    config: Config,
-    reports: &Receiver<(ServerId, Report)>,
-) {
+pub(crate) fn run(shared: &Shared, config: Config, reports: &Receiver<(ServerId, Report)>) {
     let (mut balancer, mut speedometer, mut reported_at) = (None, Speedometer::default(), Instant::now());
     let mut led = BTreeMap::new();
     while speedometer.sleep(ROUND, || shared.is_stopping()) {
@@ -44,7 +38,7 @@ pub(crate) fn run(
                     debug!(server = from.0, ?report, "a server has reported its load");
                     balancer.on_report(from, report);
                 }
-                give_orders(shared, cluster, balancer);
+                give_orders(shared, balancer);
             }
             leader => {
                 balancer = None;
@@ -89,13 +83,13 @@ fn report(
     }
 }
 
-fn give_orders(shared: &Shared, cluster: &Cluster, balancer: &mut Balancer) {
+fn give_orders(shared: &Shared, balancer: &mut Balancer) {
     let servers = Vec::from_iter(shared.membership.peer_addresses().into_keys().chain([shared.id]));
     for (leader, shard, order) in balancer.round(&servers) {
         info!(shard = shard.0, ?order, "the balancer gives an order");
         match order {
             Order::Relocate { dir, home } => {
-                if let Err(error) = start_move(shared, cluster, op::Relocate { dir, home }) {
+                if let Err(error) = start_move(shared, op::Relocate { dir, home }) {
                     warn!("cannot move a directory off a busy shard: {error:#}");
                 }
             }
@@ -106,8 +100,8 @@ fn give_orders(shared: &Shared, cluster: &Cluster, balancer: &mut Balancer) {
 }
 
 /// Each move has a client of its own, so that none waits behind another. The next reports show whether it has failed.
-fn start_move(shared: &Shared, cluster: &Cluster, relocation: op::Relocate) -> anyhow::Result<()> {
-    let mover = Errand::start(shared, cluster, "move")?;
+fn start_move(shared: &Shared, relocation: op::Relocate) -> anyhow::Result<()> {
+    let mover = Errand::start(shared, "move")?;
     thread::Builder::new().name("move".into()).spawn(move || mover.call(relocation))?;
     Ok(())
 }

@@ -4,7 +4,6 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use deputy_client::{CallId, Caller, Config, FsError, Operation};
-use deputy_cluster::Cluster;
 use deputy_driver::Driver;
 use deputy_net::{Credentials, Dialer};
 
@@ -17,14 +16,14 @@ pub(crate) struct Errand(Driver);
 
 impl Errand {
     /// `liveness/src/earshot.rs` must know the `purpose`, or it takes this client for a sign that mounts can be heard.
-    pub(crate) fn start(shared: &Shared, cluster: &Cluster, purpose: &str) -> anyhow::Result<Errand> {
+    pub(crate) fn start(shared: &Shared, purpose: &str) -> anyhow::Result<Errand> {
         let (credentials, roster) = (
             Credentials::load(&shared.client_credentials, shared.credentials.cluster())?,
             shared.membership.roster(),
         );
         let (servers, label) =
             (roster.addresses.keys().copied().collect(), format!("server-{}:{purpose}", shared.id));
-        let config = Config::new(cluster.shards, servers, label);
+        let config = Config::new(shared.first_shards, servers, label);
         let dialer = Dialer::new(&credentials, roster.addresses, Duration::ZERO)?;
         Ok(Errand(Driver::start_in_server(config, dialer, shared.store.clone())?))
     }

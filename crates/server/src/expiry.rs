@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use deputy_client::{FsError, LookupResult, Victim, op};
-use deputy_cluster::Cluster;
 use deputy_proto::{Ino, Kind, Name, Place, Target, Timestamp};
 use tracing::{info, warn};
 
@@ -32,7 +31,7 @@ impl Clock {
     }
 }
 
-pub(crate) fn run(server: &Weak<Shared>, cluster: &Cluster) {
+pub(crate) fn run(server: &Weak<Shared>) {
     let began = (deputy_driver::now().wall, Instant::now());
     let clock = Clock { id: RandomState::new().hash_one(()).to_le_bytes(), began };
     loop {
@@ -47,7 +46,7 @@ pub(crate) fn run(server: &Weak<Shared>, cluster: &Cluster) {
         if dirs.is_empty() {
             continue;
         }
-        let remover = Errand::start(&shared, cluster, "expiry").map(Remover);
+        let remover = Errand::start(&shared, "expiry").map(Remover);
         drop(shared);
         if let Err(error) = remover.and_then(|remover| remover.expire_all(dirs, clock)) {
             warn!("cannot remove a job's tree that was to be kept for a time: {error:#}");

@@ -31,6 +31,7 @@ mod expiry;
 mod formats;
 mod growth;
 mod history;
+mod jobs;
 mod mailboxes;
 mod membership;
 mod metrics;

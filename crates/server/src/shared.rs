@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     pub(crate) client_credentials: PathBuf,
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
     pub(crate) shards: Replicas,
+    /// How many the cluster began with.
+    pub(crate) first_shards: u16,
     /// Other servers know of so many.
     pub(crate) heard_of_shards: AtomicU16,
     pub(crate) store: Store,

@@ -2,12 +2,14 @@
 //!
 //! A job writes numbered files in order, and says when a sync has confirmed them. Some have their daemon or their supervisor
 //! killed. At the end, what is left of each is held against what it said, and against its exit status.
-//! After each sync the machine's mount looks into the job's claim. It must read the newest file, and must not be let write it.
+//! After each sync the machine's mount looks into the job's claim, beneath the job's public mount. It must read the newest file, and must
+//! not be let write it. The public mount must show that file too.
 //! Every fifth file goes through `deputy unpack`, `clone` and `remove`.
 //! Every other job has limits, which it must be able to reach exactly, and also writes into a [crowded](quotas::CROWDED) tree.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -15,6 +17,8 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use anyhow::{Context, anyhow, ensure};
+use rustix::fs::CWD;
+use rustix::mount::{OpenTreeFlags, open_tree};
 
 use crate::judge::Excuses;
 use crate::load::Plan;
@@ -185,13 +189,26 @@ impl Job {
             if was_open {
                 self.breach = Some("another mount opened one of its files for writing".into());
             }
-            let newest = machine.mountpoint.join(self.dir()).join(self.confirmed.to_string());
-            if let Ok(seen) = fs::read_to_string(&newest)
-                && seen != format!("{} {}\n", self.number, self.confirmed)
-            {
-                self.breach = Some(format!("another mount read {seen:?} in file {}", self.confirmed));
+            // A copy of the machine's mount has nothing mounted on it. There is none while that is being replaced.
+            let copy = open_tree(
+                CWD,
+                &machine.mountpoint,
+                OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC,
+            );
+            let newest = self.dir().join(self.confirmed.to_string());
+            let beneath = copy
+                .as_ref()
+                .ok()
+                .map(|it| Path::new(&format!("/proc/self/fd/{}", it.as_raw_fd())).join(&newest));
+            for path in beneath.iter().chain([&machine.mountpoint.join(&newest)]) {
+                if let Ok(seen) = fs::read_to_string(path)
+                    && seen != format!("{} {}\n", self.number, self.confirmed)
+                {
+                    self.breach = Some(format!("another mount read {seen:?} in file {}", self.confirmed));
+                }
             }
-            was_open = File::options().append(true).open(newest).is_ok();
+            was_open = beneath.is_some_and(|it| File::options().append(true).open(it).is_ok());
+            drop(copy);
             // It may have been killed.
             let _ = input.write_all(b"\n");
         }

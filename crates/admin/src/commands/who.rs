@@ -1,4 +1,4 @@
-//! `deputy who`: the sessions that hold rights on a path.
+//! `deputy who`: the job that has claimed a path, and the sessions that hold rights on it.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use crate::{Admin, Holder};
 pub struct Args {
     #[command(flatten)]
     pub cluster: ClusterOption,
-    /// From the root of the file system, without the mount point
+    /// On a mount, or from the root of the file system
     pub path: PathBuf,
 }
 
@@ -21,6 +21,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let ino = admin.resolve(&args.path)?;
     let (shard, holders) = admin.holders(ino)?;
     let mut out = io::stdout().lock();
+    for dir in args.path.ancestors() {
+        let ino = admin.resolve(dir)?;
+        if let Some(job) = admin.job_at(ino)? {
+            writeln!(
+                out,
+                "The job {} has claimed {}, and only it can change that.",
+                job.label.escape_debug(),
+                dir.display()
+            )?;
+        }
+    }
     let verdict = if holders.is_empty() { "Nobody holds it." } else { "It is held by:" };
     writeln!(out, "{} is inode {ino} on shard {shard}. {verdict}", args.path.display())?;
     for Holder { session, label, certificate, mode, span } in holders {

@@ -150,6 +150,8 @@ operations! {
     Unclaim -> ();
     /// The same for anybody's claim on `dir`.
     EndClaim { dir: Ino } -> ();
+    /// The same, unless another has taken its place.
+    EndClaimOf { volume: deputy_proto::Volume } -> ();
     /// The directory in `dir` that is the top of this client's claim, or above that.
     WayToClaim { dir: Ino } -> Option<Ino>;
     /// The inode at `place`, if this client has made it and that is not saved yet.

@@ -67,8 +67,10 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
             // An earlier try may have been saved and ended, and no volume comes back.
             let volume = Volume { top, token: claim.token.wrapping_add(at.call.retries().count.into()) };
             at.wb.cache.claims().own = None;
-            let mark =
-                |it: Xattrs| it.with_claim(Some(Claim { token: volume.token, ..claim })).with_expiry(expiry);
+            let now = at.wb.rt.wall_time();
+            let mark = |it: Xattrs| {
+                it.with_claim(Some((Claim { token: volume.token, ..claim }, now))).with_expiry(expiry)
+            };
             at.ensure_whole(top, Mode::Write)?;
             if !at.access(top).claim(true)? {
                 return Err(FsError::NotPermitted.into());

@@ -5,9 +5,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use deputy_admin::Admin;
+use deputy_admin::{Admin, LeaderCall};
 use deputy_cluster::Cluster;
-use deputy_proto::{Ino, ServerId, SessionId, ShardId};
+use deputy_proto::{Ino, ServerId, SessionId, ShardId, Volume};
 use deputy_shard::SessionStatus;
 
 use crate::health::{Health, ShardHealth};
@@ -106,15 +106,17 @@ impl Observer {
         recalled.truncate(ROWS);
 
         // A path may lead through any shard, and we would wait for one that has no leader.
-        let path = |(shard, dir)| {
-            let path = now.health.available.then(|| self.admin.path_of(shard, dir).ok()).flatten();
-            path.unwrap_or_else(|| format!("inode {dir}"))
+        directories.retain(|_, rate| *rate > 0.0);
+        let admin = now.health.available.then_some(&mut self.admin);
+        let directories = match admin {
+            Some(admin) => busiest_trees(admin, directories),
+            None => busiest(directories, |(_, dir)| format!("inode {dir}")),
         };
         let name = |(label, certificate): (&str, &str)| match label == certificate {
             true => label.to_owned(),
             false => format!("{label} ({certificate})"),
         };
-        let (clients, directories) = (busiest(clients, name), busiest(directories, path));
+        let clients = busiest(clients, name);
         Activity { health: now.health.clone(), shards, cpu, clients, directories, recalled }
     }
 }
@@ -134,6 +136,31 @@ impl Sample {
         let servers = self.health.servers.iter();
         servers.filter_map(|server| Some((server.id, server.process.as_ref()?.cpu_seconds))).collect()
     }
+}
+
+/// All that is in a job's directory counts as one.
+fn busiest_trees(admin: &mut Admin, rates: BTreeMap<(ShardId, Ino), f64>) -> Vec<Busy> {
+    let (rates, mut trees) = (Vec::from_iter(rates), BTreeMap::<Result<Volume, (ShardId, Ino)>, f64>::new());
+    // Should a claim have ended, one of its directories stands for the rest.
+    let mut samples = BTreeMap::new();
+    for of_shard in rates.chunk_by(|one, next| one.0.0 == next.0.0) {
+        let call = LeaderCall::Stamps(of_shard.iter().map(|((_, dir), _)| *dir).collect());
+        let mut stamps =
+            admin.call_leader::<Vec<Option<Volume>>>(of_shard[0].0.0, call).unwrap_or_default().into_iter();
+        for &(place, rate) in of_shard {
+            let tree = stamps.next().flatten().ok_or(place);
+            *trees.entry(tree).or_default() += rate;
+            samples.insert(tree, place);
+        }
+    }
+    busiest(trees, |tree| {
+        let job = tree
+            .ok()
+            .filter(|&it| admin.job_at(it.top).is_ok_and(|job| job.is_some_and(|job| job.volume == it)));
+        let (shard, dir) = job.map_or(samples[&tree], |it| (it.top.origin(), it.top));
+        admin.path_of(shard, dir).unwrap_or_else(|_| format!("inode {dir}"))
+            + if job.is_some() { " (job)" } else { "" }
+    })
 }
 
 fn busiest<K>(rates: BTreeMap<K, f64>, mut name: impl FnMut(K) -> String) -> Vec<Busy> {

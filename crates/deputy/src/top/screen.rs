@@ -31,8 +31,8 @@ pub(super) fn draw(activity: &Activity, rates: &[u64], area: Rect, buffer: &mut 
     history.block(Block::bordered().title(" Saved changes a second; q quits ")).render(graph, buffer);
     shards(activity).render(shards_area, buffer);
     servers(activity).render(servers_area, buffer);
-    ranking(" Busiest directories, sampled ", &activity.directories).render(directories, buffer);
-    ranking(" Busiest clients ", &activity.clients).render(clients, buffer);
+    ranking(" Busiest directories, sampled ", &activity.directories, directories).render(directories, buffer);
+    ranking(" Busiest clients ", &activity.clients, clients).render(clients, buffer);
     let waits =
         activity.recalled.iter().map(|(name, wait)| [printable(name), format!("{} ms", wait.as_millis())]);
     table(" Unanswered recalls ", ["SESSION", "FOR"], waits)
@@ -108,8 +108,13 @@ fn servers(activity: &Activity) -> Table<'_> {
     ])
 }
 
-fn ranking<'a>(title: &'a str, busy: &[Busy]) -> Table<'a> {
-    let rows = busy.iter().map(|busy| [printable(&busy.name), format!("{:.0}", busy.changes_per_s)]);
+fn ranking<'a>(title: &'a str, busy: &[Busy], area: Rect) -> Table<'a> {
+    // The end of a path says most. The borders, the rates and a blank take 12 columns.
+    let fit = |name: String| match name.chars().count().checked_sub(area.width.saturating_sub(12).into()) {
+        Some(excess @ 1..) => "…".chars().chain(name.chars().skip(excess + 1)).collect(),
+        _ => name,
+    };
+    let rows = busy.iter().map(|busy| [fit(printable(&busy.name)), format!("{:.0}", busy.changes_per_s)]);
     table(title, ["NAME", "CHANGES/S"], rows).widths([Fill(1), Length(9)])
 }
 

@@ -42,7 +42,11 @@ fn hears_all() -> bool {
 
 /// The keeper and the daemon of the job in `mnt0/job`.
 fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
-    let words = format!("\0{}\0deputy:", cluster.mount(0).join("job").display());
+    processes_of_job_in(&cluster.mount(0).join("job"))
+}
+
+fn processes_of_job_in(dir: &std::path::Path) -> [Pid; 2] {
+    let words = format!("\0{}\0deputy:", dir.display());
     let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
     let daemon =
         all.find(|it| fs::read_to_string(it.join("cmdline")).is_ok_and(|it| it.contains(&words))).unwrap();
@@ -326,4 +330,60 @@ fn an_overlay_has_its_upper_layer_on_a_mount_or_in_a_job() {
     let expected = "kept:new kept:old other:old there/f:old\n\
         upper/renamed character special file 0\nupper/removed character special file 0\n";
     assert_eq!(succeed(shell.current_dir(cluster.layout.root())), expected.repeat(2));
+}
+
+#[test]
+fn operators_see_jobs_and_what_fills_a_tree_and_end_a_dead_workers_claims() {
+    let cluster = TestCluster::up("--mounts 2 --shards 3");
+    let script = r#"
+        export DEPUTY_CLUSTER=cluster.toml
+        deputy job start mnt0/jobs/dead; deputy job start mnt1/jobs/live --keep 2h
+        deputy job exec mnt1/jobs/live -- sh -c 'mkdir d; printf 12345 >d/f; ln d/f g; sync -f .'
+        deputy job exec mnt0/jobs/dead -- sh -c 'for n in $(seq 40); do mkdir $n; printf 12 >$n/f; done; sync -f .'
+        deputy who mnt1/jobs/live/d/f | grep -c 'has claimed /jobs/live'
+        deputy du mnt1/jobs --top 1 --json; deputy du /jobs/live/g --json"#;
+    let expected = r#"1
+{"path":"/jobs","files":84,"bytes":85,"entries":[{"path":"/jobs/dead","files":81,"bytes":80}]}
+{"path":"/jobs/live/g","files":1,"bytes":5,"entries":[]}
+"#;
+    assert_eq!(on_the_worker(&cluster, script), expected);
+    let jobs = |options: &str| {
+        let listed: Vec<serde_json::Value> =
+            serde_json::from_str(&succeed(&mut cluster.command(&format!("jobs --json {options}")))).unwrap();
+        let fields = |job: &serde_json::Value| {
+            ["path", "worker", "files", "bytes", "keep_seconds"].map(|it| job[it].to_string()).join(" ")
+        };
+        Vec::from_iter(listed.iter().map(fields))
+    };
+    let [dead, live] = [r#""/jobs/dead" "mount-0" 80 80 null"#, r#""/jobs/live" "mount-1" 2 5 7200"#];
+    assert_eq!(jobs(""), [dead, live]);
+    assert_eq!(jobs("--worker mount-1"), [live]);
+    kill_process(processes_of_job_in(&cluster.mount(0).join("jobs/dead"))[1], Signal::KILL).unwrap();
+    eventually("it alone is taken for dead", || jobs("--dead") == [dead]);
+    eventually("the worker has counted its end", || {
+        cluster.metric(Node::Mount(0), "deputy_mount_lost_jobs_total") == 1.0
+    });
+    assert_eq!(
+        on_the_worker(&cluster, "status deputy job finish mnt0/jobs/dead; why busy touch mnt1/jobs/dead/new"),
+        "125\nbusy\n"
+    );
+    succeed(&mut cluster.command("evict --worker mount-0 --end-claims"));
+    assert_eq!(jobs(""), [live]);
+    let script = r#"
+        export DEPUTY_CLUSTER=cluster.toml
+        deputy job finish mnt1/jobs/live; mkdir mnt1/only-on-deputy mnt1/tmp; touch mnt1/tmp/deputy-kept
+        deputy clone mnt1/jobs/dead /only-on-deputy/copy; deputy remove /only-on-deputy/copy/1; ls mnt1/only-on-deputy/copy | wc -l
+        status deputy remove /tmp/deputy-kept; status deputy remove /on-neither/f; ls mnt1/tmp"#;
+    assert_eq!(on_the_worker(&cluster, script), "39\n1\n1\ndeputy-kept\n");
+}
+
+#[test]
+fn a_workers_metrics_count_the_work_of_its_jobs() {
+    let cluster = cluster_with("mkdir job");
+    let metric = |name| cluster.metric(Node::Mount(0), &format!("deputy_mount_{name}"));
+    let before = metric("saved_changes_total");
+    on_the_worker(&cluster, "deputy run mnt0/job -- sh -c 'seq 100 | xargs touch; echo data >1'");
+    eventually("it has been counted", || metric("jobs_total") == 1.0 && metric("running_jobs") == 0.0);
+    assert_eq!([metric("saved_changes_total") - before, metric("lost_jobs_total")], [100.0, 0.0]);
+    assert!(metric("uploaded_bytes_total") > 0.0);
 }

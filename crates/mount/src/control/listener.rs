@@ -28,6 +28,7 @@ use crate::kernel::DeviceNumber;
 use crate::link;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
+use crate::metrics::Jobs;
 use crate::options::Options;
 use crate::shell::Mount;
 use crate::visits::Visits;
@@ -49,6 +50,7 @@ pub(crate) struct Profile {
     pub(crate) is_for_job: bool,
     pub(crate) worker: Worker,
     pub(crate) jobs_per_user: usize,
+    pub(crate) jobs: &'static Jobs,
 }
 
 struct Responder {
@@ -148,6 +150,7 @@ impl Responder {
             (Ok(Request::WatchJob { dir, must_be_finished }), _) if is_owner => {
                 return self.workspaces.watch(stream, (self.profile.worker.key, dir), must_be_finished);
             }
+            (Ok(Request::CountJob), _) if is_owner => return Ok(self.profile.jobs.count(stream)?),
             (request, _) => request
                 .context("the mount does not know this request")
                 .and_then(|it| self.answer(it, uid, is_owner)),
@@ -162,7 +165,7 @@ impl Responder {
 
     fn answer(&self, request: Request, uid: Uid, is_owner: bool) -> Result<Value> {
         match request {
-            Request::StartJob | Request::WatchJob { .. } => {
+            Request::StartJob | Request::WatchJob { .. } | Request::CountJob => {
                 bail!("only root or the mount's owner may keep a job")
             }
             Request::ShowWorker => Ok(to_value(self.profile.worker)?),

@@ -6,6 +6,7 @@
 pub(crate) mod bulk;
 mod listener;
 pub mod loss;
+pub mod paths;
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
@@ -59,6 +60,8 @@ pub(crate) enum Request {
         dir: u64,
         must_be_finished: bool,
     },
+    /// From a job's daemon. The stream becomes a link, on which that sends its [`Figures`](crate::metrics::Figures).
+    CountJob,
     /// For a job whose keeper has ended. Answered with its [`Verdict`](crate::workspaces::Verdict), if there is such a job.
     FinishJob {
         dir: u64,
@@ -67,7 +70,7 @@ pub(crate) enum Request {
 
 /// Asks the mount that `path` is on.
 pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result<T> {
-    exchange(connect(path)?, request)
+    exchange(connect(path)?, request, PATIENCE)
 }
 
 /// For the requests after which the stream is a link.
@@ -78,7 +81,15 @@ pub(crate) fn open_link(device: DeviceNumber, request: &Request) -> Result<UnixS
 }
 
 pub(crate) fn ask_device<T: DeserializeOwned>(device: DeviceNumber, request: &Request) -> Result<T> {
-    exchange(UnixStream::connect(socket_of(device)).context("its mount is not running")?, request)
+    ask_within(device, request, PATIENCE)
+}
+
+pub(crate) fn ask_within<T: DeserializeOwned>(
+    device: DeviceNumber,
+    request: &Request,
+    patience: Duration,
+) -> Result<T> {
+    exchange(UnixStream::connect(socket_of(device)).context("its mount is not running")?, request, patience)
 }
 
 fn connect(path: &Path) -> Result<UnixStream> {
@@ -95,8 +106,8 @@ fn connect(path: &Path) -> Result<UnixStream> {
     }
 }
 
-fn exchange<T: DeserializeOwned>(mut stream: UnixStream, request: &Request) -> Result<T> {
-    stream.set_read_timeout(Some(PATIENCE))?;
+fn exchange<T: DeserializeOwned>(mut stream: UnixStream, request: &Request, patience: Duration) -> Result<T> {
+    stream.set_read_timeout(Some(patience))?;
     stream.write_all(&serde_json::to_vec(request)?)?;
     let mut reply = Vec::new();
     stream.read_to_end(&mut reply).context("the mount does not answer; is its process paused?")?;

@@ -22,6 +22,7 @@ use super::graft::{inode, path_of};
 use super::user::User;
 use crate::control::bulk::command::Delegate;
 use crate::control::bulk::versions::{self, copy_one_version};
+use crate::control::paths::on_a_mount;
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, request_syncfs};
 use crate::visits::JobName;
@@ -47,7 +48,8 @@ impl CacheOption {
         let colon = text.as_bytes().iter().rposition(|&byte| byte == b':').ok_or("it must be SRC:DEST")?;
         let [src, dest] = [&text.as_bytes()[..colon], &text.as_bytes()[colon + 1..]]
             .map(|it| Path::new(OsStr::from_bytes(it)));
-        let src = std::path::absolute(src).map_err(|error| format!("SRC: {error}"))?;
+        let src = std::path::absolute(on_a_mount(src).unwrap_or(src.into()))
+            .map_err(|error| format!("SRC: {error}"))?;
         let (parent, name) = src.parent().zip(src.file_name()).ok_or("SRC must end in a name")?;
         let dest = PathBuf::from_iter(dest.components().filter(|&it| it != Component::CurDir));
         let option = CacheOption { parent: parent.into(), name: name.into(), dest: dest.into() };

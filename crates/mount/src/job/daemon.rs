@@ -21,6 +21,7 @@ use signal_hook::iterator::Signals;
 use tracing::{error, warn};
 
 use super::claim::Claimant;
+use super::figures::Reporter;
 use super::messages::{Claim, Mounted, News, Order};
 use super::receipt::Receipt;
 use super::user::User;
@@ -106,6 +107,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     shared.mount.host().sibling.get_or_init(|| claimed.mount);
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
 
+    // The job can do without.
+    let reporter = Reporter::start(home.device, &shared, &claimed).ok();
+
     let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
     let daemon = Daemon { shared, claimed, path, name: args.name, link, sender };
     let served = daemon.serve(&events);
@@ -117,6 +121,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         &daemon.link,
         &News::Left { is_saved: is_saved || !stakes.has_unsaved_changes && !stakes.has_loss },
     );
+    reporter.iter().for_each(|it| it.conclude(is_saved));
     if is_saved {
         [daemon.shared.visits, daemon.claimed.visits].iter().for_each(|it| it.notes.withdraw());
     }

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::messages::Request;
 use super::supervisor::{FAILURE, say};
 use super::whereabouts::Whereabouts;
+use crate::control::paths::either_form;
 use crate::workspaces::Verdict;
 use crate::{control, link};
 
@@ -22,6 +23,7 @@ const ATTEMPTS: usize = 100;
 #[derive(clap::Args)]
 pub struct Args {
     /// The job's directory
+    #[arg(value_parser = either_form::<PathBuf>())]
     dir: PathBuf,
     // Gains nothing to measure. Off since most jobs succeed. Turn it on after a step has failed. No journal entry.
     /// The job has failed, so publish none of its caches. Its work is saved all the same

@@ -15,6 +15,7 @@ mod claim;
 mod command;
 pub mod daemon;
 mod elsewhere;
+mod figures;
 mod finish;
 mod graft;
 mod inherited;
@@ -51,6 +52,7 @@ use self::supervisor::say;
 use self::user::is_privileged;
 use self::whereabouts::Whereabouts;
 use self::workspace::{JobOptions, Plan};
+use crate::control::paths::either_form;
 use crate::workspaces::Verdict;
 
 #[derive(clap::Args)]
@@ -77,6 +79,7 @@ pub enum JobCommand {
     /// step could not start; 126 if COMMAND cannot be run, and 127 if it is not found.
     Exec {
         /// The job's directory
+        #[arg(value_parser = either_form::<OsString>())]
         dir: OsString,
         /// The program and its arguments
         #[arg(last = true, required = true)]

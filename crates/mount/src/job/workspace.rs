@@ -27,6 +27,7 @@ use super::supervisor::{Supervisor, say};
 use super::user::User;
 use super::workplace::{Destination, Workplace, enter, parent_if_empty};
 use super::{listener, namespace};
+use crate::control::paths::either_form;
 use crate::control::{self, Request};
 use crate::kernel::{MountEntry, MountNamespace, Purpose, choose_transport_after, request_syncfs};
 use crate::limits::LimitArgs;
@@ -40,6 +41,7 @@ const MAX_LOG_BYTES: usize = 16 << 10;
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct JobOptions {
     /// The job's directory, on a mount. It is made if it is missing. Without root, it must be yours
+    #[arg(value_parser = either_form::<OsString>())]
     pub(super) dir: OsString,
     /// Run the job's commands as this user, by name or number, who then owns a new DIR; for root
     #[arg(long)]

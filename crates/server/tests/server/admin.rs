@@ -38,7 +38,13 @@ fn an_evicted_session_hears_of_it_and_keeps_what_it_saved() {
     let mut writer = Writer::open(&cluster);
     writer.mkdir(Ino::ROOT, "kept");
     let evict = |label: &str| {
-        evict::run(evict::Args { cluster: cluster.option.clone(), session: None, label: Some(label.into()) })
+        evict::run(evict::Args {
+            cluster: cluster.option.clone(),
+            session: None,
+            label: Some(label.into()),
+            worker: None,
+            end_claims: false,
+        })
     };
     assert!(evict("nobody").is_err());
     evict("tester").unwrap();

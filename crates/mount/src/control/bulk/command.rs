@@ -20,11 +20,13 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use super::frames::Sender;
 use super::versions::copy_one_version;
 use super::{Ids, News, Order, archive};
+use crate::control::paths::either_form;
 use crate::control::{self, Request};
 
 #[derive(clap::Args)]
 pub struct RemoveArgs {
     /// A file or directory on a mount
+    #[arg(value_parser = either_form::<PathBuf>())]
     path: PathBuf,
     // Gains the room of a job that will never end its claim; nothing to measure. Off since a job that still runs loses its
     // work. Turn it on for a dead worker's tree. See journal/decisions/jobs/whole-trees.md.
@@ -38,14 +40,17 @@ pub struct UnpackArgs {
     /// The archive, plain or compressed; - is the standard input
     tar: PathBuf,
     /// A directory on a mount; it is made if it is missing
+    #[arg(value_parser = either_form::<PathBuf>())]
     dir: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct CloneArgs {
     /// A file or directory on any mount of the same cluster
+    #[arg(value_parser = either_form::<PathBuf>())]
     src: PathBuf,
     /// The name of the copy, which must be free
+    #[arg(value_parser = either_form::<PathBuf>())]
     dir: PathBuf,
 }
 

@@ -1,24 +1,24 @@
 //! `deputy quota`.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use rustix::fs::OFlags;
 use tabwriter::TabWriter;
 
 use super::command::{Conversation, open};
 use super::{News, Order, QuotaReport};
-use crate::control::{self, Request};
-use crate::kernel::{MountEntry, MountTable};
+use crate::control::paths::{any_mount, either_form};
+use crate::kernel::MountEntry;
 use crate::limits::LimitArgs;
 
 #[derive(clap::Args)]
 #[command(mut_group("LimitArgs", |group| group.requires("dir")))]
 pub struct Args {
     /// A directory on a mount. Without it, all quotas are listed
+    #[arg(value_parser = either_form::<PathBuf>())]
     dir: Option<PathBuf>,
     #[command(flatten)]
     limits: LimitArgs,
@@ -31,7 +31,7 @@ pub struct Args {
 
 pub fn run(Args { dir, limits, json }: Args) -> Result<()> {
     let order = Order::Quota { limits, lists_all: dir.is_none() };
-    let dir = dir.map_or_else(any_mount, Ok)?;
+    let dir = dir.map_or_else(own_or_any_mount, Ok)?;
     let descriptor = open(&dir, OFlags::DIRECTORY)?;
     let mut conversation = Conversation::begin(&dir, order, &[descriptor])?;
     let mut quotas = loop {
@@ -47,21 +47,10 @@ pub fn run(Args { dir, limits, json }: Args) -> Result<()> {
     }
 }
 
-/// That of the working directory, or else one of the only cluster that is mounted.
-fn any_mount() -> Result<PathBuf> {
-    if MountEntry::of(".".as_ref()).is_ok_and(|it| it.is_some_and(|it| it.is_deputy)) {
-        return Ok(".".into());
-    }
-    let with_cluster = |mount: &MountEntry| {
-        let terms: String = control::ask(&mount.mountpoint, &Request::ShowTerms).ok()?;
-        Some((terms.split(',').next()?.to_owned(), mount.mountpoint.clone()))
-    };
-    let mut mounts =
-        BTreeMap::from_iter(MountTable::own()?.visible().filter(|it| it.is_deputy).filter_map(with_cluster));
-    match (mounts.pop_first(), mounts.is_empty()) {
-        (Some((_, mountpoint)), true) => Ok(mountpoint),
-        (None, _) => bail!("no Deputy mount is running here"),
-        _ => bail!("several clusters are mounted here; name a mount point"),
+fn own_or_any_mount() -> Result<PathBuf> {
+    match MountEntry::of(".".as_ref()) {
+        Ok(Some(mount)) if mount.is_deputy => Ok(".".into()),
+        _ => any_mount("/".as_ref()).map(|it| it.mountpoint),
     }
 }
 
