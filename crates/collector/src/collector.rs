@@ -13,6 +13,10 @@ use crate::{DamagedPacks, Reach, Source, Sweeper};
 const REST_FACTOR: u32 = 20;
 /// More than a listing takes for each pack. Any time beyond that was a stall of the store, and no work.
 const WORK_PER_PACK: Duration = Duration::from_micros(250);
+/// But if so many in a row are slow, it is work. Garage walks over all that was deleted in the last day.
+const LISTINGS_REMEMBERED: usize = 3;
+/// Dead packs are deleted meanwhile. Packs that no file ever had, and the compaction of new ones, wait for a listing.
+const LONGEST_REST: Duration = Duration::from_secs(1800);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Rounds that find nothing slow down to this: an S3 service charges for listings.
 const IDLE_PAUSE: Duration = Duration::from_secs(16);
@@ -28,6 +32,7 @@ impl Collector {
         let shard = sweeper.shard();
         std::thread::Builder::new().name(format!("collector-{shard}")).spawn(move || {
             let (mut pause, mut list_at) = (SHORTEST_PAUSE, Instant::now());
+            let mut listing_times = [Duration::ZERO; LISTINGS_REMEMBERED];
             while sleep(pause, &dropped, &sweeper.damaged_packs) {
                 if !source.is_leading() {
                     (pause, list_at) = (SHORTEST_PAUSE, Instant::now());
@@ -41,7 +46,11 @@ impl Collector {
                 let reach = if list_at <= Instant::now() { Reach::All } else { Reach::Shrunk };
                 pause = match sweeper.sweep_within(reach, &mut source) {
                     Ok(round) => {
-                        list_at = list_at.max(Instant::now() + rest(round.listing_time, round.packs));
+                        if reach == Reach::All {
+                            listing_times.rotate_right(1);
+                            listing_times[0] = round.listing_time;
+                            list_at = Instant::now() + rest_after_listings(listing_times, round.packs);
+                        }
                         let is_endorsing = sweeper.endorse().unwrap_or_else(|error| {
                             tracing::warn!(%error, "cannot sign the shared packs from before format 8");
                             false
@@ -83,9 +92,21 @@ fn rest(took: Duration, packs: u64) -> Duration {
     (REST_FACTOR * took).min(IDLE_PAUSE.max(REST_FACTOR * WORK_PER_PACK.mul_f64(packs as f64)))
 }
 
+/// The latest of the `times` is first.
+fn rest_after_listings(times: [Duration; LISTINGS_REMEMBERED], packs: u64) -> Duration {
+    let quickest = times.into_iter().min().unwrap_or_default();
+    rest(times[0], packs).max(LONGEST_REST.min(REST_FACTOR * quickest))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn listings_that_are_always_slow_take_a_twentieth_of_the_time_however_few_packs_they_show() {
+        let rest = |times: [u64; 3]| rest_after_listings(times.map(Duration::from_secs), 10);
+        assert_eq!([rest([10, 10, 0]), rest([10, 10, 10])], [IDLE_PAUSE, Duration::from_secs(200)]);
+    }
 
     #[test]
     fn a_stall_of_the_store_earns_no_rest_but_a_long_listing_does() {

@@ -29,8 +29,14 @@ pub(crate) fn is_census(object: PackId) -> bool {
 }
 
 /// The shared packs, without the censuses. After the last, it deletes what crashes have left of those.
-pub(crate) fn list_shared(store: &Store) -> Result<Listing, StoreError> {
-    let mut listing = store.runtime().block_on(store.objects.list(PackId::SHARED))?;
+///
+/// Only the listing that `is_first` looks for the censuses of older formats, since a service may walk over all that were ever deleted.
+pub(crate) fn list_shared(store: &Store, is_first: bool) -> Result<Listing, StoreError> {
+    let (runtime, objects) = (store.runtime(), &store.objects);
+    let mut listing = match is_first {
+        true => runtime.block_on(objects.list(PackId::SHARED))?,
+        false => runtime.block_on(objects.list_shared_packs())?,
+    };
     let censuses = listing.objects.extract_if(.., |(key, _)| is_census(key.pack));
     let of_older_formats = Vec::from_iter(censuses.map(|(key, _)| key).filter(|key| !key.pack.is_signed()));
     _ = store.runtime().block_on(store.objects.delete_keys(&of_older_formats));

@@ -11,6 +11,7 @@ mod exchange;
 mod holds;
 mod noticeboard;
 mod rewrite;
+mod ripeness;
 mod round;
 mod scrub;
 mod sharer;

@@ -50,7 +50,7 @@ impl Sharer {
     pub fn list_packs(&self, done: impl FnOnce(Vec<PackId>) + Send + 'static) {
         let objects = self.0.objects.clone();
         self.0.runtime().spawn(async move {
-            let listing = objects.in_time(objects.list(PackId::SHARED)).await.flatten().unwrap_or_default();
+            let listing = objects.in_time(objects.list_shared_packs()).await.flatten().unwrap_or_default();
             let packs = listing.objects.into_iter().map(|(key, _)| key.pack).filter(|&pack| !is_census(pack));
             done(Vec::from_iter(BTreeSet::from_iter(packs)));
         });

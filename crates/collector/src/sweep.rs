@@ -9,11 +9,12 @@ use deputy_store::listing::{Listing, TempFile};
 use deputy_store::tries::Failure;
 use deputy_store::{Key, Stage, Store, StoreError};
 use futures_util::{StreamExt, stream};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::endorser::Endorser;
 use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
-use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
+use crate::ripeness::ripe;
+use crate::round::{Reach, Round, Settled, Shelves, Source, delete_dead_packs};
 use crate::{Census, DamagedPacks, Noticeboard, Tally, exchange};
 
 const CONCURRENT_REWRITES: usize = 4;
@@ -22,27 +23,42 @@ const REWRITING_TIME: Duration = Duration::from_secs(10);
 /// A damaged pack may have been mended or restored by then.
 const DAMAGE_BELIEVED_FOR: Duration = Duration::from_secs(600);
 
+/// Censuses change with every job, and each write of one takes eight requests. So for each shared pack beyond the first few, they
+/// are exchanged this much less often, up to a limit that is well within the grace of a shared pack.
+const EXCHANGE_PAUSE_PER_PACK: Duration = Duration::from_millis(100);
+const FEW_PACKS: usize = 32;
+const MAX_EXCHANGE_PAUSE: Duration = Duration::from_secs(15);
+
 pub struct Sweeper {
     store: Store,
     board: Arc<Noticeboard>,
     pub(crate) damaged_packs: Arc<DamagedPacks>,
     shard: ShardId,
     tally: Tally,
-    /// Packs that were mostly dead last round. Only these are compacted: the rest of a tree that is being
-    /// removed will be gone by the next round, and rewriting it would be wasted.
-    sparse: FxHashSet<PackId>,
+    /// The packs that were mostly dead last round, and since when they have been.
+    sparse: FxHashMap<PackId, Instant>,
     /// Packs that were too damaged to compact, and when.
     damaged: FxHashMap<PackId, Instant>,
     /// What rewrites have left. No more start until it is deleted, or a store that deletes nothing would fill up with them.
     garbage: Vec<Key>,
     endorser: Endorser,
+    exchanged: Exchanged,
+}
+
+/// The censuses that have been read since this shard's own was last written. One of any age is safe.
+#[derive(Default)]
+struct Exchanged {
+    censuses: FxHashMap<ShardId, Option<Census>>,
+    /// Until then rounds make do with those, and write none.
+    until: Option<Instant>,
+    has_listed: bool,
 }
 
 impl Sweeper {
     pub fn new(store: Store, shard: ShardId) -> Sweeper {
-        let (tally, sparse, damaged, garbage, damaged_packs, endorser) = Default::default();
+        let (tally, sparse, damaged, garbage, damaged_packs, endorser, exchanged) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, damaged_packs, shard, tally, sparse, damaged, garbage, endorser }
+        Sweeper { store, board, damaged_packs, shard, tally, sparse, damaged, garbage, endorser, exchanged }
     }
 
     /// In place of one that no other collector sees.
@@ -70,6 +86,7 @@ impl Sweeper {
     pub(crate) fn stand_by(&mut self) {
         self.damaged_packs.forget();
         self.endorser = Endorser::default();
+        self.exchanged = Exchanged::default();
         if self.shard == CENSUS_SHARD && self.store.endorsement_stage() == Stage::Renewing {
             self.store.look_for_roll();
         }
@@ -87,25 +104,32 @@ impl Sweeper {
     /// Every round must have the same `source`, unless its snapshots are all whole.
     pub fn sweep_within(&mut self, reach: Reach, source: &mut impl Source) -> Result<Round, StoreError> {
         let (mut round, shard) = (Round::default(), self.shard);
-        self.tally.revisit(self.sparse.iter().copied());
-        let mut shelves =
-            StoreAndBoard { store: &self.store, board: &self.board, endorser: &mut self.endorser };
+        self.tally.revisit(self.sparse.keys().copied());
+        if self.exchanged.until.is_none_or(|until| until <= Instant::now()) {
+            (self.exchanged.censuses, self.exchanged.until) = Default::default();
+        }
+        let mut shelves = StoreAndBoard {
+            store: &self.store,
+            board: &self.board,
+            endorser: &mut self.endorser,
+            exchanged: &mut self.exchanged,
+        };
         let settled = delete_dead_packs(shard, &mut shelves, (source, &mut self.tally), reach, &mut round)?;
+        let shrinking = self.tally.take_shrinking();
         if let Some(mut settled) = settled {
             self.damaged.retain(|_, found_at| found_at.elapsed() < DAMAGE_BELIEVED_FOR);
             settled.retain(|id, pack| is_worth_rewriting(pack) && !self.damaged.contains_key(id));
-            if settled.is_empty() || source.has_no_rival() {
-                self.compact(&settled, &mut round)?;
+            let ripe = ripe(Instant::now(), &settled, &mut self.sparse, (&shrinking, &self.tally));
+            if settled.is_empty() || ripe.is_empty() && self.garbage.is_empty() || source.has_no_rival() {
+                self.compact(ripe, &mut round)?;
             }
+            round.deferred += settled.len() as u64 - round.compacted;
         }
         Ok(round)
     }
 
-    fn compact(&mut self, sparse: &SettledPacks, round: &mut Round) -> Result<(), StoreError> {
-        let before = std::mem::replace(&mut self.sparse, sparse.keys().copied().collect());
+    fn compact(&mut self, ripe: Vec<(&PackId, &Settled)>, round: &mut Round) -> Result<(), StoreError> {
         self.delete_garbage()?;
-        let mut ripe: Vec<_> = sparse.iter().filter(|(id, _)| before.contains(id)).collect();
-        ripe.sort_by_cached_key(|(_, pack)| std::cmp::Reverse(pack.live.saving_bytes(pack.stored.bytes)));
         let (objects, started) = (&self.store.objects, Instant::now());
         // Each frees its room at once, for a store that is nearly full.
         let rewrite = async |(&id, pack): (&PackId, &Settled)| {
@@ -134,7 +158,6 @@ impl Sweeper {
                 }
             }
         }
-        round.deferred += sparse.len() as u64 - round.compacted;
         outcome
     }
 
@@ -154,6 +177,7 @@ struct StoreAndBoard<'a> {
     store: &'a Store,
     board: &'a Noticeboard,
     endorser: &'a mut Endorser,
+    exchanged: &'a mut Exchanged,
 }
 
 impl Shelves for StoreAndBoard<'_> {
@@ -161,7 +185,8 @@ impl Shelves for StoreAndBoard<'_> {
 
     fn list(&mut self, dir: ShardId) -> Result<Listing, StoreError> {
         if dir == PackId::SHARED {
-            exchange::list_shared(self.store)
+            exchange::list_shared(self.store, !self.exchanged.has_listed)
+                .inspect(|_| self.exchanged.has_listed = true)
                 .inspect(|it| self.endorser.on_listed(it.objects.iter().map(|it| it.0.pack)))
         } else {
             self.store.runtime().block_on(self.store.objects.list(dir))
@@ -177,12 +202,23 @@ impl Shelves for StoreAndBoard<'_> {
     }
 
     fn census(&mut self, shard: ShardId) -> Result<Option<Census>, StoreError> {
-        self.board
+        if let Some(known) = self.exchanged.censuses.get(&shard) {
+            return Ok(known.clone());
+        }
+        let census = self
+            .board
             .census(shard)
-            .map_or_else(|| exchange::census(self.store, shard), |posted| Ok(Some(posted)))
+            .map_or_else(|| exchange::census(self.store, shard), |it| Ok(Some(it)))?;
+        Ok(self.exchanged.censuses.entry(shard).or_insert(census).clone())
     }
 
     fn replace_census(&mut self, shard: ShardId, new: Option<&Census>) -> Result<(), StoreError> {
+        if self.exchanged.until.is_some() {
+            return Ok(());
+        }
+        let packs = new.map_or(0, |it| it.packs().count()).saturating_sub(FEW_PACKS);
+        self.exchanged.until =
+            Some(Instant::now() + MAX_EXCHANGE_PAUSE.min(EXCHANGE_PAUSE_PER_PACK * packs as u32));
         match (exchange::replace_census(self.store, shard, new), new) {
             (Err(error), Some(new)) => {
                 tracing::warn!(%shard, %error, "cannot write a census, so it goes to the other servers instead");

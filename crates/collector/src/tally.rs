@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use deputy_proto::{PackId, PackRange, Reference};
+use deputy_proto::{PackId, PackRange, Reference, SessionId};
 use deputy_store::listing::Stored;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +19,8 @@ pub struct Tally {
     sizes: FxHashMap<PackId, Stored>,
     /// Private packs that have lost a reference since they were last looked at.
     shrunk: FxHashSet<PackId>,
+    /// The sessions that wrote those, since this was last taken.
+    shrinking: FxHashSet<SessionId>,
 }
 
 impl Tally {
@@ -66,6 +68,7 @@ impl Tally {
                 size.bytes = u64::from(offset + len).max(size.bytes);
             } else {
                 self.shrunk.insert(pack);
+                self.shrinking.insert(pack.session);
             }
         }
     }
@@ -90,6 +93,16 @@ impl Tally {
         self.shrunk.retain(|pack| !sizes.contains_key(pack) && self.sizes.contains_key(pack));
         self.sizes = sizes;
         self.sizes.iter().map(|(&pack, &stored)| (pack, stored)).collect()
+    }
+
+    /// The sessions whose packs have lost references since the last call.
+    pub(crate) fn take_shrinking(&mut self) -> FxHashSet<SessionId> {
+        std::mem::take(&mut self.shrinking)
+    }
+
+    /// About what the private packs take up.
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.sizes.values().map(|it| it.bytes).sum()
     }
 
     /// It has been deleted or compacted.

@@ -34,6 +34,14 @@ pub trait Host: Sized {
     async fn read(&self) -> Result<Objects<Self>, Self::Error>;
     /// Writes this server's next object of marks.
     async fn write_marks(&self, marks: Bytes) -> Result<Stamp, Self::Error>;
+    /// Like `read`, but it may miss what other servers have written as routine.
+    async fn read_lasting(&self) -> Result<Objects<Self>, Self::Error> {
+        self.read().await
+    }
+    /// Like `write_marks`, for marks that differ from this process's last confirmed ones only in what no running server needs.
+    async fn write_routine_marks(&self, marks: Bytes) -> Result<Stamp, Self::Error> {
+        self.write_marks(marks).await
+    }
     /// Writes a successor of an object that gave `error`, in its server's name, and deletes that object.
     async fn replace_marks(
         &self,

@@ -94,6 +94,8 @@ pub struct Schedule {
     stock_at: Instant,
     /// Whether replicas may start from what is read.
     may_start: bool,
+    /// Whether the last reading had all positions.
+    has_positions: bool,
 }
 
 impl Schedule {
@@ -118,6 +120,8 @@ pub struct Marks<H> {
     stored: TaskMutex<Record>,
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
+    /// This process's last confirmed write, without its positions.
+    written: Mutex<Option<Record>>,
     marked_shards: AtomicU16,
     /// The servers whose marks the log has called damaged. Those of one that is gone may stay so for good.
     ignored: Mutex<BTreeSet<ServerId>>,
@@ -134,13 +138,14 @@ pub struct Marks<H> {
 impl<H: Host> Marks<H> {
     pub fn new(host: H, stamps: Stamps) -> Marks<H> {
         host.expect_stamp(stamps.own());
-        let (stored, knows_own_object, marked_shards, ignored) = Default::default();
+        let (stored, knows_own_object, written, marked_shards, ignored) = Default::default();
         let (tickets, latest, is_reading_wanted, read_failure, write_failure) = Default::default();
         Marks {
             host,
             stamps,
             stored,
             knows_own_object,
+            written,
             marked_shards,
             ignored,
             tickets,
@@ -200,19 +205,25 @@ impl<H: Host> Marks<H> {
     }
 
     async fn read(&self) -> Result<Reading<H>, H::Error> {
+        self.read_with(true).await
+    }
+
+    /// Unless it `needs_positions`, it may miss how far other servers' shards have got within their eras.
+    async fn read_with(&self, needs_positions: bool) -> Result<Reading<H>, H::Error> {
         let (began, reading) =
-            (self.host.now(), self.read_failure.note(&self.host, self.try_reading().await)?);
+            (self.host.now(), self.read_failure.note(&self.host, self.try_reading(needs_positions).await)?);
         let mut latest = self.latest.lock().unwrap();
         *latest = Some((began, reading.stored.clone()));
         self.is_reading_wanted.store(false, Relaxed);
         Ok(reading)
     }
 
-    async fn try_reading(&self) -> Result<Reading<H>, H::Error> {
+    async fn try_reading(&self, needs_positions: bool) -> Result<Reading<H>, H::Error> {
         let mut stored = self.stored.lock().await;
         let began = self.host.now();
         self.stamps.check(&self.host).await?;
-        let Objects { marks: objects, tickets } = self.host.read().await?;
+        let Objects { marks: objects, tickets } =
+            if needs_positions { self.host.read().await? } else { self.host.read_lasting().await? };
         stored.count_spent(tickets.start);
         self.stamps.on_tickets_counted(&self.host, tickets.start);
         *self.tickets.lock().unwrap() = tickets;
@@ -307,12 +318,21 @@ impl<H: Host> Marks<H> {
         let mut stored = self.stored.lock().await;
         let mut new = stored.clone();
         change(&mut new);
+        // A write with no news makes up for marks that were lost, so it is never routine.
+        let gist = Some(new.without_positions());
+        let is_routine = new != *stored && *self.written.lock().unwrap() == gist;
         let written = async {
             self.stamps.check(&self.host).await?;
-            self.host.write_marks(encode(&new).into()).await.inspect_err(|_| self.stamps.on_failed_write())
+            let bytes = encode(&new).into();
+            let written = if is_routine {
+                self.host.write_routine_marks(bytes).await
+            } else {
+                self.host.write_marks(bytes).await
+            };
+            written.inspect_err(|_| self.stamps.on_failed_write())
         };
         self.stamps.on_written(&self.host, self.write_failure.note(&self.host, written.await)?);
-        *stored = new;
+        (*stored, *self.written.lock().unwrap()) = (new, gist);
         Ok(())
     }
 
@@ -400,7 +420,7 @@ impl<H: Host> Marks<H> {
         &self,
         replicas: &[Status],
         mut tell: impl FnMut(ShardId, News),
-        Schedule { read_at, write_at, stock_at, may_start }: &mut Schedule,
+        Schedule { read_at, write_at, stock_at, may_start, has_positions }: &mut Schedule,
     ) -> Result<(), H::Error> {
         let shards = || (0..).map(ShardId).zip(replicas);
         let known = Vec::from_iter(shards().filter(|(_, status)| status.role != Role::Loading));
@@ -422,12 +442,21 @@ impl<H: Host> Marks<H> {
             *read_at = self.host.now();
         }
         self.is_reading_wanted.fetch_or(known.iter().any(|(_, status)| status.is_reading_due), Relaxed);
+        let is_settled = |it: &Status| {
+            it.mark.is_some() && it.waiting.is_none() && !matches!(it.role, Role::Loading | Role::Recovering)
+        };
+        let needs_positions = !replicas.iter().all(is_settled);
         if *read_at <= self.host.now()
+            || needs_positions && !*has_positions
             || self.is_extra_reading_due()
             || self.stamps.is_check_due(self.host.now())
             || known.iter().any(|(_, status)| status.mark.is_none())
         {
-            let reading = self.read().await.inspect_err(|error| debug!(%error, "cannot read the marks"))?;
+            let reading = self
+                .read_with(needs_positions)
+                .await
+                .inspect_err(|error| debug!(%error, "cannot read the marks"))?;
+            *has_positions = needs_positions;
             for (server, _, error) in &reading.unreadable {
                 warn!(server = server.0, %error, "cannot read a server's marks in the object store");
             }

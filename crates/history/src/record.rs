@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_proto::{ServerId, ShardId, decode};
-use deputy_replica::{Mark, Position};
+use deputy_replica::{Mark, Position, era_start};
 use serde::{Deserialize, Serialize};
 
 /// Any client can write to the store, and should not use up the eras with one false ticket.
@@ -47,6 +47,18 @@ impl Record {
     pub(crate) fn add(&mut self, marks: impl IntoIterator<Item = (ShardId, Mark)>) {
         for (shard, mark) in marks {
             self.shards.insert(shard, self.of(shard).join(mark));
+        }
+    }
+
+    /// All that a replica which has joined needs of it: of a commit only its era, and whether the shard has served.
+    pub(crate) fn without_positions(&self) -> Record {
+        let rounded = |mark: &Mark| {
+            let commit = Position { term: era_start(mark.commit.term), index: mark.commit.index.min(2) };
+            Mark { commit, ..*mark }
+        };
+        Record {
+            shards: self.shards.iter().map(|(&shard, mark)| (shard, rounded(mark))).collect(),
+            ..self.clone()
         }
     }
 

@@ -12,6 +12,8 @@
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
+//! <cluster>/marks/0<random>-<n>           the same, if it is routine: only positions in the logs have changed since the last
+//! <cluster>/marks/z<n>                    in a bucket, an empty object at which a listing of the marks stops
 //! <cluster>/marks/0-<n>                   a sign that a server has marks; n has the server and a random part
 //! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
 //! <cluster>/marks/<site>-<n>r             a beacon, which says where a server runs; n has the server and a random part
@@ -32,6 +34,9 @@ pub(crate) const MARKER: &str = "deputy-store";
 
 /// What the servers' marks have in place of a shard.
 pub(crate) const MARKS: ShardId = ShardId(u16::MAX - 1);
+
+/// The names of signs and of routine marks sort before this, and those of all else beside them after it.
+pub(crate) const LASTING_MARKS_AFTER: &str = "1";
 
 pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without this file it waits.\n";
 
@@ -108,6 +113,10 @@ pub(crate) fn dir_name(shard: ShardId) -> String {
 }
 
 pub(crate) fn pack_name(pack: PackId) -> String {
+    // Routine marks go by the ids of resident packs.
+    if pack.shard == MARKS && pack.is_resident() {
+        return format!("0{}-{}", pack.session, pack.whole().batch);
+    }
     format!("{}-{}{}", pack.session, pack.whole().batch, pack.suffix())
 }
 

@@ -34,7 +34,8 @@ impl Beacon {
 impl Store {
     /// Those of these `servers`.
     pub fn beacons(&self, servers: &[ServerId]) -> Result<Vec<Beacon>, StoreError> {
-        let listed = self.runtime().block_on(self.objects.in_time(self.objects.list(MARKS)))??.objects;
+        let listed =
+            self.runtime().block_on(self.objects.in_time(self.objects.list_lasting_marks()))??.objects;
         let beacons = listed.into_iter().filter_map(|(key, _)| Beacon::of(key.pack));
         Ok(beacons.filter(|it| servers.contains(&it.server())).collect())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,13 +11,15 @@ use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
+use tokio::sync::Semaphore;
 
 use crate::backend::{
-    DISCARD_PATIENCE, Declined, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS, MAX_LISTING_LAG, MaybeDamage,
-    SCRATCH, Slice, dir_name, group_name, missing_marker, pack_name, pack_named, stamp,
+    DISCARD_PATIENCE, Declined, LASTING_MARKS_AFTER, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS,
+    MAX_LISTING_LAG, MaybeDamage, SCRATCH, Slice, dir_name, group_name, missing_marker, pack_name,
+    pack_named, stamp,
 };
 use crate::http::{BrokenOff, causes};
 use crate::key::{Key, tries_dir};
@@ -31,11 +33,28 @@ const DOUBTED_FOR: Duration = Duration::from_secs(600);
 /// What follows a key in the name of a copy of the marker.
 const PROOF: &str = ".proof";
 /// Garage deletes a request's keys one by one, and under load a thousand outlast the time limit.
+/// So a request has this many at most, and fewer while requests take longer than `QUICK_DELETION`.
 const KEYS_PER_DELETION: usize = 100;
+const QUICK_DELETION: Duration = Duration::from_secs(4);
+/// Of all of a process's collectors together.
 const MAX_DELETIONS: usize = 8;
 /// How often a throttled read is repeated before the write that it checks is given up. That takes about ten seconds.
 const THROTTLED_REPEATS: usize = 16;
 const THROTTLED_PAUSE: Duration = Duration::from_millis(100);
+/// Garage remembers each deletion for a day. A listing walks over those until it has met a whole page of objects, even beyond its
+/// prefix. So a listing that expects few asks for few. Most packs have one later try at most.
+const TRIES_PER_PAGE: usize = 3;
+/// For the same reason, so many empty objects sort after all marks. A listing of those asks for a few more than it expects, and ends there.
+const STOPPERS: usize = 16;
+const STOPPER: &str = "z";
+
+/// How a look for the servers' latest marks has ended.
+pub(crate) enum StampLook {
+    Found,
+    /// None are known that should be there.
+    NotMade,
+    Failed,
+}
 
 pub(crate) struct Bucket {
     service: AmazonS3,
@@ -46,6 +65,10 @@ pub(crate) struct Bucket {
     /// After the latest upload.
     has_seen_marker: AtomicBool,
     doubted_at: Mutex<Option<Instant>>,
+    /// How many objects the last listing of lasting marks has shown.
+    lasting_marks: AtomicUsize,
+    keys_per_deletion: AtomicUsize,
+    deletion_turns: Semaphore,
 }
 
 impl Bucket {
@@ -59,11 +82,22 @@ impl Bucket {
             root: cluster.into(),
             has_seen_marker: false.into(),
             doubted_at: None.into(),
+            lasting_marks: 100.into(),
+            keys_per_deletion: KEYS_PER_DELETION.into(),
+            deletion_turns: Semaphore::new(MAX_DELETIONS),
         })
     }
 
     pub(crate) async fn create(&self) -> Result<()> {
         self.writer.put(&self.marker(), MARKER_TEXT.into()).await?;
+        let write_once = async |number: usize| {
+            let path = self.shard_path(MARKS).join(format!("{STOPPER}{number:x}"));
+            match self.service.head(&path).await {
+                Err(Error::NotFound { .. }) => self.writer.put(&path, Default::default()).await.map(drop),
+                found => found.map(drop),
+            }
+        };
+        future::try_join_all((0..STOPPERS).map(write_once)).await?;
         Ok(())
     }
 
@@ -94,21 +128,39 @@ impl Bucket {
         if let Err(error) = self.service.head(&self.marker()).await {
             return needs("read objects (s3:GetObject)", Some(error));
         }
-        let listed = self.service.list(Some(&self.tries_path(SCRATCH))).try_next().await;
+        // What follows the marker is never deleted, so this costs the same however old the bucket is.
+        let options = PaginatedListOptions { max_keys: Some(1), ..Default::default() };
+        let listed = self.service.list_paginated(Some(self.marker().as_ref()), options).await;
         needs("list the bucket (s3:ListBucket)", listed.err())
     }
 
-    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>, read_back: ReadBack) -> Result<()> {
+    /// `stamp` says whether the bucket has recent marks, which shows more than the marker would. It is awaited after the write.
+    pub(crate) async fn put(
+        &self,
+        (key, parts): (Key, Vec<Bytes>),
+        read_back: ReadBack,
+        stamp: impl Future<Output = StampLook>,
+    ) -> Result<()> {
         if !self.has_seen_marker.load(Ordering::Relaxed) {
             self.probe().await?;
         }
         self.writer.put(&self.path(key), parts.iter().cloned().collect()).await.map_err(failed_write)?;
         // The service may have started again without its disk, and made the bucket anew.
-        let (mut probed, mut checked) = future::join(self.probe(), self.check(key, &parts, read_back)).await;
-        if checked.is_ok() && probed.as_ref().is_err_and(is_throttled) {
+        let look = async {
+            match stamp.await {
+                StampLook::Found => Some(Ok(())),
+                StampLook::NotMade => Some(self.probe().await),
+                StampLook::Failed => None,
+            }
+        };
+        let (probed, mut checked) = future::join(look, self.check(key, &parts, read_back)).await;
+        let is_settled =
+            probed.as_ref().is_some_and(|it| checked.is_err() || !it.as_ref().is_err_and(is_throttled));
+        let mut probed = probed.unwrap_or(Ok(()));
+        if !is_settled {
             probed = despite_throttling(|| self.probe()).await;
             // The bucket that answers now may not be the one that took the bytes.
-            if probed.is_ok() {
+            if probed.is_ok() && checked.is_ok() {
                 checked = self.check(key, &parts, read_back).await;
             }
         }
@@ -158,6 +210,11 @@ impl Bucket {
             compare(parts, range.clone(), despite_throttling(|| self.get(key, range.clone())).await?)
         };
         future::try_join_all(ranges.map(check)).await.map(drop)
+    }
+
+    /// Whether the object can be read, for the check of a write.
+    pub(crate) async fn gives(&self, key: Key) -> Result<bool> {
+        Ok(despite_throttling(|| self.get(key, 0..1)).await?.is_some())
     }
 
     pub(crate) async fn has(&self, key: Key) -> Result<bool> {
@@ -214,7 +271,48 @@ impl Bucket {
 
     /// The first `count` of a shard's objects.
     pub(crate) async fn list_start(&self, shard: ShardId, count: usize) -> Result<Listing> {
-        self.objects_in(shard, self.shard_path(shard), count).await
+        let mut listing = Listing::default();
+        let mut objects = self.service.list(Some(&self.shard_path(shard))).take(count);
+        while let Some(object) = objects.try_next().await? {
+            self.note(shard, &object, &mut listing);
+        }
+        Ok(listing)
+    }
+
+    /// All beside the marks but the routine ones and the signs, whose names come first.
+    pub(crate) async fn list_lasting_marks(&self) -> Result<Listing> {
+        let (dir, mut listing) = (format!("{}/", self.shard_path(MARKS)), Listing::default());
+        let max_keys = Some((self.lasting_marks.load(Ordering::Relaxed) + STOPPERS / 2).min(1000));
+        let offset = Some(format!("{dir}{LASTING_MARKS_AFTER}"));
+        let mut options = PaginatedListOptions { offset, max_keys, ..Default::default() };
+        loop {
+            let page = self.service.list_paginated(Some(&dir), options).await?;
+            page.result.objects.iter().for_each(|object| self.note(MARKS, object, &mut listing));
+            self.lasting_marks.store(listing.objects.len(), Ordering::Relaxed);
+            // Like the marker, those are written only when the cluster is made.
+            if page
+                .result
+                .objects
+                .iter()
+                .any(|it| it.location.filename().is_some_and(|it| it.starts_with(STOPPER)))
+            {
+                return Ok(listing);
+            }
+            if page.page_token.is_none() {
+                return self.probe().await.map(|()| listing);
+            }
+            options = PaginatedListOptions { page_token: page.page_token, max_keys, ..Default::default() };
+        }
+    }
+
+    /// The shared packs without the censuses, whose names come first.
+    pub(crate) async fn list_shared_packs(&self) -> Result<Listing> {
+        let (dir, mut listing) = (self.shard_path(PackId::SHARED), Listing::default());
+        let mut objects = self.service.list_with_offset(Some(&dir), &dir.clone().join("1"));
+        while let Some(object) = objects.try_next().await? {
+            self.note(PackId::SHARED, &object, &mut listing);
+        }
+        self.probe().await.map(|()| listing)
     }
 
     /// The first `count` of a shard's objects whose names begin with `start`, or as many as one answer has.
@@ -227,20 +325,30 @@ impl Bucket {
     }
 
     pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
-        let objects = self.objects_in(pack.shard, self.tries_path(pack), usize::MAX).await?.objects;
-        Ok(objects.into_iter().map(|(key, _)| key).filter(|key| key.pack == pack).collect())
+        let (dir, mut listing) = (format!("{}/", self.tries_path(pack)), Listing::default());
+        let mut options = PaginatedListOptions { max_keys: Some(TRIES_PER_PAGE), ..Default::default() };
+        loop {
+            let page = self.service.list_paginated(Some(&dir), options).await?;
+            page.result.objects.iter().for_each(|object| self.note(pack.shard, object, &mut listing));
+            if page.page_token.is_none() {
+                return Ok(listing
+                    .objects
+                    .into_iter()
+                    .map(|(key, _)| key)
+                    .filter(|key| key.pack == pack)
+                    .collect());
+            }
+            options = PaginatedListOptions { page_token: page.page_token, ..Default::default() };
+        }
     }
 
-    async fn objects_in(&self, shard: ShardId, dir: Path, count: usize) -> Result<Listing> {
-        let (prefix, mut listing) = (format!("{}/", self.shard_path(shard)), Listing::default());
-        let mut objects = self.service.list(Some(&dir)).take(count);
-        while let Some(object) = objects.try_next().await? {
-            let Some(name) = object.location.as_ref().strip_prefix(&prefix) else { continue };
-            let proved = name.strip_suffix(PROOF).and_then(|it| Key::named(shard, it));
-            listing.temp_files.extend(proved.map(|key| TempFile { pack: key.pack, name: name.into() }));
-            listing.objects.extend(Key::named(shard, name).map(|key| (key, object.size)));
-        }
-        Ok(listing)
+    fn note(&self, shard: ShardId, object: &ObjectMeta, listing: &mut Listing) {
+        let dir = self.shard_path(shard);
+        let name = object.location.as_ref().strip_prefix(dir.as_ref()).and_then(|it| it.strip_prefix('/'));
+        let Some(name) = name else { return };
+        let proved = name.strip_suffix(PROOF).and_then(|it| Key::named(shard, it));
+        listing.temp_files.extend(proved.map(|key| TempFile { pack: key.pack, name: name.into() }));
+        listing.objects.extend(Key::named(shard, name).map(|key| (key, object.size)));
     }
 
     /// One listing for each thousand of neighbours, all at once.
@@ -292,10 +400,34 @@ impl Bucket {
 
     /// One object that cannot be deleted does not stop the others from being deleted.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<()> {
+        // Marks, tokens and failed tries wait for no collector.
+        if shard == MARKS && names.len() <= KEYS_PER_DELETION || names.len() == 1 {
+            return self.delete_at_once(shard, &names).await;
+        }
+        let rest = &Mutex::new(&names[..]);
+        let delete_some = async || {
+            let _turn = self.deletion_turns.acquire().await;
+            let count = self.keys_per_deletion.load(Ordering::Relaxed);
+            let names = take_some(&mut rest.lock(), count)?;
+            let (began, result) = (Instant::now(), self.delete_at_once(shard, names).await);
+            let next = fitting_keys(count, names.len(), began.elapsed());
+            self.keys_per_deletion.store(next, Ordering::Relaxed);
+            Some(result)
+        };
+        let delete_all = |_| async {
+            let mut outcome = Ok(());
+            while !rest.lock().is_empty() {
+                outcome = outcome.and(delete_some().await.unwrap_or(Ok(())));
+            }
+            outcome
+        };
+        future::join_all((0..MAX_DELETIONS).map(delete_all)).await.into_iter().collect()
+    }
+
+    async fn delete_at_once(&self, shard: ShardId, names: &[String]) -> Result<()> {
         let dir = self.shard_path(shard);
-        let paths = stream::iter(names).map(move |name| Ok(Path::from(format!("{dir}/{name}"))));
-        let request = |paths: Vec<_>| self.service.delete_stream(stream::iter(paths).boxed());
-        let mut results = paths.chunks(KEYS_PER_DELETION).flat_map_unordered(MAX_DELETIONS, request);
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(Path::from(format!("{dir}/{name}")))));
+        let mut results = self.service.delete_stream(stream::iter(paths).boxed());
         let mut failure = None;
         while let Some(result) = results.next().await {
             match result {
@@ -322,6 +454,18 @@ impl Bucket {
 
     fn marker(&self) -> Path {
         self.root.clone().join(MARKER)
+    }
+}
+
+fn take_some<'a>(names: &mut &'a [String], count: usize) -> Option<&'a [String]> {
+    names.split_off(..count.min(names.len())).filter(|it| !it.is_empty())
+}
+
+/// How many keys the next deletion may have, if this one was `allowed` so many, `had` so many, and `took` so long.
+fn fitting_keys(allowed: usize, had: usize, took: Duration) -> usize {
+    match took > QUICK_DELETION {
+        true => (had as f64 * QUICK_DELETION.div_duration_f64(took)).ceil() as usize,
+        false => KEYS_PER_DELETION.min(allowed + had.div_ceil(4)),
     }
 }
 
@@ -360,4 +504,15 @@ fn is_refusal(error: &Error) -> bool {
 
 fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
     causes(error).find_map(|it| it.downcast_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deletions_shrink_at_once_to_what_a_slow_store_does_in_time_and_grow_again() {
+        let after = |keys, seconds| fitting_keys(keys, keys, Duration::from_secs(seconds));
+        assert_eq!([after(100, 60), after(1, 60), after(1, 0), after(100, 0)], [7, 1, 2, 100]);
+    }
 }

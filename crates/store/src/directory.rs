@@ -97,7 +97,23 @@ impl Directory {
 
     /// On success the object is durable.
     pub(crate) fn put(&self, key: Key, parts: &[Bytes]) -> io::Result<Location> {
-        let (root, pack) = (self.open()?, key.pack);
+        self.put_in(self.open()?, key, parts)
+    }
+
+    /// The same, if the directory that takes the object has the `stamp`. Otherwise it writes nothing, and returns `None`.
+    pub(crate) fn put_beside(
+        &self,
+        stamp: Option<Key>,
+        key: Key,
+        parts: &[Bytes],
+    ) -> io::Result<Option<Location>> {
+        let root = self.open()?;
+        let has_stamp = stamp.is_some_and(|it| statat(&root, it.to_string(), AtFlags::empty()).is_ok());
+        has_stamp.then(|| self.put_in(root, key, parts)).transpose()
+    }
+
+    fn put_in(&self, root: File, key: Key, parts: &[Bytes]) -> io::Result<Location> {
+        let pack = key.pack;
         let is_new = make_dir(&root, &dir_name(pack.shard))?;
         // Whoever else made it may not have synced that yet.
         if is_new || !self.synced.lock().contains(&pack.shard) {

@@ -4,9 +4,13 @@
 //! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
 //! A slow listing may miss both. So before it deletes any, a server leaves an empty *sign* for good, which shows that it has some.
 //!
+//! Most writes are *routine*: only positions in the logs have changed. The others are *lasting*, and a server keeps its latest of those too.
+//! A running server needs no positions. So it lists only the lasting ones, and reads the others' objects only when that listing has changed.
+//!
 //! The contents end with their [`Lineage`] and a server's signature. Those without count as damaged, unless nothing shows that the cluster has left format 7.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -44,6 +48,7 @@ pub struct MarksName {
     number: u64,
     /// Each process has its own. The number alone would not do: the write that a dead process has left under way is in no listing.
     random: SessionId,
+    is_routine: bool,
 }
 
 impl MarksName {
@@ -53,11 +58,12 @@ impl MarksName {
 
     /// Beacons are named as remainders are.
     pub(crate) fn of(pack: PackId) -> Option<MarksName> {
-        let (server, number) = (ServerId(pack.batch.0 as u32), pack.batch.0 >> 32);
+        let (server, number) = (ServerId(pack.batch.0 as u32), pack.whole().batch.0 >> 32);
         (pack.session != TICKETS && pack != pack.remainder()).then_some(MarksName {
             server,
             number,
             random: pack.session,
+            is_routine: pack.is_resident(),
         })
     }
 
@@ -65,16 +71,19 @@ impl MarksName {
         self.random == SIGNS && self.number > 0
     }
 
+    /// Those of format 6 don't count, since no later build writes them and their names sort among the signs.
+    fn is_lasting(self) -> bool {
+        !self.is_routine && self.random != SIGNS
+    }
+
     fn outdoes(self, other: MarksName) -> bool {
         self.server == other.server && self.number > other.number
     }
 
     fn pack(self) -> PackId {
-        PackId {
-            shard: MARKS,
-            session: self.random,
-            batch: Seq(self.number << 32 | u64::from(self.server.0)),
-        }
+        let batch = Seq(self.number << 32 | u64::from(self.server.0));
+        let pack = PackId { shard: MARKS, session: self.random, batch };
+        if self.is_routine { pack.resident() } else { pack }
     }
 }
 
@@ -111,7 +120,7 @@ impl Objects {
         if names.any(|it| it.is_sign() && it.server == server) {
             return Ok(());
         }
-        let name = MarksName { server, number: (nonce() % NUMBERS).max(1), random: SIGNS };
+        let name = MarksName { server, number: (nonce() % NUMBERS).max(1), random: SIGNS, is_routine: false };
         self.put(NewKey::first(name.pack()), vec![Bytes::new()]).await.map(drop)
     }
 
@@ -261,6 +270,10 @@ pub struct MarksWriter {
     /// The writes since the confirmed one, the latest first. They may have landed.
     failed: VecDeque<MarksName>,
     has_sign: bool,
+    /// This process's latest confirmed write that was not routine, unless a reading has missed it or found it damaged.
+    lasting: Option<MarksName>,
+    /// The last reading of all objects, unless some of them gave an error or there is garbage to find.
+    last_reading: Option<Vec<MarksObject>>,
 }
 
 impl MarksWriter {
@@ -277,7 +290,55 @@ impl MarksWriter {
             whole: BTreeSet::new(),
             failed: VecDeque::new(),
             has_sign: false,
+            lasting: None,
+            last_reading: None,
         }
+    }
+
+    /// The objects of every server, oldest first, and the tickets.
+    pub fn read(&mut self) -> Result<(Vec<MarksObject>, Range<u64>), StoreError> {
+        self.last_reading = None;
+        let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
+        self.on_read(&objects);
+        self.last_reading = objects.iter().all(|(_, bytes)| bytes.is_ok()).then(|| objects.clone());
+        Ok((objects, tickets))
+    }
+
+    /// Like `read`, but other servers' routine writes may be missing. It takes three requests, however many servers there are.
+    pub fn read_lasting(&mut self) -> Result<(Vec<MarksObject>, Range<u64>), StoreError> {
+        let (objects, reading) = (&self.store.objects, self.read_if_unchanged());
+        self.store.runtime().block_on(objects.in_time(reading))??.map_or_else(|| self.read(), Ok)
+    }
+
+    async fn read_if_unchanged(&self) -> Result<Option<(Vec<MarksObject>, Range<u64>)>, StoreError> {
+        let (Some(known), objects, began) = (&self.last_reading, &self.store.objects, Instant::now()) else {
+            return Ok(None);
+        };
+        let listing = objects.list_lasting_marks().await?;
+        let listed = listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack));
+        let lasting_known = known.iter().map(|(name, _)| *name).filter(|it| it.is_lasting());
+        if began.elapsed() >= QUICK_LISTING
+            || BTreeSet::from_iter(listed.filter(|it| it.is_lasting())) != BTreeSet::from_iter(lasting_known)
+        {
+            return Ok(None);
+        }
+        // Each server looks after its own newest, which has all that it knows.
+        let newest = known
+            .iter()
+            .map(|(name, _)| *name)
+            .filter(|it| it.server == self.server)
+            .chain(self.confirmed)
+            .max();
+        let own = objects.read_marks(&BTreeSet::from_iter(newest)).await;
+        let Some(own) =
+            own.filter(|it| it.iter().all(|(_, bytes)| bytes.as_ref().is_ok_and(|it| !it.is_empty())))
+        else {
+            return Ok(None);
+        };
+        let mut all =
+            Vec::from_iter(known.iter().filter(|(name, _)| Some(*name) != newest).cloned().chain(own));
+        all.sort_by_key(|(name, _)| *name);
+        Ok(Some((all, objects.tickets_in(&listing).await?)))
     }
 
     /// Whatever is written from now on must have all that could be read of these.
@@ -291,6 +352,7 @@ impl MarksWriter {
         // Any other may be a twin's stamp. Without that it would take the store to be away, and never read that it must stop.
         self.read.retain(|it| it.random == self.random || self.inherited.contains(it));
         self.whole = own().filter(|it| it.1.as_ref().is_ok_and(|it| !it.is_empty())).map(|it| it.0).collect();
+        self.lasting.take_if(|it| !self.whole.contains(it));
         // A store may keep every write, and confirm none.
         let landed = self.failed.iter().copied().filter(|it| self.read.contains(it));
         _ = self.store.delete_marks(landed.skip(1));
@@ -324,6 +386,15 @@ impl MarksWriter {
     }
 
     pub fn write(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {
+        self.write_as(bytes, false)
+    }
+
+    /// For `bytes` that differ from those of the last confirmed write only in positions. Running servers may never read them.
+    pub fn write_routine(&mut self, bytes: Bytes) -> Result<Stamp, StoreError> {
+        self.write_as(bytes, self.lasting.is_some() && self.failed.is_empty())
+    }
+
+    fn write_as(&mut self, bytes: Bytes, is_routine: bool) -> Result<Stamp, StoreError> {
         let (mut lineage, random) = (
             self.lineage.take().filter(|_| self.confirmed.is_some()).map_or_else(|| self.inherit(), Ok)?,
             self.random,
@@ -332,25 +403,30 @@ impl MarksWriter {
         lineage.add(self.number, random);
         let signed = [&bytes[..], &self.lineage.insert(lineage).trailer()].concat();
         let (name, objects) =
-            (MarksName { server: self.server, number: self.number, random }, &self.store.objects);
+            (MarksName { server: self.server, number: self.number, random, is_routine }, &self.store.objects);
         let signature = objects.notary(Key::first(name.pack())).map(|it| it.sign(&signed).to_vec());
         let parts = signature.map_or(vec![bytes], |signature| vec![signed.into(), signature.into()]);
         let write = objects.in_time(whole::write(objects, NewKey::first(name.pack()), parts));
         if let Err(error) = self.store.runtime().block_on(write).flatten() {
+            self.last_reading = None;
             self.failed.push_front(name);
             self.failed.truncate(MAX_FAILED_WRITES);
             return Err(error);
         }
         let previous = self.confirmed.replace(name).or(self.read.last().copied());
-        let mut older = std::mem::replace(&mut self.read, previous.into_iter().collect());
+        self.lasting = self.lasting.filter(|_| is_routine).or(Some(name));
+        let kept = previous.into_iter().chain(self.lasting.filter(|_| is_routine)).collect();
+        let mut older = std::mem::replace(&mut self.read, kept);
         older.extend(self.failed.drain(..));
-        older.retain(|it| Some(*it) != previous);
+        older.retain(|it| !self.read.contains(it));
         if !self.has_sign && !older.is_empty() {
             // If that fails, the deletion makes room for the next try.
             let sign = objects.in_time(objects.leave_sign(self.server));
             self.has_sign = self.store.runtime().block_on(sign).flatten().is_ok();
         }
-        _ = self.store.delete_marks(older);
+        if self.store.delete_marks(older).is_err() {
+            self.last_reading = None;
+        }
         Ok(Stamp::Marks(name.pack()))
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use deputy_proto::Stamp;
 use futures_util::future::try_join_all;
 
+use crate::bucket::{Bucket, StampLook};
 use crate::key::Key;
 use crate::store::{ExpectedStamp, Objects};
 use crate::{MarksName, Store, StoreError};
@@ -14,12 +15,45 @@ use crate::{MarksName, Store, StoreError};
 impl Objects {
     /// Fails unless the store has the stamp that is expected, or had within `max_age`.
     pub(crate) async fn check_stamp(&self, max_age: Duration) -> Result<(), StoreError> {
-        let ExpectedStamp { stamp, found_at } = &self.expected;
+        let ExpectedStamp { stamp, found_at, .. } = &self.expected;
         let is_due = found_at.lock().is_none_or(|at| at.elapsed() >= max_age);
         let Some(stamp) = stamp.lock().filter(|_| is_due) else { return Ok(()) };
         let (began, found) = (Instant::now(), self.has_stamp(stamp).await);
         *found_at.lock() = (found == Ok(true)).then_some(began);
         if found? { Ok(()) } else { Err(self.gone_back()) }
+    }
+
+    /// The object that is expected, if the stamp is one.
+    pub(crate) fn stamp_key(&self) -> Option<Key> {
+        match *self.expected.stamp.lock() {
+            Some(Stamp::Marks(pack)) => Some(Key::first(pack)),
+            _ => None,
+        }
+    }
+
+    /// One request, after a write to a bucket, in place of one for the marker. Each server has another stamp each second, so
+    /// no key is read at every upload.
+    pub(crate) async fn look_for_stamp(&self, bucket: &Bucket) -> StampLook {
+        let Some(key) = self.stamp_key().filter(|&it| *self.expected.missed.lock() != Some(it)) else {
+            return StampLook::NotMade;
+        };
+        let began = Instant::now();
+        match bucket.gives(key).await {
+            Ok(true) => {
+                *self.expected.found_at.lock() = Some(began);
+                return StampLook::Found;
+            }
+            Ok(false) => {
+                *self.expected.missed.lock() = Some(key);
+                *self.expected.found_at.lock() = None;
+                // If they are there after all, the write must prove its place.
+                _ = self.has_stamp(Stamp::Marks(key.pack)).await.inspect(|&is_found| {
+                    *self.expected.found_at.lock() = is_found.then_some(began);
+                });
+            }
+            Err(_) => {}
+        }
+        StampLook::Failed
     }
 
     async fn has_stamp(&self, stamp: Stamp) -> Result<bool, StoreError> {
@@ -29,6 +63,10 @@ impl Objects {
         };
         // A listing may be late, so it is asked only about marks that are no longer there.
         if let Ok(Some(_)) = self.get(Key::first(pack), 0..1).await {
+            // Marks that have been replaced stay away. So the request that missed these went to another bucket.
+            if self.expected.missed.lock().take_if(|it| it.pack == pack).is_some() {
+                self.doubt_address();
+            }
             return Ok(true);
         }
         let Some(wanted) = MarksName::of(pack) else { return Ok(false) };

@@ -16,7 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::access;
 use crate::backend::{
-    DISCARD_PATIENCE, LISTING_INTERVAL, Location, MAX_LISTING_LAG, Slice, is_needed_by_files,
+    DISCARD_PATIENCE, LISTING_INTERVAL, Location, MARKS, MAX_LISTING_LAG, Slice, is_needed_by_files,
 };
 use crate::bucket::Bucket;
 use crate::directory::Directory;
@@ -39,7 +39,7 @@ const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
 /// No collector is quick enough to delete so many objects in a row, each between its write and its read.
 const GARBAGE_ATTEMPTS: u32 = 3;
 
-/// All of a farm's uploads would otherwise ask for the same few objects.
+/// For a stamp whose own object has gone, which takes a listing to check.
 const STAMP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The store cannot be used just now, or not at all with these settings.
@@ -216,6 +216,8 @@ pub(crate) struct ExpectedStamp {
     pub stamp: Mutex<Option<Stamp>>,
     /// When the latest look began, if it found the stamp.
     pub found_at: Mutex<Option<Instant>>,
+    /// The last whose own object a write has missed.
+    pub(crate) missed: Mutex<Option<Key>>,
 }
 
 enum Backend {
@@ -284,14 +286,19 @@ impl Objects {
         match &self.backend {
             // A copy may be mounted over it, or taken away again, at any moment.
             Backend::Directory(directory) => {
+                let (stamp, same) = (self.stamp_key(), parts.clone());
+                if let Some(location) =
+                    in_thread(directory, move |it| it.put_beside(stamp, key, &same)).await?
+                {
+                    return Ok(location);
+                }
                 check_stamp(Duration::ZERO).await?;
                 let location = in_thread(directory, move |it| it.put(key, &parts)).await?;
                 check_stamp(Duration::ZERO).await.map(|()| location)
             }
             Backend::Bucket(bucket) => {
-                let put = bucket.put(key, parts, read_back);
-                let (written, checked) = futures_util::future::join(put, check_stamp(STAMP_INTERVAL)).await;
-                written.and(checked).map(|()| Location::default())
+                bucket.put((key, parts), read_back, self.look_for_stamp(bucket)).await?;
+                check_stamp(STAMP_INTERVAL).await.map(|()| Location::default())
             }
         }
     }
@@ -364,6 +371,22 @@ impl Objects {
             Backend::Directory(directory) => in_thread(directory, move |it| it.list(shard)).await,
             Backend::Bucket(bucket) => bucket.list(shard).await,
         })
+    }
+
+    /// Like `list`, but it may leave out the routine marks and the signs. Then its cost does not grow with the marks that were deleted.
+    pub(crate) async fn list_lasting_marks(&self) -> Result<Listing, StoreError> {
+        match &self.backend {
+            Backend::Directory(_) => self.list(MARKS).await,
+            Backend::Bucket(bucket) => self.name_in_error(bucket.list_lasting_marks().await),
+        }
+    }
+
+    /// Likewise, it may leave out the censuses.
+    pub async fn list_shared_packs(&self) -> Result<Listing, StoreError> {
+        match &self.backend {
+            Backend::Directory(_) => self.list(PackId::SHARED).await,
+            Backend::Bucket(bucket) => self.name_in_error(bucket.list_shared_packs().await),
+        }
     }
 
     /// What a listing shows of the first try of each of these shared `packs`, which must be in order.

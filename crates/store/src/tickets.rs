@@ -10,6 +10,7 @@ use deputy_proto::{PackId, Seq};
 
 use crate::backend::MARKS;
 use crate::key::{NewKey, nonce};
+use crate::listing::Listing;
 use crate::marks::{NUMBERS, TICKETS};
 use crate::store::Objects;
 use crate::{Beacon, Store, StoreError};
@@ -20,8 +21,13 @@ fn number(pack: PackId) -> Option<u64> {
 
 impl Objects {
     pub(crate) async fn tickets(&self) -> Result<Range<u64>, StoreError> {
-        let listed = self.list(MARKS).await?.objects.into_iter();
-        let tickets = BTreeSet::from_iter(listed.filter_map(|(key, _)| Some((number(key.pack)?, key))));
+        self.tickets_in(&self.list_lasting_marks().await?).await
+    }
+
+    pub(crate) async fn tickets_in(&self, listing: &Listing) -> Result<Range<u64>, StoreError> {
+        let tickets = BTreeSet::from_iter(
+            listing.objects.iter().filter_map(|&(key, _)| Some((number(key.pack)?, key))),
+        );
         let numbers = BTreeSet::from_iter(tickets.iter().map(|&(number, _)| number));
         let end = numbers.last().map_or(0, |last| last + 1);
         let start = (0..end).rev().take_while(|it| numbers.contains(it)).last().unwrap_or(0);
@@ -54,7 +60,7 @@ impl Store {
     /// On success they stay deleted, even through a power cut. So does what crashes have left of them.
     pub fn delete_tickets_below(&self, limit: u64) -> Result<(), StoreError> {
         self.runtime().block_on(self.objects.in_time(async {
-            let listing = self.objects.list(MARKS).await?;
+            let listing = self.objects.list_lasting_marks().await?;
             let packs = listing.objects.into_iter().map(|(key, _)| (key.pack, key.name()));
             let all = packs.chain(listing.temp_files.into_iter().map(|it| (it.pack, it.name)));
             let spent = all.filter(|(pack, _)| number(*pack).is_some_and(|it| it < limit));

@@ -109,7 +109,7 @@ impl Contents {
 impl Objects {
     /// `None` if it is missing or damaged, unless the store says that it can't read it.
     pub async fn read_posted<T: DeserializeOwned>(&self, name: PackId) -> Result<Option<T>, Failure> {
-        let mut tries = Tries::new(self, name, Some(TryId::FIRST));
+        let mut tries = Tries::new(self, name, None);
         match tries.next(|key| Contents::of_try(self, key, MAX_CENSUS_BYTES)).await {
             Ok(highest) => Ok(highest.and_then(|it| decode(&it.slice(0, it.len())?).ok())),
             Err(failure @ (Failure::Store(_) | Failure::Damaged(Damage::Unreadable))) => Err(failure),

@@ -29,6 +29,11 @@ Notes between shards go by two routes. These are long, so they take the second r
 With one index, an election would have had one server read every shared pack in use before it shared any. Writers wait five seconds for that, and then upload. So each copy in use fetches the times of the index's reads twice a minute, and gives them to the next leader.
 Both exchanges are a request and an answer, and the asker counts ages back from its request. So no delay on the way makes a read look younger. Logging the reads would not do, since the log's clock stands still without a leader.
 
+## Advances stay
+
+With one index, a batch that must wait could claim nothing, and then waits form no circle without advances. But jobs with neighbouring revisions would then upload in turn, each after the last one's upload and copy, where advances let them upload side by side.
+Nor would it save objects: a batch that waits makes one advance, and then has no remainder. That is reasoning, and the other design was not built.
+
 ## What is left
 
 The index still notes every new chunk, twice: when it is asked for, and when it is offered. That is a tenth of the hashes, and would fill about one core at ten times the farm. It has not been measured.

@@ -5,6 +5,8 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
@@ -21,17 +23,14 @@ use crate::syncfs::is_running;
 use crate::tree::Tree;
 
 pub(crate) fn cluster_on(garage: &Garage, options: &str) -> TestCluster {
+    cluster_at(&garage.endpoint(), options)
+}
+
+fn cluster_at(endpoint: &str, options: &str) -> TestCluster {
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
     up.args(options.split(' ')).args(["--small-write-bytes", "0"]);
-    up.args([
-        "--store",
-        &format!("s3://{BUCKET}"),
-        "--s3-region",
-        REGION,
-        "--s3-endpoint",
-        &garage.endpoint(),
-    ]);
+    up.args(["--store", &format!("s3://{BUCKET}"), "--s3-region", REGION, "--s3-endpoint", endpoint]);
     succeed(up.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)]));
     cluster
 }
@@ -254,14 +253,14 @@ fn read_line(stream: &TcpStream) -> String {
     line
 }
 
-/// Passes all on to `service`, but for the first look for the marker. Each request gets a connection of its own, so that all are seen.
-fn gateway_that_misses_the_marker_once(service: String) -> String {
+/// Passes all on to `service`, but for the requests that it `misses`. Each gets a connection of its own, so that all are seen.
+fn gateway(service: String, mut misses: impl FnMut(&str) -> bool + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, mut has_missed) = (listener.local_addr().unwrap(), false);
+    let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for mut near in listener.incoming().flatten() {
             let line = read_line(&near);
-            if line.contains("/deputy-store") && !std::mem::replace(&mut has_missed, true) {
+            if misses(&line) {
                 while read_line(&near).len() > 2 {}
                 _ = near
                     .write_all(b"HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
@@ -293,7 +292,10 @@ fn a_server_that_has_met_another_bucket_warns_a_client_ahead_of_its_first_reply(
     assert!(!is_warned());
     cluster.kill(&[Node::Server(0)]);
     // `status` looks for the marker too, and so must not go through the gateway.
-    let gateway = gateway_that_misses_the_marker_once(garage.endpoint());
+    let mut has_missed = false;
+    let gateway = gateway(garage.endpoint(), move |line| {
+        line.contains("/deputy-store") && !std::mem::replace(&mut has_missed, true)
+    });
     let text =
         fs::read_to_string(cluster.layout.cluster_file()).unwrap().replace(&garage.endpoint(), &gateway);
     fs::write(cluster.layout.root().join("gated.toml"), text).unwrap();
@@ -304,28 +306,24 @@ fn a_server_that_has_met_another_bucket_warns_a_client_ahead_of_its_first_reply(
 
 /// A later sync would confirm it, and it would be gone once the real bucket was back.
 #[test]
-fn a_write_that_no_sync_awaits_is_not_saved_in_a_bucket_that_has_just_lost_its_marker() {
+fn a_write_that_no_sync_awaits_is_not_saved_in_a_bucket_that_has_just_lost_its_marker_and_marks() {
     let garage = Garage::start();
-    let cluster = cluster_on(&garage, "--mounts 2");
-    let marker = format!("{}/deputy-store", cluster.description().id);
-    garage.excuse(&marker);
-    let request = |method: &str| {
-        let mut curl = Command::new("curl");
-        curl.args(["-fsS", "--noproxy", "*", "-d", "", "-X", method]);
-        curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "content-type: text/plain"]);
-        curl.args(["--aws-sigv4", &format!("aws:amz:{REGION}:s3")]);
-        curl.args(["--user", &format!("{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}")]);
-        succeed(curl.arg(format!("{}/{BUCKET}/{marker}", garage.endpoint())));
-    };
+    let is_replaced = Arc::new(AtomicBool::new(false));
+    let lacks_those = is_replaced.clone();
+    let gateway = gateway(garage.endpoint(), move |line| {
+        let is_read = line.starts_with("GET") || line.starts_with("HEAD");
+        is_read && lacks_those.load(SeqCst) && (line.contains("/deputy-store") || line.contains("/marks/"))
+    });
+    let cluster = cluster_at(&gateway, "--mounts 2");
     fs::write(cluster.mount(0).join("before"), "bytes").unwrap();
     syncfs(&cluster.mount(0)).unwrap();
-    request("DELETE");
+    is_replaced.store(true, SeqCst);
     fs::write(cluster.mount(0).join("after"), "other bytes").unwrap();
     let path = cluster.mount(1).join("after");
     let reader = thread::spawn(|| fs::read_to_string(path).unwrap());
     thread::sleep(Duration::from_secs(2));
     let was_saved = reader.is_finished();
-    request("PUT");
+    is_replaced.store(false, SeqCst);
     assert_eq!((was_saved, reader.join().unwrap()), (false, "other bytes".into()));
 }
 

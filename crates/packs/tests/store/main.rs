@@ -1,6 +1,7 @@
 //! Packs in a real store. Each scenario runs against a directory, and against a Garage of one node and of three.
 
 mod access;
+mod aged;
 mod collection;
 mod damage;
 mod disk_cache;

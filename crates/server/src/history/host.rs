@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_history::Objects;
 use deputy_proto::{Instant, ServerId, Site, Stamp};
-use deputy_store::{Beacon, MarksName, MarksWriter, Store, StoreError};
+use deputy_store::{Beacon, MarksName, MarksObject, MarksWriter, Store, StoreError};
 
 use super::stamp_files;
 
@@ -35,6 +35,10 @@ impl Host {
     }
 }
 
+fn objects((marks, tickets): (Vec<MarksObject>, Range<u64>)) -> Objects<Host> {
+    Objects { marks: marks.into_iter().map(|(name, bytes)| (name.server(), name, bytes)).collect(), tickets }
+}
+
 impl deputy_history::Host for Host {
     type Error = StoreError;
     type Name = MarksName;
@@ -53,10 +57,15 @@ impl deputy_history::Host for Host {
     }
 
     async fn read(&self) -> Result<Objects<Host>, StoreError> {
-        let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
-        self.writer.lock().unwrap().on_read(&objects);
-        let marks = objects.into_iter().map(|(name, bytes)| (name.server(), name, bytes)).collect();
-        Ok(Objects { marks, tickets })
+        self.writer.lock().unwrap().read().map(objects)
+    }
+
+    async fn read_lasting(&self) -> Result<Objects<Host>, StoreError> {
+        self.writer.lock().unwrap().read_lasting().map(objects)
+    }
+
+    async fn write_routine_marks(&self, marks: Bytes) -> Result<Stamp, StoreError> {
+        self.writer.lock().unwrap().write_routine(marks)
     }
 
     async fn write_marks(&self, marks: Bytes) -> Result<Stamp, StoreError> {

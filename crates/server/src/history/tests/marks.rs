@@ -74,13 +74,13 @@ fn marks_outlast_the_late_writes_of_any_number_of_earlier_processes() {
 }
 
 #[test]
-fn a_server_keeps_two_objects_and_a_sign_however_many_it_writes() {
+fn a_server_keeps_three_objects_and_a_sign_however_many_it_writes() {
     let (_guard, store, dir) = store();
     let marks = started(&store);
     for index in 2..30 {
         write(&marks, at(index)).unwrap();
         (index % 7 == 0).then(|| read(&marks).unwrap());
-        assert_eq!(files_in(&dir).len(), 3.min(index as usize - 1));
+        assert_eq!(files_in(&dir).len(), 4.min(index as usize - 1));
         assert_eq!(found_at_a_cold_start(&store), at(index));
     }
 }

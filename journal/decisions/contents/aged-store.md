@@ -1,0 +1,74 @@
+# A store that has aged, and fewer requests to it
+
+## The problem
+
+Garage remembers each deletion for a day. A listing walks over those, and goes on past its prefix until it has met a whole page of live objects. Each busy server deleted an object of marks each second, each job two scratch objects, and each shard a census every two seconds. So every listing near those grew dearer all day.
+Each server also read every server's marks up to once a second, and each upload read the one marker.
+
+The farm's benchmark showed 4.6 requests for 1,000 changes, against 2.2 at 73338cdf. The guess was the reading of shared packs every few minutes. That is wrong: the run lasts 30 s, and no pack is due before 120.
+The store there is a directory, and each write to one looked for the stamp before and after, in two operations of their own. So a write counted three times.
+
+These are the requests to a stand-in for S3, in 45 s of `deputy bench farm --sessions 100 --rate 125 --files 2000`, with three servers and eight shards. That is 550,000 changes, and one run of each build.
+
+| | Before | After |
+|---|---|---|
+| Uploads: the write, its samples, and the marker or the stamp | 1,510 | 1,450 |
+| Compaction: packs rewritten, at about seven requests each | 163 | 45 |
+| Censuses, without the marker | 2,018 | 279 |
+| Marks, without the marker | 2,402 | 1,980 |
+| The marker, by servers | 947 | 189 |
+| All | 9,215 | 5,510 |
+
+At this size the servers' upkeep is most of it. An upload still takes three requests, and one more for each further MiB. A real mount used to make a fourth, for the stamp, which the benchmark's sessions share.
+So on S3 the goal, half of 73338cdf's requests, is out of reach while uploads are read back: that build made little more than one for each.
+
+## The marker
+
+| Option | |
+|---|---|
+| Look for this process's previous upload instead | It spreads the keys, but an old copy of the store has that too, so the stamp must still be read |
+| Trust a connection that has once shown the marker | A proxy keeps the connection while its bucket changes |
+| **Look for the stamp after each write** | Chosen. Only this cluster's present store has it, so one request does for both guards. Each server has another each second |
+
+The stamp used to be read beside the write, and at most every two seconds. A stamp whose object has been replaced falls back to the marker and a listing, as before. One that is missed and then found shows that the address leads to two buckets, as a missed marker does.
+A throttled look for the stamp used to fail the upload, and send its bytes again. It is now repeated, like the other checks.
+In a directory the write looks for the stamp through the descriptor that it writes through. That is one `stat`, and no copy can be mounted in between.
+
+## The marks
+
+| Option | Why not |
+|---|---|
+| Overwrite a ring of keys | A late write would replace a newer one |
+| Names that rise for the whole cluster, and a listing from the last one seen | A twin or an override may write with a lower number, and those are what the reading is for |
+| Peers send their marks along with their stamps | The listing still passes every deletion |
+| An empty object that signals a change of era | A crash between the two writes hides the change from those who must see it |
+| **Two kinds of name** | Chosen |
+
+A replica that has joined uses nothing of a mark but eras, overrides and leases. A write that changes only positions is *routine*, and its name sorts before all others. A running server lists from after those, and if the names are the same as at its last full reading, it reads only its own newest object.
+Sixteen empty objects sort after the marks, and the listing asks for only a few more keys than it expects. Otherwise Garage would walk on through `shared/`. A bucket from before format 10 lacks them, so its listings do.
+
+What it costs: a server no longer copies the positions of shards that it has no replica of. Each shard's position is still in two objects of each of its replicas.
+A server's start, and a replica that has yet to join, still list all marks, with the day's deletions.
+
+## The other listings
+
+| Listing | Now |
+|---|---|
+| A mount's check of its rights | One key, at the marker |
+| The later tries of a pack | Three keys at first. It used to walk until it had met a thousand packs |
+| The shared packs | It begins after the censuses |
+| A shard's packs | It must pass the deletions. Its rest was capped by the number of live packs, to forgive stalls. Three slow ones in a row now earn the whole rest |
+
+## Compaction and censuses
+
+A pack was compacted once it had been mostly dead for two rounds, four seconds. A job's removal takes minutes, so a third of all packs were rewritten, at seven requests each, and then died. They now wait while their session's packs go on shrinking.
+Waiting by size alone, as the prices suggest, would be half an hour for a megabyte, which a full store can't afford.
+
+Censuses stay in the store. Sent between servers, each would go to all of them, since clones make any shard a reader. Beyond 32 shared packs they are exchanged less often, down to every 15 s.
+
+A slow Garage deletes a request's keys one by one, and eight requests of a hundred keys from each shard outlasted the minute that a request has. A process now has eight under way in all, and they shrink to what takes four seconds.
+
+## Not built: many small packs as one object
+
+Readers hold extents that name a resident pack, so those can't be repointed without recalls. The shard would keep an alias from each pack to its place in the large object, for as long as the pack lives, and give that to readers in place of "shelved".
+The tally, `fsck`, the reports of damage, and the holds of clones on other shards would all have to translate through it. Each pack is still shelved as an object of its own.
