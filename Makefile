@@ -78,6 +78,7 @@ lint:
 	scripts/check-module-cycles
 	scripts/check-known-issues
 	scripts/check-links
+	docs=$$(mktemp -d) && scripts/install-docs $$docs && scripts/check-links $$docs && rm -r $$docs
 	scripts/check-python
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep -E '^[^/]*deputy-proto .*\) .*(probes|next-format)' \
