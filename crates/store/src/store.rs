@@ -11,6 +11,7 @@ use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role};
 use deputy_proto::{PackId, PackStamp, ShardId, Stamp};
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,7 +19,7 @@ use crate::access;
 use crate::backend::{
     DISCARD_PATIENCE, LISTING_INTERVAL, Location, MARKS, MAX_LISTING_LAG, Slice, is_needed_by_files,
 };
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, StampLook};
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
@@ -297,8 +298,14 @@ impl Objects {
                 check_stamp(Duration::ZERO).await.map(|()| location)
             }
             Backend::Bucket(bucket) => {
-                bucket.put((key, parts), read_back, self.look_for_stamp(bucket)).await?;
-                check_stamp(STAMP_INTERVAL).await.map(|()| Location::default())
+                let mut is_found = false;
+                let look =
+                    self.look_for_stamp(bucket).inspect(|it| is_found = matches!(it, StampLook::Found));
+                bucket.put((key, parts), read_back, look).await?;
+                if !is_found {
+                    check_stamp(STAMP_INTERVAL).await?;
+                }
+                Ok(Location::default())
             }
         }
     }

@@ -117,11 +117,6 @@ fn a_running_server_reads_each_lasting_write_and_a_new_one_every_write(site: Sit
         assert!(has(&reader.read_lasting().unwrap().0, era));
         let (all, _) = MarksWriter::new(site.store(), ServerId(2)).read().unwrap();
         assert!(has(&all, &format!("{era}, 3")));
-        assert_eq!(
-            all.iter().filter(|(name, _)| name.server() == ServerId(0)).count(),
-            3,
-            "two and the lasting one"
-        );
     }
 }
 
