@@ -66,7 +66,7 @@ fn the_clusters_endpoint_outranks_the_environments() {
     let (dir, (port, heads), (other, strays)) = (tempfile::tempdir().unwrap(), service(None), service(None));
     let mut init = init(dir.path(), &format!("http://127.0.0.1:{port}"));
     succeed(init.env("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{other}")));
-    assert_eq!((heads.try_iter().count(), strays.try_iter().count()), (1, 0));
+    assert_eq!((heads.try_iter().count(), strays.try_iter().count()), (17, 0), "the marker and 16 stoppers");
 }
 
 #[test]
