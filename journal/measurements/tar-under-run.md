@@ -1,7 +1,7 @@
 # Why `tar` is slow under `deputy run`
 
 **Problem.** Unpacking Linux in [a claim](../decisions/jobs/claims.md#times) took 49 to 52 s. A plain mount of 46539c7 had taken 17 s with more requests, but at another time, and not on that machine.
-**It is not mended.** This says where the time goes.
+**It is not mended.** This says where the time goes. [Later work](../decisions/jobs/speed-of-plain-tools.md) has mended a part.
 
 **A wrong guess:** that the reader of a job's second connection does not follow its caller, or that requests hop between threads. About 85% of the replies preempt the reader, so it shares a core with `tar`.
 And on the same machine a plain mount is slower still.

@@ -203,7 +203,7 @@ impl Command {
             Command::Job(command) => return deputy_mount::job::obey(command, &logging.beside_a_job()),
             Command::JobKeeper(args) => deputy_mount::job::keeper::run(args, &logging.beside_a_job()),
             Command::JobMount(args) => {
-                memory::release_promptly();
+                memory::release_soon();
                 return deputy_mount::job::daemon::run(args);
             }
             Command::Unpack(args) => deputy_mount::bulk_command::unpack(args),

@@ -72,6 +72,13 @@ pub(crate) fn release_promptly() {
     keep_free_pages(0);
 }
 
+/// For a job's mount, which gives all back when the job ends. To keep free pages for a moment takes about 25 MB more, and spares a
+/// quarter of its time in the kernel. See journal/decisions/jobs/speed-of-plain-tools.md.
+pub(crate) fn release_soon() {
+    release_promptly();
+    keep_free_pages(25);
+}
+
 pub(crate) fn suit_a_server(limit_bytes: u64) {
     if limit_bytes < ROOMY_BYTES { release_promptly() } else { keep_for_reuse() }
 }

@@ -230,6 +230,11 @@ pub trait Callers {
     /// Whether it is closing its files on the way out.
     fn is_exiting(&self, thread: Tid) -> bool;
 
+    /// Whether it is dying or exiting.
+    fn is_ending(&self, thread: Tid) -> bool {
+        self.is_dying(thread) || self.is_exiting(thread)
+    }
+
     /// Whether the system call that it waits in makes a name, other than by `open`: `rename`, `mkdir`, `link` and the like.
     fn is_making_name(&self, thread: Tid) -> bool;
 

@@ -54,6 +54,8 @@ pub struct AttrReply {
 pub struct EntryReply {
     pub node: NodeId,
     pub attributes: AttrReply,
+    /// Whether the name has an endless timeout, or else none.
+    pub is_lasting: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

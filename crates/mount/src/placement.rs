@@ -36,6 +36,8 @@ const MIN_GAIN: u64 = 64;
 const MAX_BACKOFF: Duration = Duration::from_millis(256);
 /// How many requests pass between two looks at whether the program is still on the reader's core.
 const LOOK_INTERVAL: u64 = 8;
+/// After the reader has watched for its program in vain, so many requests pass before it does so again.
+const CALM_INTERVAL: u64 = 32;
 const NOWHERE: usize = usize::MAX;
 
 pub(crate) struct Placement {
@@ -53,6 +55,10 @@ pub(crate) struct Placement {
     alarm: OnceLock<OwnedFd>,
     /// The count of requests when the following began.
     first: AtomicU64,
+    /// The program seems to have been woken on another core.
+    is_in_doubt: AtomicBool,
+    /// The count of requests from which on the reader watches for that.
+    wary_from: AtomicU64,
     last_look: Mutex<Option<Look>>,
 }
 
@@ -68,7 +74,20 @@ impl Placement {
     pub(crate) fn new() -> io::Result<Placement> {
         let (requests, is_moving, is_backing_off, reader, alarm, first, last_look) = Default::default();
         let (core, allowed) = (NOWHERE.into(), sched_getaffinity(None)?);
-        Ok(Placement { requests, core, is_moving, is_backing_off, allowed, reader, alarm, first, last_look })
+        let (is_in_doubt, wary_from) = Default::default();
+        Ok(Placement {
+            requests,
+            core,
+            is_moving,
+            is_backing_off,
+            allowed,
+            reader,
+            alarm,
+            first,
+            is_in_doubt,
+            wary_from,
+            last_look,
+        })
     }
 
     /// `device` is the connection, only ever polled.
@@ -101,22 +120,45 @@ impl Placement {
         self.core.load(SeqCst) != NOWHERE
     }
 
+    /// Whether the reader is to watch, after each reply, for a sign that the program has left its core.
+    pub(crate) fn is_wary(&self) -> bool {
+        self.requests() >= self.wary_from.load(Relaxed)
+    }
+
+    /// For the reader, when it has seen such a sign.
+    pub(crate) fn doubt(&self) {
+        self.is_in_doubt.store(true, Relaxed);
+    }
+
+    /// The program is only slow, or is waiting for something else. That may be the job's other reader, which needs this core.
+    pub(crate) fn calm_down(&self) {
+        self.wary_from.store(self.requests() + CALM_INTERVAL, Relaxed);
+    }
+
     /// For the reader, when `task` has been its only caller for a while, waits for an answer, and is not in `exec`.
     pub(crate) fn keep_up_with(&self, task: Task) {
-        let Some((last, look)) = self.look() else { return };
-        let (requests, from) = (look.requests - last.requests, self.core.load(SeqCst));
-        let should_move = if from == NOWHERE {
+        let from = self.core.load(SeqCst);
+        let is_in_doubt = self.is_in_doubt.swap(false, Relaxed) && from != NOWHERE;
+        if !is_in_doubt && !self.should_move(from) {
+            return;
+        }
+        match task.core().filter(|&to| to != from) {
+            Some(to) if to < CpuSet::MAX_CPU && self.allowed.is_set(to) => self.follow(from, to),
+            Some(_) => self.stop_following(),
+            None => self.calm_down(),
+        }
+    }
+
+    fn should_move(&self, from: usize) -> bool {
+        let Some((last, look)) = self.look() else { return false };
+        let requests = look.requests - last.requests;
+        if from == NOWHERE {
             let is_busy = (look.at - last.at).as_micros() * u128::from(MIN_PROGRESS)
                 <= TICK.as_micros() * u128::from(requests);
             is_busy && self.alarm.get().is_some() && !self.is_backing_off.load(SeqCst) && has_idle_cores()
         } else {
             // On one core each reply preempts the reader, which then finds the next request waiting, and never sleeps.
             2 * (look.sleeps - last.sleeps) > requests
-        };
-        match should_move.then(|| task.core()).flatten().filter(|&to| to != from) {
-            Some(to) if to < CpuSet::MAX_CPU && self.allowed.is_set(to) => self.follow(from, to),
-            Some(_) => self.stop_following(),
-            None => {}
         }
     }
 

@@ -20,6 +20,8 @@ use self::notes::{Notes, Stake};
 
 /// How long an answer holds for a thread's id. No machine goes through all its ids that soon.
 const MEMORY: Duration = Duration::from_millis(100);
+/// A thread that keeps asking is still the same. So the answer that it visits from no other job is renewed by use, up to this age.
+const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Visits {
     pub(crate) notes: Notes,
@@ -27,8 +29,15 @@ pub(crate) struct Visits {
     own: Vec<Job>,
     /// The one whose processes have the filter that `syncfs` needs. Besides those, only the steps of the innermost do.
     filtered: Option<Job>,
-    /// The answers of [`Visits::look`] since some instant.
-    known: Mutex<(Instant, FxHashMap<Question, Visit>)>,
+    /// The answers of [`Visits::look`], and when the old ones were last thrown out.
+    known: Mutex<(Instant, FxHashMap<Question, Answer>)>,
+}
+
+struct Answer {
+    visit: Visit,
+    expiry: Instant,
+    /// No use puts its expiry off beyond this.
+    last_expiry: Instant,
 }
 
 /// A thread, and what its request puts at stake.
@@ -70,12 +79,14 @@ impl Visits {
         if question.1.is_none() && self.hears_all() {
             return Some(Visit { is_heard: true, is_noted: true });
         }
-        let (since, answers) = &mut *self.known.lock();
-        if since.elapsed() > MEMORY {
-            *since = Instant::now();
-            answers.clear();
+        let ((pruned, answers), now) = (&mut *self.known.lock(), Instant::now());
+        if now - *pruned > MEMORY {
+            *pruned = now;
+            answers.retain(|_, answer| now < answer.expiry);
         }
-        answers.get(&question).copied()
+        let answer = answers.get_mut(&question).filter(|it| now < it.expiry)?;
+        answer.expiry = answer.last_expiry.min(now + MEMORY);
+        Some(answer.visit)
     }
 
     /// Call before each change, lock or `open` that `thread` asks for.
@@ -83,6 +94,7 @@ impl Visits {
     /// It may block: whoever looks at a process just as that ends is left to free its memory, which can wait for a mount.
     pub(crate) fn look(&self, (thread, stake): Question) -> Visit {
         let jobs = jobs_of(thread).ok();
+        let is_ours = jobs.as_ref().is_some_and(|jobs| *jobs == self.own);
         let leave_notes = |jobs: &[Job], stake| {
             let mut visitors = jobs.iter().take_while(|job| !self.own.contains(job));
             visitors.all(|&job| self.notes.leave(job, stake).is_ok())
@@ -95,7 +107,9 @@ impl Visits {
                     .any(|&it| Some(it) == self.filtered || Some(&it) == self.own.first()),
             is_noted: stake.is_none_or(|stake| jobs.is_some_and(|jobs| leave_notes(&jobs, stake))),
         };
-        self.known.lock().1.insert((thread, stake), visit);
+        let now = Instant::now();
+        let last_expiry = now + if is_ours { LONGEST_MEMORY } else { MEMORY };
+        self.known.lock().1.insert((thread, stake), Answer { visit, expiry: now + MEMORY, last_expiry });
         visit
     }
 }

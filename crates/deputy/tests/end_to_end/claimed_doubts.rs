@@ -88,18 +88,31 @@ fn a_call_in_a_claim_can_be_killed_after_its_change_and_its_kernel_has_that() {
 
 #[test]
 fn a_write_in_a_claim_that_is_killed_before_the_daemon_has_read_it_leaves_nothing_in_its_page() {
+    ends_an_unread_write("os.pwrite(file, b'new', 0)", Signal::KILL);
+}
+
+/// The thread that closes the file has had no fatal signal.
+#[test]
+fn a_write_in_a_claim_that_another_threads_exit_ends_leaves_nothing_in_its_page() {
+    let write = "import signal, threading; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); \
+                 threading.Thread(target=os.pwrite, args=(file, b'new', 0)).start(); \
+                 signal.sigwait([signal.SIGUSR1]); os._exit(0)";
+    ends_an_unread_write(write, Signal::USR1);
+}
+
+fn ends_an_unread_write(write: &str, signal: Signal) {
     let cluster = three_mounts();
     let claim = Claim::on(&cluster, "job");
     bash(&claim.dir, "echo old >f; sync -f .; cat f");
-    // The first write spares the second all other requests.
-    let mut writer =
-        start_python(&claim.dir.join("f"), "os.pwrite(file, b'o', 0)", "os.pwrite(file, b'new', 0)");
     let mapping = Mapping::view(&File::open(claim.dir.join("f")).unwrap());
     assert_eq!(mapping.load(0), b'o');
+    // The first write spares the second all other requests, unless a getattr comes between them.
+    let mut writer = start_python(&claim.dir.join("f"), "os.pwrite(file, b'o', 0)", write);
     stop(&[claim.daemon]);
     drop(writer.stdin.take());
     eventually("its write waits", || has_thread_in(writer.id(), &["fuse_", "write_iter"]));
-    writer.kill().unwrap();
+    eventually("it has filled its page", || mapping.load(0) == b'n');
+    kill_process(Pid::from_child(&writer), signal).unwrap();
     eventually("it closes the file", || has_thread_in(writer.id(), &["fuse_flush"]));
     claim.resume();
     writer.wait().unwrap();

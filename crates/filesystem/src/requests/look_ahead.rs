@@ -30,7 +30,15 @@ pub(super) struct LookedAhead(Mutex<VecDeque<(Dentry, Instant)>>);
 impl<H: Host> Filesystem<H> {
     /// For a getattr of `node` that has found `stat`. Returns whether it has looked anything up, which may have taken long.
     pub(super) async fn look_ahead(&self, origin: Origin, node: NodeId, stat: &Stat) -> Result<bool> {
-        if !stat.may_be_changing() || !self.streaks.needs_look_ahead(origin.request, node) {
+        if !stat.may_be_changing() {
+            return Ok(false);
+        }
+        let is_needed = self.streaks.needs_look_ahead(origin.request, node);
+        if self.is_parent_of_claim(stat.ino) {
+            // Each absolute path into the claim passes here, and hardly any ends here.
+            self.streaks.extend(origin.request, node);
+        }
+        if !is_needed {
             return Ok(false);
         }
         let paths = Box::pin(self.host.paths_to_change(origin.request.thread)).await;

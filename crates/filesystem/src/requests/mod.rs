@@ -273,18 +273,43 @@ impl<H: Host> Filesystem<H> {
     }
 
     async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
-        let (Origin { id, request, node, .. }, call) = (origin, operation.into());
-        let (is_lock, is_flush) =
-            (matches!(call, Call::Lock { .. } | Call::Unlock { .. }), matches!(call, Call::Flush { .. }));
+        let (Origin { request, node, .. }, call) = (origin, operation.into());
+        let is_lock = matches!(call, Call::Lock { .. } | Call::Unlock { .. });
         let kind = if origin.is_walking { CallKind::PathWalk } else { CallKind::of(&call) };
         let is_setattr = matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. });
         if kind == CallKind::Change {
             self.follow_write_backs(origin).await?;
         }
         self.admit(origin, &call)?;
+        if self.is_claimed() {
+            // None of the rules below is needed where the kernel sees every change.
+            let outcome = self.await_core(origin, call).await;
+            return self.result::<O>(outcome, is_lock);
+        }
         let unreserved = self.second_passes.follow(request.began, request.thread, &call);
         let creating = if let Call::Create { place, .. } = &call { Some(place.clone()) } else { None };
         let makes_name = matches!(call, Call::Create { .. } | Call::Make { .. });
+        let outcome = self.await_core(origin, call).await;
+        let error = outcome.as_ref().err().copied();
+        if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
+            self.streaks.extend(request, dir);
+        }
+        if let Some(place) = unreserved {
+            Box::pin(self.end_second_pass(origin, place)).await;
+        }
+        if let Some(place) = creating.filter(|_| error == Some(FsError::Stale)) {
+            self.second_passes.begin(self.host.now(), request.thread, place);
+        }
+        if let Some(dir) = node.filter(|_| kind == CallKind::Change && !is_setattr) {
+            self.changed(origin, self.ino(dir));
+        }
+        self.with(|cache| cache.call_ended(self.host.now(), request, node, kind, error)).await;
+        self.result::<O>(outcome, is_lock)
+    }
+
+    /// For a call that has been admitted.
+    async fn await_core(&self, origin: Origin, call: Call) -> Result<Done, FsError> {
+        let (Origin { id, request, node, .. }, is_flush) = (origin, matches!(call, Call::Flush { .. }));
         let mut answer = pin!(self.call_core(origin, call));
         let outcome = match answer.as_mut().now_or_never() {
             Some(outcome) => outcome,
@@ -298,20 +323,10 @@ impl<H: Host> Filesystem<H> {
             }
         };
         self.calls.lock().remove(&id);
-        let error = outcome.as_ref().err().copied();
-        if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
-            self.streaks.made_name(request, dir);
-        }
-        if let Some(place) = unreserved {
-            Box::pin(self.end_second_pass(origin, place)).await;
-        }
-        if let Some(place) = creating.filter(|_| error == Some(FsError::Stale)) {
-            self.second_passes.begin(self.host.now(), request.thread, place);
-        }
-        if let Some(dir) = node.filter(|_| kind == CallKind::Change && !is_setattr) {
-            self.changed(origin, self.ino(dir));
-        }
-        self.with(|cache| cache.call_ended(self.host.now(), request, node, kind, error)).await;
+        outcome
+    }
+
+    fn result<O: Operation>(&self, outcome: Result<Done, FsError>, is_lock: bool) -> Result<O::Output> {
         outcome.map(O::output).map_err(|error| match error {
             // Its caller has had no signal.
             FsError::Interrupted if self.is_leaving.load(Ordering::SeqCst) => Errno::NOTCONN,

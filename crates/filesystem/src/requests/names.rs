@@ -24,7 +24,7 @@ pub(super) fn entry_reply(
     if purpose == EntryFor::Change {
         stat = cache.up_to_date(NodeId::of(stat.ino), stat);
     }
-    EntryReply { node: cache.entry(purpose, dentry, &stat), attributes: attr_reply(&stat) }
+    EntryReply { node: cache.entry(purpose, dentry, &stat), attributes: attr_reply(&stat), is_lasting: false }
 }
 
 impl<H: Host> Filesystem<H> {
@@ -48,7 +48,7 @@ impl<H: Host> Filesystem<H> {
             }
             if let Some((node, stat)) = spared {
                 let say = |cache: &mut Reply<'_>| {
-                    let entry = EntryReply { node, attributes: attr_reply(&stat) };
+                    let entry = EntryReply { node, attributes: attr_reply(&stat), is_lasting: false };
                     cache.departed_entry(&dentry, node, &stat).then_some(LookupReply::Found(entry))
                 };
                 if let Some(reply) = self.try_reply(origin, say).await {
@@ -82,7 +82,11 @@ impl<H: Host> Filesystem<H> {
                     if must_not_move {
                         cache.forbid_move();
                     }
-                    Some(LookupReply::Found(entry_reply(cache, EntryFor::Lookup, &dentry, found.stat)))
+                    let entry = entry_reply(cache, EntryFor::Lookup, &dentry, found.stat);
+                    Some(LookupReply::Found(EntryReply {
+                        is_lasting: self.is_covered(found.stat.ino),
+                        ..entry
+                    }))
                 }
                 LookupResult::Absent => {
                     cache.negative_entry(&dentry);

@@ -1,4 +1,4 @@
-//! Threads that make one new name after another in a shared directory.
+//! Threads that make one new name after another in a shared directory, or keep passing through it to their job's claim.
 //!
 //! Looking ahead costs several times what such a create does, and is of use only if another mount has that very name. So a
 //! thread on a *streak* goes without. But if its names each take a round trip, looking ahead lets several threads wait side by side.
@@ -42,7 +42,7 @@ impl Streaks {
         true
     }
 
-    pub(super) fn made_name(&self, Request { thread, began }: Request, dir: NodeId) {
+    pub(super) fn extend(&self, Request { thread, began }: Request, dir: NodeId) {
         if let Some(streak) = self.0.lock().iter_mut().find(|it| it.maker == (thread, dir)) {
             (streak.names, streak.renewed) = (streak.names.saturating_add(1), began);
         }
@@ -67,7 +67,7 @@ mod tests {
             Request { thread: Tid(thread), began: Instant::default() + Duration::from_millis(millis.into()) };
         let looks = streaks.needs_look_ahead(request, DIR);
         waits.then(|| streaks.waits(request.thread, DIR));
-        streaks.made_name(request, DIR);
+        streaks.extend(request, DIR);
         looks
     }
 

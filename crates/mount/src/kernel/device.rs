@@ -77,7 +77,7 @@ impl Message {
         narrow.iter().for_each(|field| self.0.extend_from_slice(&field.to_ne_bytes()));
     }
 
-    fn put_entry(&mut self, EntryReply { node, attributes }: &EntryReply) {
+    fn put_entry(&mut self, EntryReply { node, attributes, .. }: &EntryReply) {
         let (AttrReply { ino, attr, .. }, shown) = (attributes, file_attr(attributes));
         let (times, generation) = ([attr.atime.0, attr.mtime.0, attr.ctime.0], 0);
         // The timeouts of the name and the attributes, in seconds and then in nanoseconds.

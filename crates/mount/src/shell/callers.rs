@@ -110,6 +110,10 @@ impl Callers for Linux {
         Task::from(thread).is_exiting()
     }
 
+    fn is_ending(&self, thread: Tid) -> bool {
+        Task::from(thread).is_ending()
+    }
+
     fn is_making_name(&self, thread: Tid) -> bool {
         Task::from(thread).is_making_name()
     }

@@ -1,6 +1,8 @@
 //! The requests that we take, and what we ask of the kernel at the start.
 //!
 //! What we don't take gets `ENOSYS`, on which the kernel refuses it with the proper errno (`ioctl`).
+//!
+//! A request's future takes kilobytes, and each layer around it would copy that. So the frequent ones are boxed at once.
 
 use std::ffi::OsStr;
 use std::io;
@@ -174,7 +176,7 @@ impl Adapter {
         let (visit, ledger) = (self.visit(request, Some(Stake::Changes)), self.ledger);
         async move {
             let must_save = counts && (visit.await.must_save_at_once() || ledger.is_replaced());
-            work(origin.saving(must_save)).await
+            Box::pin(work(origin.saving(must_save))).await
         }
     }
 
@@ -330,7 +332,7 @@ impl Adapter {
             move |reply, (open, entry)| {
                 fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
                 creates.made(create, opener, INodeNo(entry.node.0), FileHandle(open.handle.0));
-                send_created(fs, reply, (open, entry));
+                send_created(reply, (open, entry));
             },
         );
     }
@@ -401,7 +403,7 @@ impl Filesystem for Adapter {
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let ((fs, origin), id) = (self.begin_outside_exec(request), request.request_id());
-        self.answer_cacheable(reply, fs.lookup(origin, dentry), move |reply, found| match found {
+        self.answer_cacheable(reply, Box::pin(fs.lookup(origin, dentry)), move |reply, found| match found {
             LookupReply::Found(entry) => send_entry(fs, id, reply, entry),
             LookupReply::Absent => send_absent(fs, reply),
         });
@@ -422,7 +424,7 @@ impl Filesystem for Adapter {
             return run(answer_in_vain(self.fs, ino, kind, reply));
         }
         let (fs, origin) = self.begin(request);
-        let attributes = fs.getattr(origin, NodeId(ino.0), file.map(handle));
+        let attributes = Box::pin(fs.getattr(origin, NodeId(ino.0), file.map(handle)));
         let Some(create) = self.departure.creates.resume(Task(request.pid()), ino) else {
             return self.answer_cacheable(reply, attributes, send_attr);
         };
@@ -487,7 +489,7 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EAGAIN);
         }
         let (fs, origin) = self.begin(request);
-        let value = fs.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes()));
+        let value = Box::pin(fs.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes())));
         self.answer_cacheable(reply, value, move |reply, value: Option<Bytes>| match value {
             Some(value) => send_xattr(reply, room, &value),
             None => reply.refuse(deputy_filesystem::Errno::NODATA),
@@ -770,7 +772,8 @@ impl Filesystem for Adapter {
             is_mapped_page: how.contains(WriteFlags::FUSE_WRITE_CACHE),
             drops_privileges: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
-        let (fs, origin) = self.begin(request);
+        let (fs, origin) =
+            if write.is_mapped_page { self.begin(request) } else { self.begin_outside_exec(request) };
         if write.is_mapped_page && fs.host().writes_back_copies {
             fs.expect_write_back(origin, data.len() as u32);
         }

@@ -2,7 +2,7 @@
 //!
 //! Waking a caller on another core costs several times what reading its request does. So while several callers take turns, the
 //! [`Workers`] serve them all. A lone one is served by the reader, which follows it to its core. Unless it is following, it spins a
-//! little for the next request, which saves waking its own core.
+//! little for the next request, which saves waking its own core. So it does when a program that it follows seems to have left.
 
 use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
@@ -103,8 +103,15 @@ impl Reader {
 
     /// After any request. Returns when it is time to read again.
     pub(super) fn linger(&self) {
-        if self.workers.is_some() && !self.placement.is_following() {
-            spin(|| has_requests(self.device).then_some(()));
+        let next = || has_requests(self.device).then_some(());
+        if !self.placement.is_following() {
+            self.workers.inspect(|_| _ = spin(next));
+        } else if self.placement.is_wary() && next().is_none() {
+            // On one core the program would have made its next request before the reader ran again.
+            match spin(next) {
+                Some(()) => self.placement.doubt(),
+                None => self.placement.calm_down(),
+            }
         }
     }
 

@@ -60,7 +60,7 @@ pub(super) fn send_entry(fs: &Mount, id: RequestId, reply: ReplyEntry, entry: En
     }
     reply.entry_with_ttls(
         timeout(entry.attributes.is_lasting),
-        timeout(fs.is_claimed()),
+        timeout(entry.is_lasting),
         &file_attr(&entry.attributes),
         GENERATION,
     );
@@ -74,11 +74,11 @@ pub(super) fn send_opened(reply: ReplyOpen, open: OpenReply) {
     reply.opened(FileHandle(open.handle.0), open_flags(open));
 }
 
-pub(super) fn send_created(fs: &Mount, reply: ReplyCreate, (open, entry): (OpenReply, EntryReply)) {
+pub(super) fn send_created(reply: ReplyCreate, (open, entry): (OpenReply, EntryReply)) {
     let (attr, handle) = (file_attr(&entry.attributes), FileHandle(open.handle.0));
     reply.created_with_ttls(
         timeout(false),
-        timeout(fs.is_claimed()),
+        timeout(entry.is_lasting),
         &attr,
         GENERATION,
         handle,

@@ -58,7 +58,13 @@ impl<H: Host> Filesystem<H> {
     /// For each getattr of a directory. Returns whether it has looked anything up, which may have taken long.
     /// Fails with `ESTALE` if the kernel can't be led, since its caller would go on to find an old name.
     pub(in crate::requests) async fn follow_claim(&self, origin: Origin, parent: NodeId) -> Result<bool> {
-        let Some((_, dir)) = self.step_from(parent) else { return Ok(false) };
+        let Some((_, dir)) = self.step_from(parent) else {
+            if self.is_parent_of_claim(self.ino(parent)) {
+                // The kernel keeps the claim's own name, so no lookup will show that this thread has passed the others.
+                self.claimed.ancestors.searchers.lock().remove(&origin.request.thread);
+            }
+            return Ok(false);
+        };
         Box::pin(self.await_recipients(&self.inspect_cache(|cache| cache.moving(dir)))).await;
         let Some((dentry, dir)) = self.step_from(parent) else { return Ok(true) };
         let (origin, thread) = (Origin { is_exempt: true, ..origin.about(parent) }, origin.request.thread);

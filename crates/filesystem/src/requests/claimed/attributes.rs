@@ -27,7 +27,7 @@ impl<H: Host> Filesystem<H> {
             return Ok(kept);
         }
         let stat = self.call(origin, op::GetAttr { ino }).await?;
-        let is_due = self.claimed.nodes.lock().asked(ino, stat.attr.kind) && !stat.may_be_changing();
+        let is_due = self.claimed.nodes.lock().asked(ino, &stat.attr) && !stat.may_be_changing();
         let has_them = is_due && self.host.cached_progress(NodeId::of(ino)) == Ok(Progress::of(&stat.attr));
         Ok(self.describe(&stat, has_them.then_some(since)).await)
     }
@@ -36,6 +36,7 @@ impl<H: Host> Filesystem<H> {
     pub(super) async fn describe(&self, stat: &Stat, since: Option<u64>) -> AttrReply {
         let (reply, must_discard) = {
             let (mut nodes, reply) = (self.claimed.nodes.lock(), attr_reply(stat));
+            nodes.get(stat.ino).into_iter().for_each(|node| node.told = Some(stat.attr.ctime));
             since
                 .filter(|_| {
                     !(stat.may_be_changing() || stat.attr.kind == Kind::File && self.must_see_reads())
@@ -85,8 +86,9 @@ impl<H: Host> Filesystem<H> {
             self.with_writes(ino, |file| (file.rest, file.before_writes) = Default::default());
         }
         let mut nodes = self.claimed.nodes.lock();
-        if outcome.is_ok() {
+        if let Ok(stat) = outcome {
             *nodes.timeout(ino) = Timeout::None;
+            nodes.get(ino).into_iter().for_each(|node| node.told = Some(stat.attr.ctime));
         }
         nodes.end_change(ino);
         outcome.map(|stat| attr_reply(&stat))

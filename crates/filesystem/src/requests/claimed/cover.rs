@@ -1,6 +1,7 @@
 //! The claimed directory as a job's other connection has it: a mount point, which each absolute path looks up.
 //!
-//! Nobody can change its name, or see its attributes here. To ask for those would recall the job's own work each time.
+//! Nobody can change its name, so the kernel keeps that for good. Nobody can see its attributes here, and to ask for those would
+//! recall the job's own work each time.
 
 use std::sync::OnceLock;
 
@@ -33,6 +34,14 @@ impl<H: Host> Filesystem<H> {
     /// Whether this is a job's other connection.
     pub(in crate::requests) fn is_around_claim(&self) -> bool {
         self.claimed.cover.dir.get().is_some()
+    }
+
+    pub(in crate::requests) fn is_covered(&self, ino: Ino) -> bool {
+        self.claimed.cover.found.get().is_some_and(|(_, found)| found.stat.ino == ino)
+    }
+
+    pub(in crate::requests) fn is_parent_of_claim(&self, dir: Ino) -> bool {
+        self.claimed.cover.found.get().is_some_and(|(place, _)| place.dir == dir)
     }
 
     /// Before `from` is renamed. A directory's renaming is never saved without the job's earlier changes below it, and those in its

@@ -24,10 +24,11 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_FAILED_LOOKS: u32 = 1000;
 
 impl<H: Host> Filesystem<H> {
-    /// For a `close`, which is all that the daemon hears of a process that was killed in a write.
+    /// For a `close`, which is all that the daemon hears of a process that was killed in a write. Any thread's `exit` kills
+    /// the others, and leaves no signal to be seen.
     pub(in crate::requests) async fn doubt_if_killed(&self, origin: Origin, ino: Ino, handle: Handle) {
         let is_cached = self.files.is(ino, |file| file.is_cached(handle));
-        if is_cached && self.host.is_dying(origin.request.thread) {
+        if is_cached && self.host.is_ending(origin.request.thread) {
             self.doubt_pages(NodeId::of(ino), ANYWHERE);
             // The drop may be waiting for the servers.
             let deadline = self.host.now() + PATIENCE_OF_DYING;

@@ -52,6 +52,7 @@ impl<H: Host> Filesystem<H> {
         EntryReply {
             node: NodeId::of(stat.ino),
             attributes: self.describe(stat, since.filter(|_| is_new)).await,
+            is_lasting: true,
         }
     }
 

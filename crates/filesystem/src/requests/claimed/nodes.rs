@@ -4,7 +4,7 @@
 //! old ones, if either has a timeout. Hence one rule: **when a change returns, the kernel has no timeout for that inode.**
 //! A timeout is given only with values that the kernel has already, and is *withdrawn* before they change.
 
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Attr, Ino, Kind, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::listing::Listing;
@@ -29,6 +29,8 @@ pub(super) struct Node {
     changed_at: u64,
     /// The getattrs since then.
     asks: u32,
+    /// The ctime in the latest attributes that the kernel was sent.
+    pub(super) told: Option<Timestamp>,
     /// The removals that the kernel has yet to count. It would count them twice if it took a reply that has.
     pub(super) unlinks: u32,
     pub(super) may_have_pages: bool,
@@ -90,11 +92,14 @@ impl Nodes {
         node.lookups == 1 && self.forgotten_at <= since
     }
 
-    /// Counts a getattr. Returns whether a timeout would be worth giving.
-    pub(super) fn asked(&mut self, ino: Ino, kind: Kind) -> bool {
+    /// Counts a getattr. Returns whether a timeout would be worth giving, if the kernel has `attr`. A look at what it has makes the
+    /// dentry expire, which costs a lookup. So there is none if it can't have them.
+    pub(super) fn asked(&mut self, ino: Ino, attr: &Attr) -> bool {
         self.get(ino).is_some_and(|node| {
             node.asks = node.asks.saturating_add(1);
-            node.changes == 0 && (kind != Kind::Dir || node.asks >= ASKS_OF_IDLE_DIR)
+            node.changes == 0
+                && node.told == Some(attr.ctime)
+                && (attr.kind != Kind::Dir || node.asks >= ASKS_OF_IDLE_DIR)
         })
     }
 
