@@ -96,6 +96,8 @@ impl Driver {
         packs.relay_through(move |part| address.post(Stored::ToRelay(part)));
         let address = mailbox.address(CLIENT);
         packs.show_tokens_through(move |token, lookers| address.post(Stored::Token(token, lookers)));
+        // To change homes takes round trips, which a holder that is far away can't spare.
+        let config = Config { has_home: config.has_home && dialer.is_near(), ..config };
         Driver::spawn(with_chosen_route(config), (dialer, mailbox), packs, true, notices, on_stakes)
     }
 

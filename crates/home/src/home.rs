@@ -25,7 +25,7 @@ const REFERRAL_TICKS: u32 = 10;
 const REFERRAL_PAUSE_TICKS: u32 = 5;
 /// From then on they also try servers that work, each time twice as late, and at least once in the longer time.
 const DETOUR_TICKS: (u32, u32) = (20, 320);
-/// With more servers out of reach, the first referral waits as long.
+/// With more servers out of reach, the first referral waits as long, unless that is all of them.
 const FEW_SUSPECTS: usize = 2;
 /// A mount whose ping may be behind its own long requests hears this often that its home is there.
 const UPLOAD_PAUSE: Duration = Duration::from_millis(200);
@@ -372,7 +372,7 @@ impl Home {
         suspects.sort_by_key(|&server| Some(server) != self.bulletins.leader(shard));
         let (first, longest) = DETOUR_TICKS;
         // Many servers seldom fail together, and new connections would add to an overload.
-        if suspects.is_empty() || suspects.len() > FEW_SUSPECTS && ticks < first {
+        if suspects.is_empty() || suspects.len() > FEW_SUSPECTS && !working.is_empty() && ticks < first {
             return;
         }
         let is_detour = ticks.is_multiple_of(longest)
@@ -411,3 +411,6 @@ fn is_urgent(request: &Request) -> bool {
 fn urgent(server: ServerId, header: ToLeader) -> Output {
     Output::ToLeader { server, header, body: Vec::new(), is_urgent: true }
 }
+
+#[cfg(test)]
+mod tests;

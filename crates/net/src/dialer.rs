@@ -17,6 +17,7 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -44,6 +45,7 @@ const TIMER: Token = Token(usize::MAX - 1);
 const EVENTS_PER_TURN: usize = 1024;
 /// A thread that began thousands of handshakes at once would finish none before the servers timed out.
 const DIALS_PER_FLUSH: usize = 16;
+const FAR: Duration = Duration::from_millis(250);
 
 /// The owner's name for one of its clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -145,6 +147,17 @@ impl Dialer {
     /// Each listing takes the place of the addresses that this began with.
     pub fn follow(&mut self, listings: Receiver<Addresses>) {
         self.servers.listings = Some(listings);
+    }
+
+    /// Whether some server takes or refuses a connection within a quarter of a second. It waits to find out, for up to three of them.
+    pub fn is_near(&self) -> bool {
+        let answers = |location: &Location| {
+            let tried = crate::resolve(&location.name).and_then(|it| TcpStream::connect_timeout(&it, FAR));
+            !tried.is_err_and(|error| error.kind() == ErrorKind::TimedOut)
+        };
+        let mut locations = Vec::from_iter(self.servers.locations.values());
+        fastrand::shuffle(&mut locations);
+        self.round_trip < FAR && locations.into_iter().take(3).any(answers)
     }
 
     /// Any server that `client` connects to will forward its requests to the leaders. Call it before the first is sent.

@@ -20,12 +20,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::frames::{Inbox, Outbox};
 use crate::heartbeat::Liveness;
-use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, avoid_bbr, limit_backoff};
+use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, avoid_bbr, delay_acks, limit_backoff};
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
 /// The most that one read takes, and so how far input can run past the frame in hand.
 const READ_BYTES: usize = 64 << 10;
+
+/// A sender's window is counted in packets, however small. So it hears of at least every so many, or it would wait.
+const READS_PER_ACK: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -74,6 +77,8 @@ pub struct Link {
     /// The other end has gone, so there is an end of file or an error to read after the last bytes.
     hung_up: bool,
     liveness: Liveness,
+    /// If acknowledgements wait for the next write: how many reads there have been since that.
+    unacknowledged_reads: Option<u8>,
     traffic: Traffic,
 }
 
@@ -87,6 +92,8 @@ impl Link {
     ) -> Result<Link, LinkError> {
         let mut link = Link::dial_ungreeted(credentials, server, address)?;
         link.liveness.may_idle = matches!(purpose, Purpose::Sessions | Purpose::Home);
+        // A mount talks to its home so often that its next request can carry many an acknowledgement. That spares a fifth of its packets.
+        link.unacknowledged_reads = (purpose == Purpose::Home).then_some(0);
         link.send(&Greeting::new(credentials.cluster(), purpose));
         Ok(link)
     }
@@ -115,6 +122,7 @@ impl Link {
             readable: false,
             hung_up: false,
             liveness: Liveness::default(),
+            unacknowledged_reads: None,
             traffic: Traffic::default(),
         })
     }
@@ -204,6 +212,10 @@ impl Link {
 
     fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<&'a [u8], LinkError> {
         while self.readable {
+            if let Some(reads) = &mut self.unacknowledged_reads {
+                *reads = (*reads + 1) % READS_PER_ACK;
+                delay_acks(self.socket.as_fd(), *reads > 0);
+            }
             match self.socket.read(&mut scratch.0) {
                 Ok(0) => return Err(LinkError::Closed),
                 Ok(len) => {
@@ -266,6 +278,10 @@ impl Link {
                 Ok(len) => {
                     self.traffic.sent_bytes += len as u64;
                     self.liveness.sent();
+                    if let Some(reads) = &mut self.unacknowledged_reads {
+                        *reads = 0;
+                        delay_acks(self.socket.as_fd(), true);
+                    }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
-use rustix::net::sockopt::set_tcp_congestion;
+use rustix::net::sockopt::{set_tcp_congestion, set_tcp_quickack};
 
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: c_int = 44;
@@ -30,6 +30,12 @@ pub(crate) fn limit_backoff(socket: BorrowedFd<'_>, longest_pause: Duration) {
 pub(crate) fn avoid_bbr(socket: BorrowedFd<'_>) {
     // Every kernel has Reno, and allows it to everybody.
     let _ = set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno"));
+}
+
+/// Until the next that it sends by itself, the kernel lets acknowledgements wait up to 40 ms for bytes to carry them.
+/// To turn that off sends any that is waiting.
+pub(crate) fn delay_acks(socket: BorrowedFd<'_>, is_on: bool) {
+    let _ = set_tcp_quickack(socket, !is_on);
 }
 
 /// How a connection's packets are faring.

@@ -50,3 +50,5 @@ None of these passes the cap of one recall timeout for a recall that shows no pr
 It goes back to its first choice after a calm of 10 to 20 s, so that the first server up after a restart does not keep all mounts.
 
 **One slow shard holds up no other.** A server never stops reading a trunk. It holds a guest's requests for a full shard as it does a connection's, and the shard's credit bounds those.
+
+## What is left

@@ -277,6 +277,7 @@ impl Client {
 
     pub fn set_servers(&mut self, servers: Vec<ServerId>) {
         self.base.sessions.set_servers(servers);
+        self.base.sessions.mind_home(&mut self.base.rt);
     }
 
     /// Current after every input, before any of its events has been polled.

@@ -89,6 +89,11 @@ impl Homes {
         self.order = Homes::in_order(servers, greeting);
     }
 
+    /// Other servers take no trunk from one that has been removed.
+    fn successor_if_removed(&self) -> Option<ServerId> {
+        self.order.first().copied().filter(|_| !self.order.contains(&self.home))
+    }
+
     /// In a circle, and never the home unless there is no other.
     fn after(&self, server: ServerId) -> ServerId {
         let start = self.order.iter().position(|&it| it == server).map_or(0, |index| index + 1);
@@ -188,6 +193,9 @@ impl Sessions {
     /// Does what is due about the home, and sets the timer for what is next.
     pub(crate) fn mind_home(&mut self, rt: &mut Runtime) {
         let Some(home) = self.homes.as_ref().map(Homes::home) else { return };
+        if let Some(first) = self.homes.as_ref().and_then(Homes::successor_if_removed) {
+            return self.move_home(rt, first);
+        }
         let latest = self.sessions.iter().map(|it| &it.link).max_by_key(|link| link.answered_at());
         let round_trip = latest.map(|link| link.round_trip()).unwrap_or_default();
         let (mut owed, mut away) = (None::<(Instant, ShardId)>, Vec::new());

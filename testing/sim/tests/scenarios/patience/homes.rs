@@ -185,3 +185,35 @@ fn statfs_opens_no_session_with_each_of_many_shards_and_waits_for_none_that_is_d
     assert_eq!((world.leader(ShardId(3)), inodes(world, reader)), (None, all + 1));
     farm.assert_unharmed(0);
 }
+
+/// No leader has to move for it, so it does not matter how busy that is.
+#[test]
+fn a_holder_that_is_cut_off_from_its_leader_notices_nothing() {
+    let (mut farm, _) = farm(Duration::ZERO);
+    let (holder, leader) = (farm.holders[0], farm.world.leader(SHARD).unwrap());
+    farm.world.cut(holder, leader);
+    farm.world.cut(leader, holder);
+    farm.world.run_for(secs(5));
+    assert_eq!(farm.world.leader(SHARD), Some(leader));
+    farm.walk_within(millis(200)).assert_unharmed(0);
+}
+
+/// A mount that is as far away when it starts has no home.
+#[test]
+#[should_panic(expected = "known issue: a far mount changes homes too slowly")]
+fn a_holder_that_has_become_far_away_outlives_a_home_that_hangs() {
+    let keeps_its_work = |round_trip| {
+        beats().all(|beat| {
+            let (mut farm, home) = farm(beat);
+            farm.world.set_distance(farm.holders[0], round_trip);
+            farm.world.run_for(secs(5));
+            farm.world.pause(home);
+            let mut farm = farm.walk_within(RECALL_TIMEOUT);
+            farm.world.heal();
+            syncfs(&mut farm.world, farm.holders[0]).is_ok()
+                && farm.world.counters(farm.holders[0]).evictions == 0
+        })
+    };
+    assert!(keeps_its_work(millis(400)));
+    assert!(keeps_its_work(millis(1400)), "known issue: a far mount changes homes too slowly");
+}
