@@ -202,18 +202,21 @@ fn a_holder_that_is_cut_off_from_its_leader_notices_nothing() {
 #[test]
 #[should_panic(expected = "known issue: a far mount changes homes too slowly")]
 fn a_holder_that_has_become_far_away_outlives_a_home_that_hangs() {
-    let keeps_its_work = |round_trip| {
-        beats().all(|beat| {
+    let hang_its_home = |round_trip| {
+        for beat in beats() {
             let (mut farm, home) = farm(beat);
             farm.world.set_distance(farm.holders[0], round_trip);
             farm.world.run_for(secs(5));
             farm.world.pause(home);
-            let mut farm = farm.walk_within(RECALL_TIMEOUT);
-            farm.world.heal();
-            syncfs(&mut farm.world, farm.holders[0]).is_ok()
-                && farm.world.counters(farm.holders[0]).evictions == 0
-        })
+            farm.walk_within(RECALL_TIMEOUT).assert_unharmed(0);
+        }
     };
-    assert!(keeps_its_work(millis(400)));
-    assert!(keeps_its_work(millis(1400)), "known issue: a far mount changes homes too slowly");
+    hang_its_home(millis(400));
+    let story = std::panic::catch_unwind(|| hang_its_home(millis(1400)))
+        .err()
+        .and_then(|it| it.downcast::<String>().ok());
+    if let Some(story) = story {
+        assert!(story.contains("was healthy, and shard 0 evicted it"), "{story}");
+        panic!("known issue: a far mount changes homes too slowly");
+    }
 }
