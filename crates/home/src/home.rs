@@ -71,8 +71,9 @@ pub struct Home {
 struct Trunk {
     /// Its first beat has come back.
     is_up: bool,
+    /// Since the last beat came back. Other frames do not show that the server hears this one.
     silent_ticks: u32,
-    /// Since the last beat came back. `None` while one is under way.
+    /// The same, but `None` while one is under way.
     rest_ticks: Option<u32>,
     is_clogged: bool,
 }
@@ -257,10 +258,9 @@ impl Home {
     /// `body` is what follows the `header` in its frame.
     pub fn on_frame(&mut self, server: ServerId, header: ToHome, body: &[u8]) {
         let Some(trunk) = self.trunks.get_mut(&server) else { return };
-        trunk.silent_ticks = 0;
         match header {
             ToHome::Beat => {
-                trunk.rest_ticks = Some(0);
+                (trunk.silent_ticks, trunk.rest_ticks) = (0, Some(0));
                 if !std::mem::replace(&mut trunk.is_up, true) {
                     self.retarget();
                 }

@@ -81,7 +81,8 @@ mod tests {
     /// Each of twelve servers leads one shard, and the first so many are `silent` but for a stray packet. Returns the shards of the hellos that
     /// those shards get in the twelve seconds after the first two, and how often the mount then said that it was stranded.
     fn search(silent: u16) -> (Vec<ShardId>, usize) {
-        let config = Config::new(12, (0..12).map(ServerId).collect(), "test".into());
+        let config =
+            Config { has_home: false, ..Config::new(12, (0..12).map(ServerId).collect(), "test".into()) };
         let (sessions, rt) = (&mut Sessions::new(&config), &mut Runtime::default());
         let (mut hellos, mut stranded) = (Vec::new(), 0);
         for now in (0..14_000).step_by(10) {

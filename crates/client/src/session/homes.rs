@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, Reply, Request, ServerId, ShardId, probe};
 
-use super::Sessions;
 use super::greeting::Greeting;
+use super::{Sessions, is_unprompted};
 use crate::api::Event;
 use crate::runtime::Runtime;
 
@@ -128,7 +128,7 @@ impl Sessions {
             Reply::Try { .. } | Reply::Elected { .. } => {}
             Reply::NotLeader { hello, .. } => return Some(Reply::NotLeader { leader: None, hello }),
             reply => {
-                homes.referred.retain(|&it| it != shard || !is_own_server);
+                homes.referred.retain(|&it| it != shard || !is_own_server || is_unprompted(&reply));
                 return Some(reply);
             }
         }

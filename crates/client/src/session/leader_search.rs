@@ -51,7 +51,8 @@ mod tests {
 
     /// How many hellos each of so many `shards` gets in the first two seconds, and in eight later ones.
     fn hellos(shards: u16, behaviour: impl Fn(ServerId) -> Server) -> [u16; 2] {
-        let config = Config::new(shards, (0..24).map(ServerId).collect(), "test".into());
+        let config =
+            Config { has_home: false, ..Config::new(shards, (0..24).map(ServerId).collect(), "test".into()) };
         let (sessions, rt, mut times) = (&mut Sessions::new(&config), &mut Runtime::default(), Vec::new());
         for now in (0..12_000).step_by(10) {
             rt.set_now(at(now));

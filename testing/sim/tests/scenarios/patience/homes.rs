@@ -220,3 +220,21 @@ fn a_holder_that_has_become_far_away_outlives_a_home_that_hangs() {
         panic!("known issue: a far mount changes homes too slowly");
     }
 }
+
+/// The recalls that keep coming make the trunk seem alive, while no acknowledgement gets through.
+#[test]
+fn a_home_that_hears_the_leader_but_is_not_heard_lends_its_mounts_to_another() {
+    for beat in beats() {
+        let (mut farm, home) = farm(beat);
+        let (dir, leader) = (farm.dirs[0], farm.world.leader(SHARD).unwrap());
+        farm.world.cut(home, leader);
+        let walk = farm.walk();
+        for name in ["a", "b", "c", "d"] {
+            let other = farm.world.add_client_with(|config| config.has_home = false);
+            farm.world.spawn(other, async move |fs| fs.lookup(place(dir, name)).await);
+            farm.world.run_for(millis(300));
+        }
+        assert!(walk.task.is_done());
+        farm.assert_unharmed(0);
+    }
+}
