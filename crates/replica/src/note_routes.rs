@@ -2,9 +2,12 @@
 //!
 //! Each change across shards takes several notes. If those went to every server, they would soon be most of a large cluster's
 //! packets. So they go to the leader, and by way of one other server in case that link is dead or the lead has moved.
-//! The rest are few, and mostly about failures, so they go to all.
+//! The rest are few, and mostly about failures, so they go to all. But in a large cluster that would make shards times servers
+//! of each note that is for every shard, and a few late mounts would swamp the servers.
 
 use deputy_proto::{Note, ServerId};
+
+const MANY_OTHERS: usize = 6;
 
 /// Those of one shard's notes.
 pub struct NoteRoutes {
@@ -20,9 +23,10 @@ impl NoteRoutes {
 
     /// `others` are all servers but this one, which believes that the note's shard has `leader`.
     pub fn choose(&mut self, note: &Note, leader: Option<ServerId>, others: &[ServerId]) -> Vec<ServerId> {
-        match leader.filter(|_| is_routine(note)) {
+        let is_news_among_many = is_for_every_shard(note) && others.len() >= MANY_OTHERS;
+        match leader.filter(|_| is_routine(note) || is_news_among_many) {
             // These are too many to send to all. Any one server may know the leader.
-            None if matches!(note, Note::Index { .. }) => {
+            None if matches!(note, Note::Index { .. }) || is_news_among_many => {
                 self.rng.choice(others).copied().into_iter().chain([self.own]).collect()
             }
             None => others.iter().copied().chain([self.own]).collect(),
@@ -34,6 +38,11 @@ impl NoteRoutes {
             }
         }
     }
+}
+
+/// The loss of one costs only time.
+fn is_for_every_shard(note: &Note) -> bool {
+    matches!(note, Note::Elected { .. } | Note::Silent { .. } | Note::GaveUp { .. })
 }
 
 fn is_routine(note: &Note) -> bool {
@@ -74,7 +83,15 @@ mod tests {
     #[test]
     fn all_servers_get_news_of_a_failure_and_notes_whose_leader_is_unknown() {
         let mut routes = NoteRoutes::new(ServerId(0));
-        assert_eq!(routes.choose(&Note::Elected { term: 1 }, Some(ServerId(3)), &others()).len(), 10);
+        assert_eq!(routes.choose(&Note::Ping, Some(ServerId(3)), &others()).len(), 10);
         assert_eq!(routes.choose(&ROUTINE, None, &others()).len(), 10);
+    }
+
+    #[test]
+    fn news_for_every_shard_goes_to_all_servers_only_if_they_are_few() {
+        let (mut routes, news) = (NoteRoutes::new(ServerId(0)), Note::Elected { term: 1 });
+        for leader in [Some(ServerId(3)), None] {
+            assert_eq!([5, 9].map(|count| routes.choose(&news, leader, &others()[..count]).len()), [6, 2]);
+        }
     }
 }

@@ -80,7 +80,10 @@ impl Sessions {
         if old != Some(new) {
             old.into_iter().for_each(|old| self[old].lease.set_duty(Duty::Renewing));
             self[new].lease.set_duty(Duty::Sentry);
-            self[new].tell(rt, Request::Attend(Attendance::Sentry));
+            // A home tells its mounts of elections, and tells the shards when a mount has gone. Notes to every shard would add nothing.
+            if self.homes.is_none() {
+                self[new].tell(rt, Request::Attend(Attendance::Sentry));
+            }
         }
         Some(new)
     }
