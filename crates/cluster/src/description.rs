@@ -94,7 +94,7 @@ pub enum Invalid {
     RoundTrip,
 }
 
-/// A cold start after a reboot takes a tenth more, and is to take under a minute.
+/// A cold start after a reboot takes a tenth and 5 s more, and is to take under a minute.
 fn usual_store_lease() -> Duration {
     Duration::from_secs(45)
 }

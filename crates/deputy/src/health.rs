@@ -177,7 +177,7 @@ impl Health {
                 self.report(
                     what,
                     None,
-                    "This ends by itself in store_lease and a tenth, if the object store takes a deletion",
+                    "This ends by itself in a little over store_lease, if the object store takes a deletion",
                 );
             }
             Some(Twin::Runs) => {

@@ -20,6 +20,7 @@ use tracing::{debug, warn};
 use crate::host::{Host, Objects};
 use crate::record::{MAX_SPENT_AT_ONCE, Record};
 use crate::stamps::{Needs, Stamps};
+use crate::twins::Standing;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every server crashed leaves no trace in the store.
@@ -55,12 +56,14 @@ struct Reading<H: Host> {
 pub struct News {
     began: Instant,
     pub mark: Mark,
-    /// Whether a cold start may go by it.
+    /// Whether a cold start may go by it, and it renews the store lease.
     pub is_whole: bool,
+    is_copy: bool,
 }
 
 impl News {
     pub fn tell<M: Machine>(self, replica: &mut Replica<M>) {
+        replica.set_copy(self.is_copy);
         if self.is_whole {
             replica.on_reading(self.began, self.mark)
         } else {
@@ -92,16 +95,15 @@ pub struct Schedule {
     read_at: Instant,
     write_at: Instant,
     stock_at: Instant,
-    /// Whether replicas may start from what is read.
-    may_start: bool,
+    standing: Standing,
     /// Whether the last reading had all positions.
     has_positions: bool,
 }
 
 impl Schedule {
-    /// No replica starts from what the store has until this is called. Call it once no twin can be running.
-    pub fn allow_starts(&mut self) {
-        if !std::mem::replace(&mut self.may_start, true) {
+    /// Call before each exchange.
+    pub fn heed(&mut self, standing: Standing) {
+        if std::mem::replace(&mut self.standing, standing) != standing && standing != Standing::Unsure {
             self.read_at = Instant::default();
         }
     }
@@ -420,7 +422,7 @@ impl<H: Host> Marks<H> {
         &self,
         replicas: &[Status],
         mut tell: impl FnMut(ShardId, News),
-        Schedule { read_at, write_at, stock_at, may_start, has_positions }: &mut Schedule,
+        Schedule { read_at, write_at, stock_at, standing, has_positions }: &mut Schedule,
     ) -> Result<(), H::Error> {
         let shards = || (0..).map(ShardId).zip(replicas);
         let known = Vec::from_iter(shards().filter(|(_, status)| status.role != Role::Loading));
@@ -462,9 +464,18 @@ impl<H: Host> Marks<H> {
             }
             *read_at =
                 self.host.now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
-            let is_whole = *may_start && (reading.unreadable.is_empty() || lacks(Guard::WholeReading));
+            let is_whole =
+                *standing == Standing::Alone && (reading.unreadable.is_empty() || lacks(Guard::WholeReading));
             for (shard, _) in shards() {
-                tell(shard, News { began: reading.began, mark: reading.stored.of(shard), is_whole });
+                tell(
+                    shard,
+                    News {
+                        began: reading.began,
+                        mark: reading.stored.of(shard),
+                        is_whole,
+                        is_copy: *standing == Standing::Copy,
+                    },
+                );
             }
             // Only a write shows that a failure is over, and there may be no news to write.
             let has_failed = self.write_failure.older_than(Duration::ZERO, self.host.now()).is_some()

@@ -4,7 +4,7 @@
 //! full store allows, and waits to see whether it is replaced. Until then it starts no shard from the disks alone.
 //!
 //! A twin that is cut off from the store gives no answer, and may serve until its store lease ends. So that is outwaited too, even after
-//! a reboot, which nothing tells from the start of a clone.
+//! a reboot, which nothing tells from the start of a clone. A server that has tried to answer and failed renews that lease no more.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -41,6 +41,18 @@ pub enum Twin {
     Runs,
 }
 
+/// What a server may do, in view of its twins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// No twin runs, and one that started would get an answer.
+    Alone,
+    /// No reading of the store may start a shard, or renew its store lease.
+    #[default]
+    Unsure,
+    /// Nor may its peers start cold with its disk. Their own twins may be silent, and yet follow this one's.
+    Copy,
+}
+
 pub struct Twins {
     server: ServerId,
     /// With the other servers, whose twins may lead this one's.
@@ -48,6 +60,10 @@ pub struct Twins {
     site: Site,
     /// This process has the right to its id.
     is_established: AtomicBool,
+    /// The store has had both of its beacons, so a twin would ask it.
+    has_had_beacons: AtomicBool,
+    /// Since then, its last look has failed.
+    is_mute: AtomicBool,
     twin: Mutex<Option<Twin>>,
 }
 
@@ -70,11 +86,29 @@ impl<B> Default for Watch<B> {
 impl Twins {
     pub fn new(server: ServerId, peers: Vec<ServerId>, site: Site) -> Twins {
         let servers = [peers, vec![server]].concat();
-        Twins { server, servers, site, is_established: false.into(), twin: Some(Twin::Unknown).into() }
+        let (is_established, has_had_beacons, is_mute) = Default::default();
+        Twins {
+            server,
+            servers,
+            site,
+            is_established,
+            has_had_beacons,
+            is_mute,
+            twin: Some(Twin::Unknown).into(),
+        }
     }
 
     pub fn is_established(&self) -> bool {
         self.is_established.load(Relaxed)
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.is_established() {
+            true if self.is_mute.load(Relaxed) && !lacks(Guard::TwinsAnswer) => Standing::Unsure,
+            true => Standing::Alone,
+            false if self.twin() == Some(Twin::Runs) && !lacks(Guard::PeersTwins) => Standing::Copy,
+            false => Standing::Unsure,
+        }
     }
 
     pub fn twin(&self) -> Option<Twin> {
@@ -94,17 +128,20 @@ impl Twins {
         let longest = replicas.iter().filter_map(|it| it.mark).map(outlasting).max();
         let outcome = self.try_looking(host, watch, longest.unwrap_or(Duration::MAX)).await;
         let has_looked = outcome.inspect_err(|error| debug!(%error, "cannot look for a twin")).is_ok();
+        self.is_mute.store(!has_looked && self.has_had_beacons.load(Relaxed), Relaxed);
         if has_looked && self.is_established() { INTERVAL } else { RETRY_INTERVAL }
     }
 
     /// How long it takes to outlast any twin's store lease. The `longest` that the cluster has ever had counts until all `beacons` show this one's.
+    ///
+    /// A twin may renew its lease until the look in which it would have seen the question.
     fn lease_to_outwait<B>(&self, beacons: &[(ServerId, Site, B)], longest: Duration) -> Duration {
         let store_lease = Duration::from_secs(self.site.lease_seconds.into());
-        match beacons.iter().all(|(_, site, _)| site.lease_seconds == self.site.lease_seconds) {
-            _ if lacks(Guard::TwinsLease) => Duration::ZERO,
-            true => outlasting(Mark { store_lease, ..Mark::default() }),
-            false => longest,
-        }
+        let is_shown_by_all =
+            beacons.iter().all(|(_, site, _)| site.lease_seconds == self.site.lease_seconds);
+        let lease =
+            if is_shown_by_all { outlasting(Mark { store_lease, ..Mark::default() }) } else { longest };
+        if lacks(Guard::TwinsLease) { Duration::ZERO } else { lease.saturating_add(INTERVAL) }
     }
 
     async fn try_looking<H: Host>(
@@ -155,6 +192,7 @@ impl Twins {
             for _ in own.len()..BEACONS {
                 host.add_beacon(self.site).await?;
             }
+            self.has_had_beacons.store(true, Relaxed);
             host.delete_beacons(&of_old_leases).await?;
         }
         Ok(())

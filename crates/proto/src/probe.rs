@@ -161,6 +161,10 @@ pub enum Guard {
     Twins,
     /// and outwaits the store lease of one that does not.
     TwinsLease,
+    /// A server that can't answer renews no store lease.
+    TwinsAnswer,
+    /// No shard starts cold beside a server whose twin has answered.
+    PeersTwins,
 }
 
 /// Whether a test has taken `guard` away.

@@ -99,6 +99,8 @@ pub(crate) struct Report {
     /// It could not serve as leader for long, unless it read the store.
     pub lacks_store_lease: bool,
     pub is_disk_short: bool,
+    /// See [`Replica::set_copy`](crate::Replica::set_copy).
+    pub is_copy: bool,
     /// The longest that its disk has lately taken over a write to the log.
     pub sync_ticks: u64,
     /// The same for its last few writes, and the one under way.

@@ -266,7 +266,8 @@ impl Recovery {
     fn unmet(&self, reports: &Reports) -> Option<Waiting> {
         // Then an override has passed over all who answer, and their leader would go on with this replica's help.
         let is_passed_over = overrides(self.evidence.term) > overrides(reports.highest_term());
-        let awaits_store = self.first_whole_mark.is_none() && reports.needs_the_store();
+        let awaits_store =
+            self.first_whole_mark.is_none() && reports.needs_the_store() || reports.is_cold_beside_a_copy();
         // An override ends either wait, so the operator must be told of the worse.
         let is_lost = is_passed_over || awaits_store && self.evidence > reports.best_log();
         (reports.obstacle())

@@ -34,9 +34,7 @@ fn statuses(replicas: &Replicas) -> Vec<Status> {
 pub(crate) fn keep_marks(marks: &Weak<Marks>, twins: &Weak<Twins>, replicas: &Replicas) {
     let mut schedule = Schedule::default();
     while let Some(marks) = marks.upgrade() {
-        if twins.upgrade().is_some_and(|it| it.is_established()) {
-            schedule.allow_starts();
-        }
+        schedule.heed(twins.upgrade().map(|it| it.standing()).unwrap_or_default());
         let tell = |shard: ShardId, news: News| replicas[shard.0.into()].with(move |it| news.tell(it));
         let outcome = block_on(marks.exchange(&statuses(replicas), tell, &mut schedule));
         drop(marks);

@@ -25,6 +25,7 @@ Each reason was checked again in the source of Linux 6.12.124, whose lines these
 |---|---|---|
 | `mv` or a copy of a store in use | A pack is confirmed once it is synced under the store's path. `mv` to another disk later unlinks it, and a copy passes it by. Both come after the confirmation, so no check before it can see them | `a_file_that_is_saved_while_mv…`, `a_copy_of_a_store_that_is_in_use…` |
 | A service that does not sync | S3 has no request to sync, and a read is answered from memory. [Further writes did not push an object to the disk](../../bugs/contents/garage-loses-objects-at-a-power-cut.md), and [all three services that were tried](../../measurements/power-cuts-of-s3-services.md) need settings | `a_synced_pack_outlasts_a_power_cut_of_a_garage…` |
+| A disk that missed a restore from before format 8 | That format wrote no stamp to a disk or to the store, so nothing stored tells such a disk from one of the restored time. Refusing every disk without stamps would refuse every upgrade. The store's first signed marks of that server end it | None is expected to fail. `a_disk_of_format_7_takes_no_part_once…` shows the end |
 | A replica whose memory is damaged | A bit can flip between any check and the answer. Only asking several replicas for each answer would show it, and the mount's own memory would still be unchecked | `a_leader_whose_memory_is_damaged…` |
 
 ## What stays a known issue

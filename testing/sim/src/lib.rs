@@ -22,6 +22,7 @@
 mod crew;
 mod cue;
 mod drill;
+mod history;
 mod mount;
 mod nemesis;
 mod network;
@@ -35,6 +36,7 @@ mod time;
 mod workload;
 mod world;
 
+pub use history::{Episode, run_episodes};
 pub use network::{Cap, ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};

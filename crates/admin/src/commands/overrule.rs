@@ -203,7 +203,7 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
             statuses.answers().any(|it| it.twin == Some(Twin::Unknown) && it.store_failure.is_none());
         if is_unsure && !std::mem::replace(&mut has_explained, true) {
             println!(
-                "A server is making sure that it runs only once. That takes the store lease and a tenth."
+                "A server is making sure that it runs only once. That takes a little over the store lease."
             );
         }
         let leases = statuses.answers().flat_map(|it| &it.shards).map(|it| outlasting(it.replica.known));

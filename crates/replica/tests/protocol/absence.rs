@@ -772,6 +772,24 @@ fn a_voter_that_returns_while_its_demotion_waits_for_a_stalled_disk_keeps_its_vo
 }
 
 #[test]
+#[should_panic(expected = "known issue: a promotion needs both voters")]
+fn a_server_that_returns_after_its_demotion_takes_the_place_of_a_voter_whose_disk_has_stalled() {
+    let mut cluster = Cluster::of(3);
+    half_a_minute_without(&mut cluster, 2);
+    let follower = 1 - cluster.leader().unwrap();
+    cluster.servers[follower].is_log_stalled = true;
+    cluster.start(2);
+    cluster.is_loaded = true;
+    cluster.run_ms(5000);
+    let before = cluster.confirmed.len();
+    cluster.run_ms(60_000);
+    let has_gone_on = cluster.confirmed.len() > before;
+    cluster.servers[follower].is_log_stalled = false;
+    cluster.save(10);
+    assert!(has_gone_on, "known issue: a promotion needs both voters");
+}
+
+#[test]
 fn a_server_with_a_slow_disk_gets_its_vote_back_under_load() {
     let mut cluster = Cluster::of(3);
     half_a_minute_without(&mut cluster, 2);

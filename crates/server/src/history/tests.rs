@@ -54,7 +54,7 @@ fn recovering() -> Status {
 /// Returns what the replica is told.
 fn exchange(marks: &Marks, replica: Status) -> Result<News, StoreError> {
     let (mut schedule, mut told) = (Schedule::default(), None);
-    schedule.allow_starts();
+    schedule.heed(deputy_history::twins::Standing::Alone);
     block_on(marks.exchange(&[replica], |_, news| told = Some(news), &mut schedule)).map(|()| told.unwrap())
 }
 

@@ -39,15 +39,6 @@ impl World {
         }
     }
 
-    fn marked_shards(&self) -> u16 {
-        let is_marked = |it: &ShardId| it.0 < self.settings.shards || self.has_mark(*it);
-        self.shards().take_while(is_marked).count() as u16
-    }
-
-    pub(super) fn has_mark(&self, shard: ShardId) -> bool {
-        self.marks.get(&shard).is_some_and(|(mark, _)| mark.has_served())
-    }
-
     pub(super) fn grow(&mut self) {
         let pause = millis(20) + any_span(&mut self.rng, millis(200));
         self.agenda.after(pause, Event::Grow);
@@ -66,8 +57,11 @@ impl World {
         for (shard, placement) in (self.settings.shards..).zip(self.founders.clone().unwrap_or_default()) {
             self.with_replica(server, ShardId(shard), |replica| replica.found(placement));
         }
-        if !self.store.is_stalled {
-            let marked = self.marked_shards();
+        let marked = self.with_keeper(server, |keeper, _, _| {
+            keeper.read_soon();
+            keeper.marked_shards()
+        });
+        if marked > self.settings.shards {
             self.shards().for_each(|it| self.with_shard(server, it, |it, _| it.set_marked_shards(marked)));
         }
     }

@@ -9,6 +9,7 @@ mod beat;
 mod clients;
 mod faults;
 mod growth;
+mod history;
 mod homes;
 mod mounts;
 mod overrides;
@@ -74,6 +75,11 @@ enum Event {
         life: u32,
         event: HomeEvent,
     },
+    /// A round of the rules about marks and stamps. Void if the server has restarted since `life`.
+    Keep {
+        server: ServerId,
+        life: u32,
+    },
     Patrol,
     Collect,
     Balance,
@@ -124,9 +130,7 @@ pub struct World {
     /// Which notes between shards are lost, if any.
     loses_notes: Option<NoteFilter>,
     store: Store,
-    /// What the store knows of each shard, and when that was written.
-    marks: BTreeMap<ShardId, (deputy_replica::Mark, Time)>,
-    /// Odd seeds leave the store without that evidence, so that the servers' own rule is judged too.
+    /// Odd seeds leave the store without marks of progress, so that the servers' own rule is judged too.
     writes_marks: bool,
     servers: Vec<Server>,
     homes: Homes,
@@ -166,14 +170,18 @@ impl World {
     pub fn new(seed: u64, settings: Settings) -> World {
         deputy_proto::probe::take_witnesses();
         let mut rng = Rng::with_seed(seed);
+        let marks = Default::default();
         let mut world = World {
             agenda: Agenda::new(),
             network: Network::new(rng.fork(), settings.latency),
             loses_notes: None,
             store: Store::default(),
-            marks: BTreeMap::new(),
             writes_marks: seed.is_multiple_of(2),
-            servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
+            servers: settings
+                .server_ids()
+                .iter()
+                .map(|_| Server::formatted(&settings, &mut rng, &marks))
+                .collect(),
             homes: Homes::default(),
             founders: None,
             balancer: None,
@@ -284,7 +292,9 @@ impl World {
             Event::Deliver(pipe) | Event::Receipt(pipe) => self.network.ends(pipe).1,
             Event::Redial { pipe, .. } => self.network.ends(pipe).0,
             Event::Client(client, _) => client.into(),
-            Event::Replica { server, .. } | Event::Home { server, .. } => server.into(),
+            Event::Replica { server, .. } | Event::Home { server, .. } | Event::Keep { server, .. } => {
+                server.into()
+            }
             Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
             Event::Balance => return self.balance(),
@@ -304,6 +314,7 @@ impl World {
                 self.on_replica_event(server, life, shard, event)
             }
             Event::Home { server, life, event } => self.on_home_event(server, life, event),
+            Event::Keep { server, life } => self.keep(server, life),
             Event::Kernel(..)
             | Event::Patrol
             | Event::Collect

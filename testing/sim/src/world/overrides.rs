@@ -16,10 +16,10 @@ impl Servers for ShardServers<'_> {
         self.0.servers().into_iter().map(status).collect()
     }
 
-    fn record(&mut self, _: ServerId, known: Mark, kept: Position) -> Result<Mark, Refusal> {
-        let (stored, _) = self.0.marks.entry(self.1).or_default();
-        *stored = stored.join(known).after_override(kept);
-        Ok(*stored)
+    fn record(&mut self, server: ServerId, known: Mark, kept: Position) -> Result<Mark, Refusal> {
+        let answer = self.0.with_keeper(server, |keeper, _, _| keeper.record_override(self.1, known, kept));
+        self.0.await_that("the override was recorded", |_| answer.borrow().is_some());
+        Ok(answer.take().flatten().expect("the store takes it"))
     }
 
     fn order(&mut self, server: ServerId, order: Order) -> Result<bool, Refusal> {
@@ -38,6 +38,16 @@ impl World {
             outcome => outcome.map(|_| true).expect("the override is taken"),
         };
         shards.into_iter().filter(is_overridden).count()
+    }
+
+    /// Tells each shard whose saved changes an override has given up that the tree is repaired, and returns how many those were.
+    pub fn end_setbacks(&mut self) -> usize {
+        let setback = |shard| Some((self.leader(shard)?, shard, self.shard(shard).status().unrepaired?));
+        let setbacks = Vec::from_iter(self.shards().filter_map(setback));
+        for &(leader, shard, era) in &setbacks {
+            self.with_shard(leader, shard, |shard, _| shard.on_repaired(era));
+        }
+        setbacks.len()
     }
 
     /// With every disk current, one server is lost for good and the others restart. So nothing may be lost with it.

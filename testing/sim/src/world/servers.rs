@@ -1,17 +1,20 @@
 //! A server: a replica of each shard, and a disk for each that forgets what it has not synced.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use deputy_collector::Tally;
+use deputy_history::stamps::OnDisk;
 use deputy_home::Bulletin;
 use deputy_proto::{
-    Handback, Health, Instant, Note, Principal, Refusal, Reply, Request, RouteNews, ServerId, ShardId,
+    Handback, Health, Instant, Note, Principal, Refusal, Reply, Request, RouteNews, ServerId, ShardId, Site,
     Spaces, Whereabouts, decode, encode, probe,
 };
 use deputy_replica::{
-    Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role,
-    ShardInput, initial_placement,
+    Action, Job, LogWrite, Machine as _, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role, ShardInput,
+    initial_placement,
 };
 use deputy_shard::{ConnId, EvictionReason, Headroom, IndexJob, Output, Policy, Shard};
 use fastrand::Rng;
@@ -19,10 +22,11 @@ use serde::{Deserialize, Serialize};
 
 use super::beat::Gathered;
 use super::{Event, ReplicaEvent, World, trace};
+use crate::history::{self, Access, Frame, Keeper, Surroundings};
 use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::broken;
 use crate::settings::{Settings, cramp_residents, draw_policy};
-use crate::time::{Clock, Time, millis, secs};
+use crate::time::{Clock, Time, millis};
 
 /// From this round trip on, TCP's timeout shows a server that a route is long.
 const LONG_ROUTE: Duration = millis(600);
@@ -46,6 +50,10 @@ impl Damage {
 pub(super) struct Server {
     disks: Vec<MemoryDisk<Shard>>,
     backup: Vec<MemoryDisk<Shard>>,
+    /// With the stamps on its disk.
+    around: Rc<Surroundings>,
+    backed_up_stamps: OnDisk,
+    keeper: Option<Keeper>,
     disk_lag: Duration,
     pub clock: Clock,
     /// How often it has been started.
@@ -69,14 +77,19 @@ struct Hosted {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-enum PeerFrame {
+pub(super) enum PeerFrame {
+    Keeper(Frame),
     Replica(PeerMessage),
     Note { from: ShardId, note: Note, hops: u8 },
     Bulletin(Bulletin),
 }
 
 impl Server {
-    pub(super) fn formatted(settings: &Settings, rng: &mut Rng) -> Server {
+    pub(super) fn formatted(
+        settings: &Settings,
+        rng: &mut Rng,
+        marks: &Rc<RefCell<history::Store>>,
+    ) -> Server {
         let placement = |shard| initial_placement(ShardId(shard), &settings.server_ids(), REPLICAS);
         let disks: Vec<_> =
             (0..settings.shards).map(|shard| MemoryDisk::formatted(placement(shard))).collect();
@@ -84,6 +97,9 @@ impl Server {
         Server {
             disks,
             backup,
+            around: Surroundings::new(marks.clone()),
+            backed_up_stamps: OnDisk::Sound(Default::default()),
+            keeper: None,
             disk_lag: Duration::ZERO,
             clock,
             life: 0,
@@ -148,6 +164,12 @@ impl World {
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
         self.shards().for_each(|shard| self.start_replica(id, shard));
+        let (now, rng) = (clock.instant(self.now()), self.rng.fork());
+        let peers = self.servers().into_iter().filter(|&peer| peer != id).collect();
+        let Server { keeper, around, life, .. } = self.server(id);
+        *keeper = Some(Keeper::start(now, id, peers, Site::default(), around.clone(), rng));
+        let life = *life;
+        self.keep(id, life);
         self.start_home(id);
     }
 
@@ -203,6 +225,7 @@ impl World {
     pub fn back_up_disk(&mut self, server: ServerId) {
         let server = self.server(server);
         server.backup = server.disks.clone();
+        server.backed_up_stamps = server.around.stamps.borrow().clone();
     }
 
     /// Whether every replica has its share of the data, so that one disk can be spared.
@@ -229,6 +252,11 @@ impl World {
     pub fn damage_disk(&mut self, id: ServerId, damage: Damage) {
         trace!(self, "FAULT {id:?} {damage:?}");
         let server = &mut self.servers[id.0 as usize];
+        match damage {
+            Damage::Wiped => _ = server.around.stamps.replace(OnDisk::Sound(Default::default())),
+            Damage::Restored => _ = server.around.stamps.replace(server.backed_up_stamps.clone()),
+            Damage::TornLog | Damage::BadCheckpoint => {}
+        }
         for (disk, backup) in server.disks.iter_mut().zip(&server.backup) {
             match damage {
                 Damage::Wiped => *disk = MemoryDisk::blank(),
@@ -383,6 +411,9 @@ impl World {
             (Node::Client(_), Packet::Frame(frame)) => self.take_request(server, conn, &frame),
             (Node::Server(peer), Packet::Frame(frame)) => match decode(&frame).expect("peers' frames decode")
             {
+                (_, PeerFrame::Keeper(frame)) => self
+                    .with_keeper(server, |keeper, now, replicas| keeper.on_frame(now, peer, frame, replicas)),
+                _ if !self.server(server).keeper.as_ref().is_some_and(|it| it.stamps().may_hear_peers()) => {}
                 (shard, _) if !self.shards().any(|it| it == shard) => {}
                 (_, PeerFrame::Bulletin(bulletin)) => self.on_bulletin(server, peer, &bulletin),
                 (shard, PeerFrame::Replica(message)) => {
@@ -551,41 +582,20 @@ impl World {
         }
     }
 
-    fn exchange_marks(&mut self, server: ServerId, shard: ShardId) {
-        let writes_marks = self.writes_marks || shard.0 >= self.settings.shards && !self.has_mark(shard);
-        let (stored, written_at) = self.marks.get(&shard).copied().unwrap_or_default();
-        let now = self.servers[server.0 as usize].clock.instant(self.now());
-        let replica = &mut self.servers[server.0 as usize].hosted[usize::from(shard.0)].replica;
-        if !self.store.is_stalled
-            && let Some(era) = replica.unrecorded_era()
-        {
-            let stored = Mark { begun: era.max(stored.begun), ..stored };
-            self.marks.insert(shard, (stored, written_at));
-            return replica.on_mark(stored);
-        }
-        match replica.mark() {
-            _ if self.store.is_stalled => {}
-            None => replica.on_reading(now, stored),
-            _ if replica.is_reading_due() => replica.on_reading(now, stored),
-            // A leader waits to hear that the store shows its override.
-            Some(mark)
-                if stored.shows_an_override_since(&Mark::default())
-                    || mark.shows_an_override_since(&stored) =>
-            {
-                self.marks.insert(shard, (stored.join(mark), written_at));
-                replica.on_mark(stored.join(mark));
-            }
-            Some(mark) if writes_marks && self.agenda.now() >= written_at + secs(1) => {
-                if stored.join(mark) != stored {
-                    self.marks.insert(shard, (stored.join(mark), self.now()));
-                }
-            }
-            Some(_) => {}
-        }
+    /// Runs a server's keeper, with its replicas by shard.
+    pub(super) fn with_keeper<T>(
+        &mut self,
+        id: ServerId,
+        act: impl FnOnce(&mut Keeper, Instant, &mut [&mut Replica<Shard>]) -> T,
+    ) -> T {
+        let (time, access) = (self.now(), if self.store.is_stalled { Access::None } else { Access::Open });
+        let Server { keeper, hosted, clock, around, .. } = self.server(id);
+        around.access.set(access);
+        let mut replicas = Vec::from_iter(hosted.iter_mut().map(|it| &mut it.replica));
+        act(keeper.as_mut().expect("it runs"), clock.instant(time), &mut replicas)
     }
 
     fn work(&mut self, server: ServerId, shard: ShardId) {
-        self.exchange_marks(server, shard);
         self.feed_shard(server, shard);
         let (time, clock) = (self.now(), self.server(server).clock);
         if self.hosted(server, shard).replica.work(clock.instant(time)) {
@@ -714,7 +724,7 @@ impl World {
         }
     }
 
-    fn send_to_peer(&mut self, from: ServerId, to: ServerId, shard: ShardId, frame: PeerFrame) {
+    pub(super) fn send_to_peer(&mut self, from: ServerId, to: ServerId, shard: ShardId, frame: PeerFrame) {
         let pipe = self.network.dial(from.into(), to.into());
         self.send(pipe, encode(&(shard, frame)));
     }

@@ -75,6 +75,37 @@ fn an_override_of_current_disks_loses_nothing_and_evicts_nobody() {
     world.audit();
 }
 
+/// What is given up is only another client's session, since the oracle would miss any saved change.
+#[test]
+fn a_shard_that_an_override_has_set_back_lets_nobody_in_until_it_is_repaired() {
+    for restarts in [false, true] {
+        let (mut world, a, b) = cluster();
+        world.crash_client(a);
+        world.run_for(secs(60));
+        world.servers().into_iter().for_each(|server| world.back_up_disk(server));
+        assert_eq!(ls(&mut world, b, "d"), ["old"]);
+        world.crash_client(b);
+        world.run_for(secs(3));
+        world.servers().into_iter().for_each(|server| world.crash(server));
+        world.servers().into_iter().for_each(|server| world.damage_disk(server, Damage::Restored));
+        world.heal();
+        world.run_for(secs(10));
+        assert_eq!((world.leader(ShardId(0)), world.override_without(&[])), (None, 1));
+        world.await_that("the shard had a leader", |world| world.leader(ShardId(0)).is_some());
+        world.run_for(secs(1));
+        if restarts {
+            restart_servers(&mut world);
+        }
+
+        let newcomer = world.add_client();
+        let listing = world.spawn(newcomer, async |fs| fs.ls("d").await);
+        world.run_for(secs(4));
+        assert!(!listing.is_done());
+        assert_eq!(world.end_setbacks(), 1);
+        assert_eq!(world.join(listing).unwrap(), ["old"]);
+    }
+}
+
 #[test]
 fn a_removed_file_stays_for_as_long_as_it_is_open() {
     let (mut world, a, b) = cluster();

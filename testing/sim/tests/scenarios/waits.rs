@@ -328,11 +328,16 @@ fn leaders_that_pause_in_turn_evict_nobody_while_the_store_is_away() {
 
 #[test]
 fn a_holder_that_alone_lacks_a_slow_store_is_evicted_on_time() {
-    let (mut world, a, b) = cluster_with(Settings { upload: secs(2), ..Settings::default() }, |_| ());
-    world.set_cut_from_store(a, true);
-    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
-    let waited = time(&mut world, b, async |fs| fs.ls("d").await.map(|names| assert_eq!(names, ["old"])));
-    assert!(waited < secs(5), "{waited:?}");
+    for moment in (0..20).map(|step| millis(7) * step) {
+        let (mut world, a, b) = cluster_with(Settings { upload: secs(2), ..Settings::default() }, |_| ());
+        world.run_for(moment);
+        world.set_cut_from_store(a, true);
+        // The leader's test of the store would otherwise take anything up to 4 s, and the reader waits for that.
+        world.script_store([secs(2); 50]);
+        must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+        let waited = time(&mut world, b, async |fs| fs.ls("d").await.map(|names| assert_eq!(names, ["old"])));
+        assert!(waited < secs(5), "{waited:?}");
+    }
 }
 
 #[test]

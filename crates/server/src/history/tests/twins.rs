@@ -5,9 +5,9 @@ use deputy_store::Beacon;
 
 use super::*;
 
-/// What outlasts the lease of a [`boot`], and a longer one that the cluster has had.
-const LEASE: Duration = Duration::from_secs(44);
-const LONGEST: Duration = Duration::from_secs(330);
+/// What outlasts a look and the lease of a [`boot`], and the same for a longer lease that the cluster has had.
+const LEASE: Duration = Duration::from_secs(49);
+const LONGEST: Duration = Duration::from_secs(335);
 
 fn boot(boot: u16) -> Site {
     Site { boot, lease_seconds: 40, machine: 0 }
@@ -25,7 +25,7 @@ impl Process {
     fn look_after(&mut self, time: Duration) -> (bool, Option<Twin>) {
         self.2 += time;
         NOW.set(self.2);
-        let mark = Some(Mark { store_lease: LONGEST * 10 / 11, ..Mark::default() });
+        let mark = Some(Mark { store_lease: Duration::from_secs(300), ..Mark::default() });
         block_on(self.0.look(&self.3, &[Status { mark, ..recovering() }], &mut self.1));
         (self.0.is_established(), self.0.twin())
     }

@@ -1,0 +1,22 @@
+# Clones served beside originals that could not answer
+
+A clone asks whether its original runs by deleting one of that server's beacons, and outwaits the store lease if none is put back. That assumed that an original which gives no answer also renews no lease.
+Three cases broke the assumption. Each lets two histories confirm changes at once, and those of the originals are then lost. All need an operator to have started copies on the live store, with disks as new as its marks.
+
+| Case | How it was found | Cure |
+|---|---|---|
+| The original can read the store, but not write to it. Its readings went on renewing the lease | By reading. The simulator's episode `Clones` then failed in 89 of 1,000 seeds | A server that has had its beacons, and whose last look has failed, takes no reading for whole |
+| The original is cut off just before the look that would have seen the question. It has renewed its lease up to 5 s after that was asked | By reading. With a lease of 20 s the overlap is up to 3 s. With 45 s it needs clocks that drift | The clone waits for one more interval between looks: 55 s, not 50 |
+| Only some originals are cut off. One answers, and leads the silent ones, which need no lease to follow. But the clones of the silent ones are a majority, and started cold with the third clone's report | By reading. Without the cure, the simulator finds it | A replica whose server's twin has answered says so in its reports, and no member starts cold beside it |
+
+With the cures, none of 1,000 seeds fails.
+
+**What they cost.** A cold start after a reboot takes 5 s longer. After an outage of the store, the lease is renewed up to half a second later, when the next look has succeeded.
+
+**Options that were dropped.**
+
+- Ending the lease a fixed time after the last look that succeeded. It also covers a look that hangs while readings work. But a store whose listings take seconds would then stop a healthy cluster.
+- Having every cold start wait until no member's twin *may* run. It would close the late clone below, if a member without the store counted too. But one rebooted server would then hold up two that have restarted in place, and one without the store would hold up all.
+
+**What is left.** If the clone whose original can answer starts after the others have finished waiting, they go on with its first report, before it has had an answer (`clones_wait_for_a_late_one…`).
+And a store that takes no empty object has no beacons of a server that has rebooted meanwhile, so its clone asks nobody.
