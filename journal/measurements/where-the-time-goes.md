@@ -57,3 +57,44 @@ The others were still waiting for the store.
 - 27 of the collector's requests to delete ran out of their 60 s.
 
 **The next question:** with homes, one index, packed inodes and larger packs, does the same job end, and what stops it then? One machine has no tunnel that fills.
+
+## With homes: fbba7a1e
+
+The job was the same, with 10,000 files. A first try to borrow the same 90 machines failed, so there were 16 servers of 6 cores, 32 client machines of 3, and 18 Garage nodes. Sixteen of those took the shards' packs, with 2 cores each: as many for keys as before, and half as many for bytes.
+The changes were not measured apart, and the hosts differed.
+
+**All 4,000 jobs ended, in 268 s,** at 413,000 saved changes a second. No answer was wrong, no call failed and nobody was evicted. Unpacking ran at 1.7 million a second.
+
+**The limit is about 125 s,** so this is 2.1 times that, and half of the workers were done in 1.3 times. The builds' 66 GB take that long at the 33 MB/s that the median store node took with its queue full. The processors would need 30 s.
+
+| Phase | Half had ended, s | 90% | The last | The first 90%'s mean time in it, s | Of which waiting for |
+|---|---|---|---|---|---|
+| Unpack | 28 | 37 | 48 | 27 | **Names in scratch directories 95%,** their own shard 3%, the store 2% |
+| First sync | 29 | 38 | 56 | 1.0 | The sync 46%, the benchmark's inspector the rest |
+| Build | 145 | 205 | 257 | 108 | **The store 85%,** their own shard 10%, scratch 5% |
+| Remove | 158 | 216 | 268 | 15 | Scratch 46%, the store 32%, their own shard 6% |
+| Last sync | 158 | 216 | 268 | 0.2 | The sync |
+
+| Calls that had to wait | Number | Typical | Slowest 1% |
+|---|---|---|---|
+| A name in a shared directory | 2,069,000 | 41 ms | 0.51 s |
+| Any other name | 56,000 | 74 ms | 29 s |
+| `write` | 96,000 | 0.11 s | 28 s |
+| `syncfs` | 8,000 | 0.27 s | 1.05 s |
+
+| The median machine, while most unpacked (while most built) | Server | Client | Store |
+|---|---|---|---|
+| Computing, share of its cores | 20% (11%) | 35% (8%) | 4% (21%) |
+| In the kernel, mostly for packets | 32% (24%) | 23% (14%) | 10% (34%) |
+| Waiting for the disk | 2% (2%) | 0 | 5% (10%) |
+| Withheld by the host | 10% (14%) | 4% (11%) | 5% (6%) |
+| Idle | 32% (46%) | 34% (66%) | 77% (26%) |
+| TCP segments in, a second | 48,000 (29,000) | 14,000 (7,000) | 1,000 (4,100) |
+| Segments sent again, a second | 2 (2) | 4 (18) | 0 |
+
+**Why the last were last.** The tail is 52 s, nearly all of it in the build, where the last tenth waited 160 s for the store and the others 91. A job's packs all go to one store node. Those whose hosts withheld a third or more of their processors took 9 to 19 MB/s, and the others up to 55.
+
+**What stands in the way.**
+
+- Garage commits its keys on one thread, which was full at about 25 writes a second on each node. Packs grew to 1.25 MB on average, from 0.27.
+- A worker waits for a scratch name once in 53 changes. At 2 million a second that leaves 106 ms for each, and the mean while unpacking was about 120. The round trips are 5 ms of that. The rest is queues and beats, and is not traced.
