@@ -8,7 +8,7 @@ and it grew with the servers. Lost packets looked like failed leaders, the searc
 A mount sends everything to one server, its *home*. The home keeps one *trunk* to each server that leads a shard: a TLS connection that carries the frames of all its mounts.
 At the far end each mount is a *guest*, which the shards can't tell from a connection of its own. It has its own id, identity, queue and limits.
 
-- Servers send each other *bulletins* of which shards they lead, in which term, and how full those are. A home forwards by them, and answers `statfs` from them.
+- Servers send each other *bulletins* of which shards they lead, in which term, and how full those are. A home forwards by them, and leaders answer `statfs` from them.
 - For each mount and shard the home has a *route*: the server to which it sent the latest hello. While it knows no leader it leaves the hello unanswered, and then says when to greet again. So nobody polls.
 - A mount renews all its leases in one packet. The home passes the renewals of all its mounts on in a *round*, every 100 ms, and returns a mount's answers in one packet.
 - The *standby* is the next server in an order that differs from mount to mount.
@@ -27,7 +27,7 @@ The shards and the client core were safe over connections that keep order, lose 
    and says `NotLeader` before the route changes. So a new leader's lease never vouches for an old leader's grant.
    A mount that greets through another server forgets its earlier hellos, and heeds only that server.
 5. **Old frames do nothing.** A home that wakes may deliver what it held. A session's requests count only from the guest that it last greeted on. An old hello could take the session
-   back, which costs time and no safety, but leaders refuse it too: a session's hellos are numbered by when they were sent, and only a later one moves it.
+   back, which costs time and no safety, but leaders refuse it too: a hello that was sent before the session's last is turned away.
    A goodbye names its session, and is as good late as early.
 6. **Identity is checked where it was.** The home names the certificate that it has verified, and the mount's format. Only a server of the cluster may open a trunk,
    and servers are trusted with far more. Ownership, revocation, formats and limits apply to each guest at the leader's server.
@@ -51,4 +51,65 @@ It goes back to its first choice after a calm of 10 to 20 s, so that the first s
 
 **One slow shard holds up no other.** A server never stops reading a trunk. It holds a guest's requests for a full shard as it does a connection's, and the shard's credit bounds those.
 
+## Options
+
+| | Why not |
+|---|---|
+| A tunnel: the mount still names servers, and searches through its home | The search stays, and a home that is cut off looks like a hidden leader |
+| The standby as a server to scout at | Its hello reaches the same leader. Each slow leader would then have every session greet and replay |
+| Forwarding over the links that Raft uses | They drop frames, so routes would need numbers and credit. Each way takes two more threads, and batches would be ahead of heartbeats. They would share packets, which trunks don't |
+| An idle connection to the standby | A home's mounts spread over all other servers, so their handshakes are few. It would double the connections |
+| Keeping a hello at the home until there is a leader | Built first. Its welcome looks like a round trip as long as the election, its lease is stale, and it may outlive its mount |
+| One promise for all of a home's mounts, with exceptions | Not built. See [below](#what-is-left) |
+| Homes in every cluster | With three servers a home spares two connections, and makes one server's hang a third of all mounts' on every shard. Mounts that are far away need the direct path in any case |
+
+## What it gains
+
+These are counts from a shared machine, one run each: 8 servers, 16 shards, empty files.
+
+| Packets a second | Direct | Homes | |
+|---|---|---|---|
+| One of 80 workers at 200 changes a second | 51 | 28 | 18 and 11 of them with data |
+| All servers, for the same | 15,900 | 23,300 | With ten mounts on a home, trunks gather nothing |
+| One of 24 workers at 500, with contents | | 37 to 41 | After a batch had come to ask one index |
+| One of 32 workers at 300 on 6 servers, with delayed acknowledgements | | 23.6, from 28.9 | By a preloaded library. The same on servers' links gained nothing: the kernel acknowledges every second frame there |
+
+With 800 slow workers, a server's packets were 48% on Raft's links, 30% on trunks and 22% to mounts.
+
+The times are from 32 cores at 86f92cdc. That host kept the machine waiting for a third of its processor time, so they are rough.
+
+| `scripts/bench-home`, 7 servers | Direct | Homes |
+|---|---|---|
+| A random name, median | 1.75 ms, 1.88 | 1.86, 2.55 |
+| A lone `fsync`, median | 3.00 ms, 3.64 | 2.97, 4.83 |
+| The farm's peak, empty files | 644,000, 194,000 | 745,000, 282,000 |
+
+The second pair ran while the host was at its worst, as its peaks show. Four cases of `scripts/bench-collapse` then ran side by side, on seed 1, with no eviction and no wrong answer.
+The processors were the limit in each, so workers saved 70 to 99% of what they offered before the fault.
+
+| | |
+|---|---|
+| `squeeze` | 57% at the lowest, and back within the first second |
+| `triple` | 28,000 a second before, and up to 94,000 during it. The busiest server just reached its cap |
+| `kill-at-peak` | 77% at the lowest, and under 90% for 2 s |
+| `packets-12` | 26 packets a second, at 350 changes |
+| `mounts-20000` | **Saved nothing** in 23 s. The servers sent each other 200,000 packets a second, and took nearly all the processors. The homes took 2% |
+
+## Wrong guesses
+
+- **That any frame shows a trunk to work.** A home that heard a leader's server, and was not heard, went on getting recalls. It referred nobody, and a healthy holder lost its rights (one seed in 520). Only a beat that has come back counts now.
+- **That a broken connection means a dead home.** After a cut of 1.99 s the mount went on to a standby whose connection was as stuck. It now tries the same home once more.
+- **That a mount's own starvation should add to its patience with the home.** A holder that had been paused then took too long to leave a home that hung. The ping makes that allowance needless.
+- **That sentries cost nothing behind a home.** One that was late made a note for each shard by way of each server, which is 8,000 frames with 32 servers and 256 shards. By reading, that is what swamped `mounts-20000`.
+  Shards are no longer told of such sentries, and those notes go by two servers. That case has not been run since. With 8 servers, 48 shards and 1,500 mounts, the share of the offer that was saved went from 87% to 96%, in one run each.
+
 ## What is left
+
+- **Leases are still one for each session.** A mount's renewals share a packet and a round, but each leader handles each. That kept the watchdog as it was. It is no cost that has shown yet, since sessions that hold nothing are quiet.
+- **The direct path stays,** and with it the search, the poll and the sentries' notes. Small clusters, far mounts and servers' own clients use it. To delete it, a home must serve its own shards with no hop, and far mounts need a cure.
+- **A mount that becomes far away changes homes too slowly.** A ping and a hello take a round trip and a half after the silence has shown, and a real connection two more. In the simulator 0.4 s is survived and 1.4 s is not.
+  With `DEPUTY_HOME=yes`, five of its scenarios of far holders fail, some with no fault of the home's own but a pause of all servers. So a mount that is far away when it starts takes no home.
+- **A home that hangs counts as an election does.** A holder that dies with it costs up to 3.7 s, so two in turn can pass the 5 s. A holder that died just after two homes and a shard had hung was evicted after 5.0 s.
+- **An old hello that opens a session is not refused,** only one that resumes. It can take the session back until the mount's next request.
+- **A change of home is a reconnection,** so a waiter for a lock loses its place in line.
+- **A client polls every shard's session at each timer.** With 256 shards that is most of a slow client's processor time.
