@@ -86,7 +86,9 @@ impl Page {
     pub(crate) fn put(&mut self, slot: usize, inode: Inode) {
         let old_len = usize::from(self.lens[slot]);
         if !inode.has_row() {
-            self.set_row(slot, &[]);
+            if old_len != 0 {
+                self.set_row(slot, &[]);
+            }
             let index = self.whole_index(slot).expect_err("the slot has no whole inode");
             let bytes = size_class(size_of_val(&self.wholes[..]) + size_of::<Inode>());
             self.wholes.reserve_exact(bytes / size_of::<Inode>() - self.wholes.len());
@@ -160,7 +162,10 @@ impl Page {
                 self.rows.reserve_exact(wanted - self.rows.len());
             }
             self.rows.resize(total.max(old_total), 0);
-            self.rows.copy_within(at + old_len..old_total, at + row.len());
+            // The padding may have any bytes, so the last row has nothing to move.
+            if at + old_len + PADDING < old_total {
+                self.rows.copy_within(at + old_len..old_total - PADDING, at + row.len());
+            }
             self.rows.truncate(total);
             if self.rows.capacity() > 2 * total + 64 && !is_filling || old_len == 0 && slot + 1 == SLOTS {
                 self.fit_rows();

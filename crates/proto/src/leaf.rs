@@ -48,25 +48,27 @@ impl Leaf {
     /// With room for one more entry of a usual size, if it `may_grow`.
     pub(crate) fn of(entries: &[(&[u8], Target)], may_grow: bool) -> Leaf {
         let base = entries[entries.len() / 2].1.ino;
-        let mut bytes = SmallVec::<[u8; 2 * FULL_BYTES]>::from_slice(&[0; HEADER_BYTES]);
-        let mut slots = SmallVec::<[Slot; 128]>::new();
-        for &(name, target) in entries {
+        let size: usize =
+            entries.iter().map(|&(name, target)| name.len() + encode_target(target, base).1).sum();
+        let used = HEADER_BYTES + size + entries.len() * size_of::<Slot>() + BASE_BYTES;
+        let mut buffer = allocate(used + if may_grow { 16 } else { 0 });
+        set_header(&mut buffer, entries.len(), size);
+        let (bytes, rest) = buffer[HEADER_BYTES..used].split_at_mut(size);
+        let ((slots, last), mut end) = (rest.split_last_chunk_mut().expect("there is room"), 0);
+        for (&(name, target), slot) in entries.iter().zip(slots.as_chunks_mut().0) {
             let (target, width) = encode_target(target, base);
-            bytes.extend_from_slice(name);
-            bytes.extend_from_slice(&target[..width]);
-            slots.push(to_slot(bytes.len() - HEADER_BYTES, width));
+            bytes[end..][..name.len()].copy_from_slice(name);
+            bytes[end + name.len()..][..width].copy_from_slice(&target[..width]);
+            end += name.len() + width;
+            *slot = to_slot(end, width);
         }
-        let size = bytes.len() - HEADER_BYTES;
-        set_header(&mut bytes, slots.len(), size);
-        bytes.extend_from_slice(slots.as_flattened());
-        bytes.extend_from_slice(&base.0.to_le_bytes());
-        Leaf::copy(&bytes, if may_grow { 16 } else { 0 })
+        *last = base.0.to_le_bytes();
+        Leaf(buffer.shareable())
     }
 
     /// With room for `spare` more bytes.
     fn copy(used: &[u8], spare: usize) -> Leaf {
-        let len = size_class(REFERENCE_BYTES + used.len() + spare) - REFERENCE_BYTES;
-        let mut buffer: UniqueArc<[u8]> = repeat_n(0, len).collect();
+        let mut buffer = allocate(used.len() + spare);
         buffer[..used.len()].copy_from_slice(used);
         Leaf(buffer.shareable())
     }
@@ -257,6 +259,10 @@ impl Leaf {
         *self = lower;
         upper
     }
+}
+
+fn allocate(bytes: usize) -> UniqueArc<[u8]> {
+    repeat_n(0, size_class(REFERENCE_BYTES + bytes) - REFERENCE_BYTES).collect()
 }
 
 fn set_header(buffer: &mut [u8], count: usize, size: usize) {

@@ -18,6 +18,7 @@ mod outbox;
 mod output;
 mod pacer;
 mod right;
+mod session_map;
 mod shard;
 mod state;
 mod status;

@@ -1,16 +1,17 @@
 //! What the leader knows of each live session: its connection, and how much it may send.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use deputy_proto::{Batch, Instant, Reply, Seq, SessionId};
 use rustc_hash::FxHashMap;
 
 use super::space::{Allowance, Headroom};
 use crate::output::{ConnId, Output};
+use crate::session_map::SessionMap;
 
 pub(super) struct Clients {
     /// One for each live session.
-    all: BTreeMap<SessionId, Client>,
+    all: SessionMap<Client>,
     /// The inverse of their `conn`. A connection carries one session of this shard, and a session uses one connection.
     by_conn: FxHashMap<ConnId, SessionId>,
     headroom: Headroom,
@@ -57,7 +58,7 @@ impl Clients {
     /// Moves a session to `conn`. It may be new.
     pub(super) fn attach(&mut self, conn: ConnId, session: SessionId) {
         self.disconnect(conn);
-        let client = self.all.entry(session).or_default();
+        let client = self.all.get_or_insert_with(session, Client::default);
         client.store_trouble = None;
         client.conn.replace(conn).and_then(|old| self.by_conn.remove(&old));
         self.by_conn.insert(conn, session);
@@ -74,7 +75,9 @@ impl Clients {
     }
 
     pub(super) fn set_store_trouble(&mut self, session: SessionId, why: Option<String>) {
-        self.all.entry(session).and_modify(|client| client.store_trouble = why);
+        if let Some(client) = self.all.get_mut(&session) {
+            client.store_trouble = why;
+        }
     }
 
     pub(super) fn store_troubles(&self) -> impl Iterator<Item = (SessionId, &str)> {

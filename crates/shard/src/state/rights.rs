@@ -6,12 +6,13 @@
 //! - So are the read rights of a lapsed session, except that they keep a removed inode. See `forfeit`.
 //! - A session's rights never absorb one another, because the client may not have taken the newer one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deputy_namespace::{Access, CowMap, Namespace};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Mode, Name, NameRange, Place, RecallKind, SessionId, Span};
+use rustc_hash::FxHashMap;
 
 use super::readers::{Page, Readers};
 use super::sessions::Sessions;
@@ -24,7 +25,7 @@ pub(crate) struct Rights {
     /// None is empty.
     splits: CowMap<Arc<Split>>,
     /// How many rights on names each live session has, over all of `splits`.
-    name_rights: BTreeMap<SessionId, usize>,
+    name_rights: FxHashMap<SessionId, usize>,
 }
 
 /// The range, or the whole directory, that one session was last found to write. It saves a search among thousands for each record of a
@@ -289,8 +290,7 @@ impl Rights {
         self.readers.restore(number, page);
     }
 
-    pub(super) fn restore_split(&mut self, dir: Ino, mut split: Arc<Split>, sessions: &Sessions) {
-        Arc::make_mut(&mut split).reindex();
+    pub(super) fn restore_split(&mut self, dir: Ino, split: Arc<Split>, sessions: &Sessions) {
         for id in split.holders(Mode::Read).filter(|&id| sessions.is_live(id)) {
             *self.name_rights.entry(id).or_default() += split.parts_of(id);
         }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::numbers::Ranges;
 use super::skip::Skip;
 use crate::limits::Limits;
+use crate::session_map::SessionMap;
 
 /// Each era skips this many ids.
 const SESSIONS_SKIPPED: u64 = 1 << 16;
@@ -145,7 +146,7 @@ struct Tombstone {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sessions {
     /// Boxed, so that the map itself stays in the processor's cache.
-    live: BTreeMap<SessionId, Box<Session>>,
+    live: SessionMap<Box<Session>>,
     /// Kept so that a client which comes back learns exactly what it lost.
     tombstones: BTreeMap<SessionId, Tombstone>,
     /// The tombstones by their `order`.
@@ -179,7 +180,7 @@ impl Sessions {
             forfeits,
             has_bounced,
         };
-        self.live.insert(self.newest, Box::new(session));
+        self.live.get_or_insert_with(self.newest, || Box::new(session));
         Some(self.newest)
     }
 
@@ -248,7 +249,7 @@ impl Sessions {
     }
 
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
-        self.live.contains_key(&id)
+        self.live.get(&id).is_some()
     }
 
     pub(crate) fn is_lapsed(&self, id: SessionId) -> bool {
@@ -298,7 +299,7 @@ impl Sessions {
 
     /// The inode numbers that live sessions have been granted and have not used.
     pub(super) fn unspent_numbers(&self) -> impl Iterator<Item = Range<Ino>> {
-        self.live.values().flat_map(|session| session.numbers.to_vec())
+        self.live.iter().flat_map(|(_, session)| session.numbers.to_vec())
     }
 }
 

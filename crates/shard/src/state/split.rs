@@ -1,36 +1,38 @@
 //! The rights on names in one directory. A directory that has any is *split*.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_proto::{Mode, Name, NameRange, SessionId, Span};
 use either::Either::{Left, Right};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bound::Bound;
+use crate::session_map::SessionMap;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Split {
     /// Disjoint ranges held for writing, by start: each one's end and holder.
-    writers: BTreeMap<Bound, (Bound, SessionId)>,
+    writers: Writers,
     /// Single names held for reading.
     readers: BTreeSet<(Name, SessionId)>,
-    /// How many of each a session has. None has none.
-    holders: BTreeMap<SessionId, Count>,
     /// The writers that may have early grants from a former leader which are not in the log.
     unheard: BTreeSet<SessionId>,
-
     /// The count of ended sessions when their rights were last cleared out.
     pruned_at: u32,
 
     /// The starts in `writers` and the names in `readers`, so that one session's are found without a walk past all others'.
-    #[serde(skip)]
     written_by: BySession<Bound>,
-    #[serde(skip)]
     read_by: BySession<Name>,
 }
 
+type Writers = BTreeMap<Bound, (Bound, SessionId)>;
 /// No set is empty.
-type BySession<T> = BTreeMap<SessionId, BTreeSet<T>>;
+type BySession<T> = SessionMap<BTreeSet<T>>;
+
+fn list<T: Ord>(index: &mut BySession<T>, session: SessionId, item: T) {
+    index.get_or_insert_with(session, BTreeSet::new).insert(item);
+}
 
 fn unlist<T: Ord>(index: &mut BySession<T>, session: SessionId, item: &T) {
     if index.get_mut(&session).is_some_and(|own| own.remove(item) && own.is_empty()) {
@@ -38,25 +40,44 @@ fn unlist<T: Ord>(index: &mut BySession<T>, session: SessionId, item: &T) {
     }
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Count {
-    reads: usize,
-    writes: usize,
+fn count_of<T>(index: &BySession<T>, session: SessionId) -> usize {
+    index.get(&session).map_or(0, BTreeSet::len)
+}
+
+/// A split in a checkpoint.
+#[derive(Serialize, Deserialize)]
+struct Stored<'a> {
+    writers: Cow<'a, Writers>,
+    readers: Cow<'a, BTreeSet<(Name, SessionId)>>,
+    /// Older formats have each session's counts of reads and writes here.
+    unused: BTreeMap<SessionId, (usize, usize)>,
+    unheard: Cow<'a, BTreeSet<SessionId>>,
+    pruned_at: u32,
+}
+
+impl Serialize for Split {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (writers, readers, unheard) =
+            (Cow::Borrowed(&self.writers), Cow::Borrowed(&self.readers), Cow::Borrowed(&self.unheard));
+        Stored { writers, readers, unused: BTreeMap::new(), unheard, pruned_at: self.pruned_at }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Split {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Split, D::Error> {
+        let Stored { writers, readers, unheard, pruned_at, .. } = Stored::deserialize(deserializer)?;
+        let (mut written_by, mut read_by) = Default::default();
+        writers.iter().for_each(|(start, (_, writer))| list(&mut written_by, *writer, start.clone()));
+        readers.iter().for_each(|(name, reader)| list(&mut read_by, *reader, name.clone()));
+        let (writers, readers, unheard) = (writers.into_owned(), readers.into_owned(), unheard.into_owned());
+        Ok(Split { writers, readers, unheard, pruned_at, written_by, read_by })
+    }
 }
 
 impl Split {
-    /// For one that has just been read from a checkpoint.
-    pub(crate) fn reindex(&mut self) {
-        for (start, (_, writer)) in &self.writers {
-            self.written_by.entry(*writer).or_default().insert(start.clone());
-        }
-        for (name, reader) in &self.readers {
-            self.read_by.entry(*reader).or_default().insert(name.clone());
-        }
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
-        self.holders.is_empty()
+        self.written_by.len() + self.read_by.len() == 0
     }
 
     /// Whether sessions may have ended since it was last pruned. `ended` is their count now.
@@ -65,19 +86,19 @@ impl Split {
     }
 
     pub(crate) fn parts_of(&self, session: SessionId) -> usize {
-        self.holders.get(&session).map_or(0, |count| count.reads + count.writes)
+        count_of(&self.written_by, session) + count_of(&self.read_by, session)
     }
 
     /// The sessions that hold some name in at least `mode`.
     pub(crate) fn holders(&self, mode: Mode) -> impl Iterator<Item = SessionId> {
         match mode {
-            Mode::Read => Left(self.holders.keys().copied()),
-            Mode::Write => Right(self.written_by.keys().copied()),
+            Mode::Read => Left(self.written_by.sessions().union(self.read_by.sessions()).copied()),
+            Mode::Write => Right(self.written_by.sessions().iter().copied()),
         }
     }
 
     pub(crate) fn is_writer(&self, session: SessionId) -> bool {
-        self.holders.get(&session).is_some_and(|count| count.writes > 0)
+        self.written_by.get(&session).is_some()
     }
 
     pub(crate) fn unheard(&self) -> &BTreeSet<SessionId> {
@@ -105,7 +126,7 @@ impl Split {
     /// The same for those that hold one for reading.
     pub(crate) fn readers_in(&self, span: &Span) -> impl Iterator<Item = SessionId> {
         match span {
-            Span::Whole => Left(self.read_by.keys().copied()),
+            Span::Whole => Left(self.read_by.sessions().iter().copied()),
             Span::Names(range) => {
                 let from_start = self.readers.range((range.start.clone(), SessionId(0))..);
                 Right(from_start.take_while(|(name, _)| *name < range.end).map(|&(_, reader)| reader))
@@ -160,8 +181,7 @@ impl Split {
     pub(crate) fn grant(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
         match mode {
             Mode::Read if self.readers.insert((range.start.clone(), session)) => {
-                self.read_by.entry(session).or_default().insert(range.start.clone());
-                self.recount(session, |count| count.reads += 1);
+                list(&mut self.read_by, session, range.start.clone())
             }
             Mode::Read => {}
             Mode::Write => {
@@ -175,7 +195,7 @@ impl Split {
     ///
     /// Exactly, because a range here may be wider than the client knows, and hide parts that it still uses.
     pub(crate) fn subtract(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
-        if range.start >= range.end || !self.holders.contains_key(&session) {
+        if range.start >= range.end || !self.is_writer(session) && self.read_by.get(&session).is_none() {
             return;
         }
         let (first, after) = (Bound::from(&range.start), Bound::from(&range.end));
@@ -211,7 +231,7 @@ impl Split {
     /// Clears out the rights of the `ended` sessions, which `keep` tells from the rest.
     pub(crate) fn prune(&mut self, ended: u32, keep: impl Fn(SessionId) -> bool) {
         self.pruned_at = ended;
-        let gone = Vec::from_iter(self.holders.keys().copied().filter(|&id| !keep(id)));
+        let gone = Vec::from_iter(self.holders(Mode::Read).filter(|&id| !keep(id)));
         if !gone.is_empty() {
             gone.into_iter().for_each(|id| self.clear(id, Mode::Read));
             self.unheard.retain(|&writer| keep(writer));
@@ -219,31 +239,18 @@ impl Split {
     }
 
     fn add_writer(&mut self, session: SessionId, start: Bound, end: Bound) {
-        self.written_by.entry(session).or_default().insert(start.clone());
+        list(&mut self.written_by, session, start.clone());
         self.writers.insert(start, (end, session));
-        self.recount(session, |count| count.writes += 1);
     }
 
     fn remove_writer(&mut self, session: SessionId, start: &Bound) {
         unlist(&mut self.written_by, session, start);
         self.writers.remove(start);
-        self.recount(session, |count| count.writes -= 1);
     }
 
     fn remove_reader(&mut self, session: SessionId, name: Name) {
         unlist(&mut self.read_by, session, &name);
         self.readers.remove(&(name, session));
-        self.recount(session, |count| count.reads -= 1);
-    }
-
-    fn recount(&mut self, session: SessionId, change: impl FnOnce(&mut Count)) {
-        let count = self.holders.entry(session).or_default();
-
-        change(count);
-
-        if count.reads + count.writes == 0 {
-            self.holders.remove(&session);
-        }
     }
 }
 
@@ -276,7 +283,6 @@ mod tests {
             split.grant(session, Mode::Write, &written);
         }
         let mut split: Split = deputy_proto::decode(&deputy_proto::encode(&split)).unwrap();
-        split.reindex();
         split.clear(a, Mode::Read);
         assert!(split.iter().eq([(b, Mode::Write, range("b", "c")), (b, Mode::Read, range("m", "m\0"))]));
         assert!(split.holders(Mode::Write).chain(split.readers_in(&Span::Whole)).eq([b, b]));
