@@ -219,6 +219,11 @@ impl Batch {
         crate::decode_records(&self.records, crate::Format::NEWEST)
     }
 
+    /// How many records it says that it has.
+    pub fn count(&self) -> usize {
+        crate::decode_next(&mut &self.records[..]).unwrap_or(0).min(Self::MAX_RECORDS)
+    }
+
     /// The length of `records` without any [resident](Record::Resident) bytes, which are no part of the tree.
     pub fn tree_bytes(&self) -> usize {
         crate::batch_codec::after_resident_bytes(&self.records).unwrap_or(&self.records).len()

@@ -324,14 +324,22 @@ impl Command {
         Some((*session, batch))
     }
 
-    /// Roughly the memory that this takes, for bounding queues and entries.
+    /// The least that a batch weighs. A short record takes as long to apply as one in full, so each counts for a usual size of those.
+    pub(crate) fn weight_of_records(&self) -> usize {
+        const RECORD_BYTES: usize = 48;
+        self.batch().map_or(0, |(_, batch)| batch.count() * RECORD_BYTES)
+    }
+
+    /// Roughly the memory that this takes, or the time to apply it, for bounding queues and entries.
     pub(crate) fn weight(&self) -> usize {
         size_of::<Command>()
             + match self {
                 Command::Hello { label, .. } | Command::Open { label, .. } => label.len(),
                 Command::Batch { batch, .. }
                 | Command::Vetted { batch, .. }
-                | Command::Handback { handback: Handback { batch, .. }, .. } => batch.records.len(),
+                | Command::Handback { handback: Handback { batch, .. }, .. } => {
+                    batch.records.len().max(self.weight_of_records())
+                }
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
                 Command::HoldPacks { packs, .. } => size_of_val(&packs[..]),
                 Command::EndHolds { ended, .. } => ended.len() * size_of::<(PackId, ShardId, Moment)>(),

@@ -69,11 +69,12 @@ impl Intake {
 
     pub(crate) fn push(&mut self, command: Command) {
         self.bytes += command.weight();
+        let has_many_records = command.weight_of_records() > EXPRESS_BYTES;
         let is_bulk = |session: &SessionId| match &command {
             Command::Batch { batch, .. }
             | Command::Vetted { batch, .. }
             | Command::Handback { handback: Handback { batch, .. }, .. }
-                if batch.records.len() > EXPRESS_BYTES =>
+                if has_many_records || batch.records.len() > EXPRESS_BYTES =>
             {
                 true
             }
@@ -83,7 +84,9 @@ impl Intake {
             Some(session) => {
                 *self.in_bulk.entry(session).or_default() += 1;
                 // A small file's bytes use no credit, and all workers bring some to the shard of a scratch directory.
-                if command.batch().is_some_and(|(_, batch)| batch.tree_bytes() > EXPRESS_BYTES) {
+                if has_many_records
+                    || command.batch().is_some_and(|(_, batch)| batch.tree_bytes() > EXPRESS_BYTES)
+                {
                     self.bulk_senders.insert(session);
                 }
                 self.bulk.push_back((self.now, command));
@@ -151,7 +154,10 @@ fn fill(commands: &mut Vec<Command>, lane: &mut Lane, may_go: impl Fn(&Command) 
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Batch, PackId, Record, Resident, Seq, encode};
+    use deputy_proto::{
+        Batch, Change, Ino, Kind, Name, PackId, Place, Record, Removal, Resident, Seq, Target, Timestamp,
+        encode, encode_records,
+    };
 
     use super::*;
 
@@ -169,6 +175,23 @@ mod tests {
             intake.push(Command::Batch { session, batch: Batch { seq: Seq(1), records: records.into() } });
         }
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
+    }
+
+    #[test]
+    fn short_records_are_bulk_and_fill_an_entry_by_their_number() {
+        let removed = Removal { target: Target { ino: Ino(2), kind: Kind::File }, retained: false };
+        let place = Place { dir: Ino::ROOT, name: Name::new(b"a").unwrap() };
+        let unlink = Record::Change(Change::Unlink { place, removed, time: Timestamp(0) });
+        let (mut intake, records) = (Intake::default(), encode_records(&vec![unlink; STARTING_CREDIT / 2]));
+        assert!(records.len() < EXPRESS_BYTES);
+        for seq in (1..=100).map(Seq) {
+            intake.push(Command::Batch {
+                session: SessionId(1),
+                batch: Batch { seq, records: records.clone() },
+            });
+        }
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
+        assert!(intake.take().len() * STARTING_CREDIT / 2 < 6000);
     }
 
     #[test]
