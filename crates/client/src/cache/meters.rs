@@ -51,6 +51,8 @@ pub(crate) struct Meter {
     added: Amount,
     tallied: Amount,
     nameless: Amount,
+    /// How many files have left the readings that were asked for up to then, until every shard has been read since.
+    departed: Option<(i128, Instant)>,
     needed_at: Instant,
 }
 
@@ -109,6 +111,11 @@ impl Gauge {
 impl Meter {
     pub(crate) fn used(&self) -> Amount {
         self.used + self.nameless
+    }
+
+    /// What [`used`](Meter::used) may lack: a directory that has moved is in neither its old shard's new reading nor its new shard's old one.
+    pub(crate) fn unaccounted(&self) -> Amount {
+        Amount { files: self.departed.map_or(0, |(files, _)| files), bytes: 0 }
     }
 
     /// What counts against the margin.
@@ -204,6 +211,7 @@ impl Meter {
         let batches = || self.shards.values().flat_map(|it| &it.unread);
         self.readings = readings().count();
         self.used = readings().chain(batches().map(|it| it.net)).sum();
+        self.departed.take_if(|(_, at)| self.shards.values().all(|it| it.is_read_since(*at)));
         let answered = self.shards.values().filter(|it| it.is_read_since(self.round.began)).count();
         if self.round.is_open && answered >= self.round.shards {
             (self.round.is_open, self.tallied) = (false, self.round.tallies);
@@ -253,6 +261,12 @@ impl Meters {
         let gauge = meter.shards.entry(shard).or_default();
         gauge.awaited = None;
         let Some(asked_at) = gauge.asked_at.take() else { return };
+        let shown = gauge.unread.iter().filter(|it| it.seq <= saved).map(|it| it.net.files).sum::<i128>();
+        let departed = gauge.reading.map_or(0, |(old, _)| old.used.files + shown - account.used.files);
+        if departed > 0 && !exits.is_empty() {
+            let (earlier, at) = meter.departed.unwrap_or_default();
+            meter.departed = Some((earlier + departed, at.max(asked_at)));
+        }
         (gauge.reading, gauge.exits) = (Some((account, asked_at)), exits);
         gauge.unread.retain(|batch| batch.seq > saved);
         meter.round.shards = shards;

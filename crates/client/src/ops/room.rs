@@ -128,16 +128,17 @@ fn ensure_room(at: &mut Attempt<'_>, top: Ino, more: Amount) -> OpResult<()> {
         glance(at, top)?;
     }
     let shards = at.wb.sessions.open_shards().len();
-    let fits = |at: &mut Attempt<'_>, quota: Quota| {
-        let room = quota.room(at.wb.meter(top).used());
+    let fits = |at: &mut Attempt<'_>, quota: Quota, unaccounted: Amount| {
+        let room = quota.room(at.wb.meter(top).used() + unaccounted);
         more.files <= room.files.max(0) && more.bytes <= room.bytes.max(0)
     };
     let meter = at.wb.meter(top);
+    let unaccounted = meter.unaccounted();
     let quota = match meter.quota.filter(|_| meter.readings() == shards) {
-        Some(quota) if fits(at, quota) => quota,
+        Some(quota) if fits(at, quota, unaccounted) => quota,
         _ => ensure_current(at, top, at.call.began())?,
     };
-    if !fits(at, quota) {
+    if !fits(at, quota, Amount::NOTHING) {
         probe::reached("refused a call for a quota");
         return Err(FsError::OverQuota.into());
     }

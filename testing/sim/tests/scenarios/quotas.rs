@@ -353,3 +353,25 @@ fn a_dead_shard_that_has_a_directory_or_a_file_of_a_tree_still_counts() {
         world.audit();
     }
 }
+
+/// The first shard's new reading lacks those directories, and so does the second's old one.
+#[test]
+fn a_full_tree_stays_full_while_the_shard_that_its_directories_have_moved_to_is_slow_to_answer() {
+    let (mut world, a, b) = limited(sharded(2), Some(3), None);
+    for name in ["q/a", "q/b", "q/c"] {
+        must(&mut world, a, async move |fs| fs.mkdir(name).await.and(fs.syncfs().await));
+    }
+    assert_eq!(world.run(a, async |fs| fs.touch("q/more").await.map(drop)), OVER);
+    for name in ["q/a", "q/b"] {
+        must(&mut world, b, async move |fs| {
+            fs.call(op::Relocate { dir: fs.stat(name).await?.ino, home: ShardId(1) }).await?;
+            fs.syncfs().await
+        });
+    }
+    world.run_for(millis(200));
+    let slow = world.leader(ShardId(1)).unwrap();
+    assert_ne!(Some(slow), world.leader(ShardId(0)));
+    world.set_lag(slow, millis(100));
+    assert_eq!(world.run(a, async |fs| fs.touch("q/more").await.map(drop)), OVER);
+    world.audit();
+}
