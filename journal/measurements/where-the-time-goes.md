@@ -98,3 +98,9 @@ The changes were not measured apart, and the hosts differed.
 
 - Garage commits its keys on one thread, which was full at about 25 writes a second on each node. Packs grew to 1.25 MB on average, from 0.27.
 - A worker waits for a scratch name once in 53 changes. At 2 million a second that leaves 106 ms for each, and the mean while unpacking was about 120. The round trips are 5 ms of that. The rest is queues and beats, and is not traced.
+
+**The next question:** would another store take more for the same cores? On nine machines, with `--no-repeats`, a MinIO node of 2 cores took 98 to 110 MB/s with its processors full, which is three times Garage's median. So `scripts/bench-machines` now starts MinIO.
+Its data directory has `chattr +D`, which on ext4 does for a tree what the guide's `dirsync` does for a mount. Only the latter has been through power cuts.
+A first try on those machines measured nothing about the store: its 240 workers unpacked new sources at 330 files a second each, and the store was mostly idle.
+
+**The next question:** does the full size, 850 million files, fit on 16 servers, and where does its time go?
