@@ -98,6 +98,7 @@ The processors were the limit in each, so workers saved 70 to 99% of what they o
 ## Wrong guesses
 
 - **That any frame shows a trunk to work.** A home that heard a leader's server, and was not heard, went on getting recalls. It referred nobody, and a healthy holder lost its rights (one seed in 520). Only a beat that has come back counts now.
+  A mount made the same mistake with its home, and was evicted (one seed in 600). It now counts only prompt answers.
 - **That a broken connection means a dead home.** After a cut of 1.99 s the mount went on to a standby whose connection was as stuck. It now tries the same home once more.
 - **That a mount's own starvation should add to its patience with the home.** A holder that had been paused then took too long to leave a home that hung. The ping makes that allowance needless.
 - **That sentries cost nothing behind a home.** One that was late made a note for each shard by way of each server, which is 8,000 frames with 32 servers and 256 shards. By reading, that is what swamped `mounts-20000`.

@@ -9,10 +9,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Reply, Request, ServerId, ShardId, probe};
+use deputy_proto::{Instant, Reply, Request, Seq, ServerId, ShardId, probe};
 
 use super::greeting::Greeting;
-use super::{Sessions, is_unprompted};
+use super::{Session, Sessions, is_unprompted};
 use crate::api::Event;
 use crate::runtime::Runtime;
 
@@ -34,6 +34,7 @@ pub(super) struct Homes {
     /// All servers, in an order that differs from client to client. The one after the home is its *standby*.
     order: Vec<ServerId>,
     home: ServerId,
+    /// When it last showed that it hears this client.
     heard_at: Instant,
     /// Whether anything has come over the present connection to it.
     is_connected: bool,
@@ -113,8 +114,11 @@ impl Sessions {
         let Some(homes) = &mut self.homes else { return Some(reply) };
         if server == homes.home {
             // A refusal is the last word, and the next connection would get the same.
-            (homes.heard_at, homes.is_connected) = (rt.now(), !matches!(reply, Reply::Refused(_)));
-            homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
+            homes.is_connected = !matches!(reply, Reply::Refused(_));
+            if shows_it_is_heard(&reply, self.sessions[usize::from(shard.0)].stream().saved()) {
+                homes.heard_at = rt.now();
+                homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
+            }
         } else {
             homes.visited.insert(server, rt.now());
         }
@@ -200,8 +204,9 @@ impl Sessions {
         let round_trip = latest.map(|link| link.round_trip()).unwrap_or_default();
         let (mut owed, mut away) = (None::<(Instant, ShardId)>, Vec::new());
         for shard in self.shards() {
-            let link = &self[shard].link;
-            match (link.server() == home, link.owed_since()) {
+            let Session { link, lease, .. } = &self[shard];
+            let renewal = lease.unanswered_since().filter(|_| link.is_attached());
+            match (link.server() == home, link.owed_since().into_iter().chain(renewal).min()) {
                 (true, since) => owed = since.map(|it| (it, shard)).into_iter().chain(owed).min(),
                 (false, Some(since)) if is_due(rt, since + AWAY_PATIENCE + round_trip + rt.starvation()) => {
                     self.move_link(rt, shard, home)
@@ -273,6 +278,22 @@ impl Sessions {
             rt.set_timer(rt.now() + LATE);
         }
     }
+}
+
+/// Whether a reply is a prompt answer, or part of a backlog that one may be behind. Recalls, and answers to queries that have
+/// waited, go on coming from a home that hears nothing. The session's batches are known to be `saved` up to that one.
+fn shows_it_is_heard(reply: &Reply, saved: Seq) -> bool {
+    use Reply::*;
+    matches!(
+        reply,
+        AtHome { .. }
+            | Welcome { .. }
+            | Renewed { .. }
+            | HandedBack { .. }
+            | Relayed { .. }
+            | Part { .. }
+            | Delayed
+    ) || matches!(reply, Saved { through, .. } if *through > saved)
 }
 
 /// Whether that time has come. If not, the timer is set for it.

@@ -165,6 +165,10 @@ impl Lease {
         self.last_confirmed >= self.last_sent
     }
 
+    pub(super) fn unanswered_since(&self) -> Option<Instant> {
+        (!self.is_confirmed()).then_some(self.last_sent)
+    }
+
     /// Whether enough time has passed to send a renewal beside the last.
     pub(super) fn may_overlap(&self, now: Instant) -> bool {
         now.since(self.last_sent) >= PROGRESS_INTERVAL

@@ -221,17 +221,28 @@ fn a_holder_that_has_become_far_away_outlives_a_home_that_hangs() {
     }
 }
 
-/// The recalls that keep coming make the trunk seem alive, while no acknowledgement gets through.
+/// The recalls that keep coming make the route seem alive, while no acknowledgement gets through.
 #[test]
-fn a_home_that_hears_the_leader_but_is_not_heard_lends_its_mounts_to_another() {
-    for beat in beats() {
+fn a_holder_goes_elsewhere_if_its_home_is_not_heard_by_the_leader_or_does_not_hear_it() {
+    for (beat, is_trunk_cut) in beats().flat_map(|beat| [(beat, true), (beat, false)]) {
         let (mut farm, home) = farm(beat);
-        let (dir, leader) = (farm.dirs[0], farm.world.leader(SHARD).unwrap());
-        farm.world.cut(home, leader);
+        let (holder, dir, leader) = (farm.holders[0], farm.dirs[0], farm.world.leader(SHARD).unwrap());
+        let files = must(&mut farm.world, holder, async move |fs| {
+            let mut files = Vec::new();
+            for name in ["1", "2", "3", "4", "5", "6"] {
+                files.push(fs.make(place(dir, name), deputy_client::NewInode::File).await?);
+            }
+            fs.syncfs().await.map(|()| files)
+        });
+        if is_trunk_cut {
+            farm.world.cut(home, leader)
+        } else {
+            farm.world.cut(holder, home)
+        }
         let walk = farm.walk();
-        for name in ["a", "b", "c", "d"] {
+        for ino in files {
             let other = farm.world.add_client_with(|config| config.has_home = false);
-            farm.world.spawn(other, async move |fs| fs.lookup(place(dir, name)).await);
+            farm.world.spawn(other, async move |fs| fs.call(Call::GetAttr { ino }).await);
             farm.world.run_for(millis(300));
         }
         assert!(walk.task.is_done());
