@@ -30,6 +30,7 @@ mod formats;
 mod growth;
 mod harness;
 mod holes;
+mod homes;
 mod job_syncfs;
 mod job_visits;
 mod jobs;
