@@ -1,6 +1,6 @@
 //! In a cluster of six servers or more, a mount talks to one. That server may fail, and the mount loses nothing.
 
-use std::fs;
+use std::fs::{self, File};
 use std::process::Command;
 
 use deputy_local::Node::{self, Mount, Server};
@@ -75,10 +75,12 @@ fn a_home_that_wakes_with_a_mounts_old_requests_repeats_none_of_its_changes() {
 
 #[test]
 fn shards_know_a_mount_by_its_own_certificate_and_not_by_its_homes() {
-    let cluster = cluster();
-    syncfs(&cluster.mount(1)).unwrap();
+    // A revocation outwaits the lease.
+    let cluster = TestCluster::up("--servers 6 --shards 2 --mounts 2");
+    bash(&cluster.mount(1), "mkdir job; touch job/saved; sync -f .");
+    let _open = File::open(cluster.mount(1).join("job/saved")).unwrap();
     home_of(&cluster, 1);
-    assert!(succeed(&mut cluster.command("who /d1/log")).contains("certificate mount-1"));
+    assert!(succeed(&mut cluster.command("who /job/saved")).contains("certificate mount-1"));
     succeed(&mut cluster.command("revoke mount-1"));
     assert_cannot_mount(&cluster, 2, "mount-1");
     bash(&cluster.mount(0), "touch other; sync -f .");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deputy_sim::{Cap, ClientId, FsResult, Node, Settings, World, millis, secs};
 
-use crate::{evictions, must};
+use crate::{evictions, must, restart_servers};
 
 const WORKERS: usize = 24;
 const SCRATCH_DIRS: usize = 24;
@@ -27,7 +27,8 @@ pub(crate) struct Farm {
 
 impl Farm {
     pub(crate) fn start(seed: u64) -> Farm {
-        let mut world = World::new(seed, Settings { servers: 9, shards: 18, ..Settings::default() });
+        let mut world =
+            World::new(seed, Settings { servers: 9, shards: 18, has_homes: true, ..Settings::default() });
         let founder = world.add_client();
         must(&mut world, founder, async |fs| {
             for dir in 0..SCRATCH_DIRS {
@@ -139,4 +140,9 @@ fn a_farm_recovers_from_ten_seconds_of_lost_packets() {
         farm.set_caps(100, 20);
         assert!(farm.rate_over(secs(10)) < farm.calm_rate * 9 / 10, "that was no fault");
     });
+}
+
+#[test]
+fn a_farm_on_capped_links_recovers_from_a_restart_of_all_servers() {
+    recovers_from(|farm| restart_servers(&mut farm.world));
 }
