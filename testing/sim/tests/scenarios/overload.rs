@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use deputy_proto::ServerId;
 use deputy_sim::{Cap, ClientId, FsResult, Node, Settings, World, millis, secs};
 
 use crate::{evictions, must, restart_servers};
@@ -14,9 +15,9 @@ const SCRATCH_DIRS: usize = 24;
 const USED_PERCENT: u64 = 70;
 const RECOVERY: Duration = secs(5);
 
-pub(crate) struct Farm {
-    pub world: World,
-    pub workers: Vec<ClientId>,
+struct Farm {
+    world: World,
+    workers: Vec<ClientId>,
     /// How many files the workers have made.
     made: Rc<Cell<u64>>,
     is_over: Rc<Cell<bool>>,
@@ -26,9 +27,9 @@ pub(crate) struct Farm {
 }
 
 impl Farm {
-    pub(crate) fn start(seed: u64) -> Farm {
+    fn start(seed: u64, has_homes: bool) -> Farm {
         let mut world =
-            World::new(seed, Settings { servers: 9, shards: 18, has_homes: true, ..Settings::default() });
+            World::new(seed, Settings { servers: 9, shards: 18, has_homes, ..Settings::default() });
         let founder = world.add_client();
         must(&mut world, founder, async |fs| {
             for dir in 0..SCRATCH_DIRS {
@@ -99,7 +100,7 @@ impl Farm {
         (self.made.get() - before) / span.as_secs()
     }
 
-    pub(crate) fn expect_recovery_within(&mut self, limit: Duration) {
+    fn expect_recovery_within(&mut self, limit: Duration) {
         self.world.run_for(limit);
         let rate = self.rate_over(secs(3));
         assert!(
@@ -109,16 +110,20 @@ impl Farm {
         );
     }
 
-    pub(crate) fn finish(mut self) {
+    fn finish(mut self) {
         self.is_over.set(true);
         assert_eq!(evictions(&mut self.world), 0);
         self.world.audit();
     }
 }
 
-fn recovers_from(fault: impl Fn(&mut Farm)) {
-    for seed in [1, 3] {
-        let mut farm = Farm::start(seed);
+/// Whether the workers have homes.
+const EITHER_WAY: &[bool] = &[false, true];
+const THROUGH_HOMES: &[bool] = &[true];
+
+fn recovers(ways: &[bool], fault: impl Fn(&mut Farm)) {
+    for (seed, has_homes) in ways.iter().flat_map(|&it| [(1, it), (3, it)]) {
+        let mut farm = Farm::start(seed, has_homes);
         fault(&mut farm);
         farm.set_caps(100, 0);
         farm.expect_recovery_within(RECOVERY);
@@ -128,7 +133,7 @@ fn recovers_from(fault: impl Fn(&mut Farm)) {
 
 #[test]
 fn a_farm_recovers_from_ten_seconds_in_which_its_links_carry_too_little() {
-    recovers_from(|farm| {
+    recovers(EITHER_WAY, |farm| {
         farm.set_caps(40, 0);
         assert!(farm.rate_over(secs(10)) < farm.calm_rate * 9 / 10, "that was no overload");
     });
@@ -136,7 +141,7 @@ fn a_farm_recovers_from_ten_seconds_in_which_its_links_carry_too_little() {
 
 #[test]
 fn a_farm_recovers_from_ten_seconds_of_lost_packets() {
-    recovers_from(|farm| {
+    recovers(EITHER_WAY, |farm| {
         farm.set_caps(100, 20);
         assert!(farm.rate_over(secs(10)) < farm.calm_rate * 9 / 10, "that was no fault");
     });
@@ -144,5 +149,31 @@ fn a_farm_recovers_from_ten_seconds_of_lost_packets() {
 
 #[test]
 fn a_farm_on_capped_links_recovers_from_a_restart_of_all_servers() {
-    recovers_from(|farm| restart_servers(&mut farm.world));
+    recovers(THROUGH_HOMES, |farm| restart_servers(&mut farm.world));
+}
+
+#[test]
+fn a_farm_on_capped_links_recovers_from_a_servers_loss_of_power_and_from_its_return() {
+    recovers(THROUGH_HOMES, |farm| {
+        farm.world.cut_power(ServerId(1));
+        farm.expect_recovery_within(RECOVERY);
+        farm.world.restart(ServerId(1));
+    });
+}
+
+#[test]
+fn a_farm_on_capped_links_recovers_from_the_addition_of_shards() {
+    recovers(THROUGH_HOMES, |farm| farm.world.add_shards(4));
+}
+
+#[test]
+fn a_farm_keeps_its_rate_with_three_times_the_workers_that_its_links_allow() {
+    let mut farm = Farm::start(1, true);
+    farm.hire(3 * WORKERS);
+    farm.set_caps(100, 0);
+    for _ in 0..4 {
+        let rate = farm.rate_over(secs(3));
+        assert!(100 * rate >= 85 * farm.calm_rate, "{rate} files a second, and {} before", farm.calm_rate);
+    }
+    farm.finish();
 }
