@@ -360,6 +360,7 @@ impl State {
         self.early_token = self.last_heard.is_none().then_some(token);
         for &server in if lookers == Lookers::All { &self.servers } else { self.last_heard.as_slice() } {
             dialer.send(CLIENT, server, ShardId(0), &Request::LookFor { token });
+            self.agent.tell(|core| core.note_visit(now(), server));
         }
     }
 

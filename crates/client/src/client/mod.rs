@@ -236,6 +236,12 @@ impl Client {
         self.base.sessions.send_if_attached(&mut self.base.rt, shard, Request::Relay(part.into()));
     }
 
+    /// The host has sent `server` a request of its own. Unless that is the home, the connection is ended after a while.
+    pub fn note_visit(&mut self, now: Now, server: ServerId) {
+        self.base.rt.set_now(now);
+        self.base.sessions.note_visit(&mut self.base.rt, server);
+    }
+
     pub fn on_timer(&mut self, now: Now) {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();

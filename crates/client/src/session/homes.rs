@@ -95,6 +95,11 @@ impl Homes {
         self.order.first().copied().filter(|_| !self.order.contains(&self.home))
     }
 
+    fn visit(&mut self, rt: &mut Runtime, server: ServerId) {
+        self.visited.insert(server, rt.now());
+        rt.set_timer(rt.now() + VISIT);
+    }
+
     /// In a circle, and never the home unless there is no other.
     fn after(&self, server: ServerId) -> ServerId {
         let start = self.order.iter().position(|&it| it == server).map_or(0, |index| index + 1);
@@ -120,7 +125,7 @@ impl Sessions {
                 homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
             }
         } else {
-            homes.visited.insert(server, rt.now());
+            homes.visit(rt, server);
         }
         let is_own_server = self.sessions[usize::from(shard.0)].link.server() == server;
         match reply {
@@ -157,6 +162,10 @@ impl Sessions {
             probe::reached("moved one shard to another home");
             self.move_link(rt, shard, server);
         }
+    }
+
+    pub(crate) fn note_visit(&mut self, rt: &mut Runtime, server: ServerId) {
+        self.homes.iter_mut().filter(|homes| homes.home != server).for_each(|homes| homes.visit(rt, server));
     }
 
     /// Call before the links are told that the connection to `server` has ended.
@@ -307,4 +316,22 @@ fn is_due(rt: &mut Runtime, at: Instant) -> bool {
 
 fn ping(rt: &mut Runtime, server: ServerId, shard: ShardId) {
     rt.emit(Event::Send { server, shard, request: Request::Ping });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+    use crate::{Client, Config};
+
+    #[test]
+    fn a_client_leaves_the_other_servers_that_its_host_has_asked_to_look_for_a_token() {
+        let servers = Vec::from_iter((0..6).map(ServerId));
+        let mut client = Client::new(Config::new(1, servers.clone(), "test".into()));
+        servers.iter().for_each(|&server| client.note_visit(at(0), server));
+        assert_eq!(client.deadline(), Some(at(0).instant + VISIT));
+        client.on_timer(at(5000));
+        let is_leave = |event: &Event| matches!(event, Event::Send { request: Request::Leave, .. });
+        assert_eq!(std::iter::from_fn(|| client.poll_event()).filter(is_leave).count(), 5);
+    }
 }
