@@ -37,7 +37,7 @@ class Host:
     """It begins with no cap. `cap` is in packets a second, each way, and 0 stands for none."""
 
     def __init__(self, number: int, cap: int) -> None:
-        self.name, self.address, self.cap = f"host{number}", f"10.77.0.{number + 1}", cap
+        self.name, self.address, self.cap = f"host{number}", f"198.18.0.{number + 1}", cap
         # The first carries what the host receives. What it sends is diverted through the second.
         self.devices = down, up = f"down{number}", f"up{number}"
         link = f"address {MAC} mtu {CHARGE}"
