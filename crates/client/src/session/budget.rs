@@ -2,7 +2,7 @@
 //!
 //! A session whose leader is silent greets other servers, and tells them that it is stranded. If the network is merely
 //! overloaded, every session of every mount does so, and their packets keep it overloaded. Many servers seldom fail together.
-//! So while many are late, the fault is taken to be no leader's: the mount's sessions take turns to look, and none is stranded.
+//! So while many keep answering late, the fault is taken to be no leader's: the mount's sessions take turns to look, and none is stranded.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use super::Sessions;
 
 /// So many late servers may each be at fault.
 const FEW_SERVERS: usize = 2;
-/// A server that has said nothing at all for this long has probably failed, and is no sign of congestion.
+/// A late server is a sign of congestion only if one of its late replies has come within this time. Otherwise it may have failed.
 const FAILED_AFTER: Duration = Duration::from_secs(4);
 /// For how long the network is taken to be congested, after more than those were late at once.
 const CONGESTED_FOR: Duration = Duration::from_secs(3);
@@ -24,6 +24,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Budget {
+    /// When each server last answered late.
     heard_at: BTreeMap<ServerId, Instant>,
     congested_until: Instant,
     next_look_at: Instant,
@@ -32,7 +33,7 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub(super) fn on_heard(&mut self, now: Instant, server: ServerId) {
+    pub(super) fn on_late_reply(&mut self, now: Instant, server: ServerId) {
         self.heard_at.insert(server, now);
     }
 
@@ -78,7 +79,7 @@ mod tests {
     use crate::fixtures::at;
     use crate::runtime::Runtime;
 
-    /// Each of twelve servers leads one shard, and the first so many are `silent` but for a stray packet. Returns the shards of the hellos that
+    /// Each of twelve servers leads one shard, and the first so many are `silent` but for a late packet each second. Returns the shards of the hellos that
     /// those shards get in the twelve seconds after the first two, and how often the mount then said that it was stranded.
     fn search(silent: u16) -> (Vec<ShardId>, usize) {
         let config =
@@ -89,7 +90,7 @@ mod tests {
             rt.set_now(at(now));
             rt.on_timer();
             for shard in (0..silent).map(ShardId) {
-                if now % 3000 == 0 {
+                if now % 1000 == 0 {
                     sessions.on_reply(rt, ServerId(shard.0.into()), shard, Reply::Pong);
                 }
                 _ = sessions.ensure_attached(rt, shard);

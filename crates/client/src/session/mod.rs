@@ -373,7 +373,9 @@ impl Sessions {
     ) -> Option<Inbound> {
         let reply = self.hear_home(rt, (server, shard), reply)?;
         let session = &mut self.sessions[usize::from(shard.0)];
-        self.budget.on_heard(rt.now(), server);
+        if session.link.late_server(rt.now()) == Some(server) {
+            self.budget.on_late_reply(rt.now(), server);
+        }
         if !matches!(reply, Reply::Refused(_)) {
             self.of_other_formats.retain(|&it| it != server);
         }
