@@ -1,0 +1,28 @@
+# The farm under overload, with homes
+
+`scripts/bench-collapse --set before=12`, on the commit "Leave the servers that were asked to look for a token", with seeds 1 to 3. Four cases ran at a time on a machine of 32 cores,
+each on eight of its own. Without faults those eight were 85 to 95% busy, and 99% with 20 servers. The calm rate is 40,000 changes a second.
+The figures for 73338cdf are from an earlier script of the same shape, and were not taken again.
+
+No worker was evicted, no call failed and no answer was wrong. In `crowd`, three to five of the crowd's five generators did not report.
+
+| Case | Goal | 73338cdf | Now | |
+|---|---|---|---|---|
+| `squeeze` | 90% within 5 s of the end | never | at once, with 39 to 45% meanwhile | met |
+| `burst` | the same | never | at once, and never under 97% | met |
+| `restart` | the same | never, or 7 s | 2, 2 and 3 s | met |
+| `kill`, 20 servers | the same | never | 2, 0 and 0 s. Under 90% for at most 2 s after the death | met |
+| `shards`, 20 servers | the same | never | 13, 18 and 17 s | **missed** |
+| `triple` | 85% throughout | 3%, with twice | never under 97%, and up to 110,000 a second | met |
+| `triple-tight` | the same | | 33, 28 and 38% of 32,000 | **missed** |
+| `crowd`, 5 servers | no dip over a tenth | 3% | 9, 13 and 10% | **missed** |
+
+## The misses
+
+- **`shards`** falls to about 15% for a second, and is at two thirds two seconds later. Fifteen more shards take processor time that the eight cores don't have, so the rate then wanders between 65 and 110%.
+  It does not collapse. Whether it meets its goal with cores to spare is not measured.
+- **`triple-tight`** has half the caps, and those are too few for the farm before the fault: it saves 21,000 of the 40,000 offered. The busiest server needs 5,200 packets a second with the full caps, and most pass between servers.
+  Against its own calm rate it keeps 60 to 100% under three times the workers, and 40 to 50% for a few seconds as they leave. So `triple` passes partly because homes let the same caps carry more.
+- **`crowd`** has too few servers for homes. `statfs` now opens one session, but a new mount opens that with the first shard, and renews it for as long as it stays. So one leader gets 15,000 renewals a second:
+  the busiest server takes 30,000 to 69,000 packets a second, and the cores are full. That cause is by reading. To spread those sessions would help only the benchmark, since a real mount needs the first shard for its root.
+  The cure is a lease that the leader renews for a whole home at once, with homes for small clusters too. The case was not run with six servers or more.
