@@ -40,7 +40,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         process.signal(Signal::CONT)?;
         can_save |= matches!(process.condition()?, Condition::Running | Condition::Paused);
     }
-    for mount in stop(&layout, &mounts, if can_save { args.timeout } else { Duration::ZERO })? {
+    let patience = if can_save { args.timeout } else { Duration::ZERO };
+    let mut unsaved_jobs = Vec::new();
+    for node in &mounts {
+        if let (&Node::Mount(k), Ok(cluster)) = (node, Cluster::load(&file)) {
+            unsaved_jobs.extend(deputy_mount::job::finish_all(cluster.id, &layout.mountpoint(k), patience));
+        }
+    }
+    for mount in stop(&layout, &mounts, patience)? {
         eprintln!("deputy: {mount} had to be killed: what it had not saved is lost");
     }
     // A server has on disk everything that it has acknowledged, so it loses nothing by being killed.
@@ -58,7 +65,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let _ = fs::remove_file(layout.stop_file(node));
         layout.process(node).forget()?;
     }
-    verdict
+    verdict?;
+    ensure!(
+        unsaved_jobs.is_empty(),
+        "the cluster has stopped, but these jobs may have lost work: {unsaved_jobs:?}"
+    );
+    Ok(())
 }
 
 /// Whether `mount` is told to stop, by this run or by one that was interrupted. Otherwise it had died before, which was loud.

@@ -60,7 +60,7 @@ enum Command {
     Up(up::Args),
     /// Stop a cluster that `up` started, and keep its data
     ///
-    /// If a mount leaves a loss behind, all is stopped as usual, but the exit status is 1.
+    /// It first finishes the jobs that `job start` has begun there. If one of those or a mount leaves a loss behind, all is stopped as usual, but the exit status is 1.
     Down(down::Args),
     /// Write the description and credentials of a cluster that spans machines
     Init(init::Args),

@@ -7,15 +7,14 @@ use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
-use deputy_client::Config;
+use deputy_client::{CallId, Caller, Config, op};
 use deputy_cluster::Cluster;
 use deputy_driver::{Driver, Notice};
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::Packs;
-use deputy_proto::cut_label;
+use deputy_proto::{Ino, cut_label};
 use deputy_store::Store;
 use tracing::{error, warn};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{self, Profile};
 use crate::kernel::{
@@ -32,6 +31,9 @@ use crate::view::View;
 use crate::visits::Visits;
 use crate::visits::notes::Notes;
 use crate::workspaces::Worker;
+
+/// The kernel uses only even numbers.
+const FIRST_CALL: CallId = CallId(1);
 
 /// What a mount is there for.
 pub(crate) struct Setting {
@@ -82,7 +84,7 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    /// Talks to no server yet. `on_end` is called when the kernel ends the connection.
+    /// Waits for no server. `on_end` is called when the kernel ends the connection.
     pub(crate) fn start(
         options: &Options,
         cluster: &Cluster,
@@ -133,6 +135,10 @@ impl Service {
             move |notice| heed(slot, setting, ledger, visits, notice),
             |stakes| ledger.set_stakes(stakes),
         )?;
+        if setting.is_for_job {
+            // The session opens while the rest is set up.
+            driver.call(FIRST_CALL, Caller::default(), op::GetAttr { ino: Ino::ROOT }, drop);
+        }
         if !setting.restrictions.read_only {
             packs.show_a_token();
         }
@@ -151,7 +157,7 @@ impl Service {
         let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
         let hears_all = deafness.is_none() && !needs_filter;
-        let own_key = || xxh3_64(format!("{}{}", cluster.id, ledger.mountpoint().display()).as_bytes());
+        let own_key = || Worker::key_of(cluster.id, ledger.mountpoint());
         let jobs: &'static Jobs = Box::leak(Box::default());
         let profile = Profile {
             jobs,

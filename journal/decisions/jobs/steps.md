@@ -30,6 +30,21 @@ So the daemon first invalidates each inode that the kernel has. That covers name
 
 - The daemon killed every process that had one of its mounts when its keeper died. With a public mount that is the whole machine. It now goes by the other mount, and by `DEPUTY_JOB` for a process that has only the claim's.
 - A new job copied all mounts below the machine's, and so would have kept other jobs' public mounts for good. A mount's tag now says what it is for.
+- The keeper knew the machine's mount by its device number, which a restarted one often gets again. A user's next step then failed in a third of the tries.
+- A killed daemon invalidates nothing, so its directory went on showing old names on the worker. The machine's mount now remounts that file system, which drops every name that is not in use.
+
+## The time to start a job
+
+With the first of these changes an empty job took 0.20 s with the development build on a busy machine, and 0.10 to 0.13 s after the second and third of these, at a higher priority. None was timed by itself, nor on an idle machine.
+
+| Cost | Change |
+|---|---|
+| Two trials of `syncfs`, each with a loop device and a mount | The proof of the machine's mount counts, if a loop device is on offer |
+| mimalloc wrote the zeros of two FUSE buffers of 16 MiB: a third of the processor time, and 8,000 of 11,000 page faults | Huge blocks of zeros get their pages dropped instead |
+| The trial of `SCHED_IDLE` ran on a thread that a busy machine then starved, for 20 to 30 ms twice | It is tried on a thread that sleeps |
+| Each connection opened its first session only at its first request | That begins while its mount is set up |
+
+What is left is about 60 ms of processor time in two starts of the program, some forty threads and two shells, and a chain of round trips to make, claim and find the directory.
 
 ## What an attack on the first version found
 

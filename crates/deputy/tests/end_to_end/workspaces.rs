@@ -156,17 +156,26 @@ fn a_jobs_loss_ends_its_steps_and_is_kept_for_whoever_finishes_it() {
 fn a_job_whose_processes_are_all_killed_has_lost_work_and_can_be_replaced_by_force() {
     let cluster = cluster_with("true");
     for (next, said) in [
-        ("status deputy job finish mnt0/job; ls mnt0/job", "125\n"),
+        ("status deputy job finish mnt0/job; ls mnt0/job", "125\nf\n"),
         (
-            "deputy job start mnt0/job --force; deputy job exec mnt0/job -- touch f; deputy job finish mnt0/job; ls mnt0/job",
-            "f\n",
+            "deputy job start mnt0/job --force; deputy job exec mnt0/job -- mv f g; deputy job finish mnt0/job; ls mnt0/job",
+            "g\n",
         ),
     ] {
         on_the_worker(&cluster, "deputy job start mnt0/job --force");
+        on_the_worker(
+            &cluster,
+            "deputy job exec mnt0/job -- sh -c 'touch f; sync -f .; for n in $(seq 50); do ls -l . f; done'",
+        );
         let processes = processes_of_job(&cluster);
         crate::harness::stop(&processes);
         processes.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
         eventually("they are dead", || !processes.into_iter().any(is_running));
+        if hears_all() {
+            let dir = cluster.mount(0).join("job");
+            let is_listed = || fs::read_dir(&dir).is_ok_and(|mut it| it.any(|it| it.is_ok()));
+            eventually("nothing is shown from the cache", || !dir.join("f").exists() && !is_listed());
+        }
         assert_eq!(on_the_worker(&cluster, next), said);
     }
 }
@@ -386,4 +395,20 @@ fn a_workers_metrics_count_the_work_of_its_jobs() {
     eventually("it has been counted", || metric("jobs_total") == 1.0 && metric("running_jobs") == 0.0);
     assert_eq!([metric("saved_changes_total") - before, metric("lost_jobs_total")], [100.0, 0.0]);
     assert!(metric("uploaded_bytes_total") > 0.0);
+}
+
+#[test]
+fn a_job_outlasts_a_restart_of_the_machines_mount_and_is_finished_when_the_cluster_is_taken_down() {
+    let cluster = cluster_with("true");
+    on_the_worker(&cluster, "deputy job start mnt0/job --user 4321");
+    let processes = processes_of_job(&cluster);
+    cluster.signal(&[Node::Mount(0)], Signal::TERM, deputy_local::Condition::Dead);
+    cluster.revive();
+    let script = "
+        deputy job exec mnt0/job -- touch by-root; as 4321 deputy job exec mnt0/job -- sh -c 'touch $PWD/by-user'
+        deputy down . --timeout 3m";
+    on_the_worker(&cluster, script);
+    eventually("the job has ended", || !processes.into_iter().any(is_running));
+    cluster.revive();
+    assert_eq!(bash(&cluster.mount(1), "touch job/later; ls job | xargs"), "by-root by-user later\n");
 }

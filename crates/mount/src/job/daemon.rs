@@ -52,7 +52,7 @@ pub struct Args {
 }
 
 enum Event {
-    Grafted(Result<Mounted>),
+    Grafted(Result<DeviceNumber>),
     Found(Claim, Result<Option<Expiry>>),
     Claimed(Claim, Result<Option<Hindrance>>),
     Checked {
@@ -102,7 +102,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
     thread::Builder::new().name("orders".into()).spawn(pass_on)?;
     let machines = home.clone();
-    put_in_place(&shared, &sender, move |root| graft::replace(&machines, root, is_nested))?;
+    put_in_place(&shared, &link, &sender, move |root| graft::replace(&machines, root, is_nested))?;
     let claimed = start(true)?;
     shared.mount.host().sibling.get_or_init(|| claimed.mount);
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
@@ -131,16 +131,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     served.map(|()| if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// `graft` waits for the servers, so it gets a thread.
+/// `graft` waits for the servers, so it gets a thread. That tells the keeper, which can then go on while this one is busy.
 fn put_in_place(
     service: &Service,
+    link: &UnixStream,
     events: &Sender<Event>,
     graft: impl FnOnce(BorrowedFd<'_>) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let (root, events) = (service.connection.root().try_clone_to_owned()?, events.clone());
     let (device, hears_all) = (service.connection.device(), service.hears_all);
     let mounted = Mounted { device, hears_all, is_deaf: !hears_all && service.visits.hears_all() };
-    let graft = move || events.send(Event::Grafted(graft(root.as_fd()).map(|()| mounted))).ok();
+    let link = link.try_clone()?;
+    let graft = move || {
+        let outcome = graft(root.as_fd()).inspect(|()| link::send(&link, &News::Ready(mounted)));
+        events.send(Event::Grafted(outcome.map(|()| device))).ok()
+    };
     Ok(thread::Builder::new().name("graft".into()).spawn(graft).map(drop)?)
 }
 
@@ -180,10 +185,8 @@ impl Daemon {
                 continue;
             };
             match event {
-                Event::Grafted(mounted) => {
-                    let mounted = mounted?;
-                    link::send(&self.link, &News::Ready(mounted));
-                    patience = if mounted.device == shared { patience } else { CHECK_INTERVAL };
+                Event::Grafted(device) => {
+                    patience = if device? == shared { patience } else { CHECK_INTERVAL }
                 }
                 Event::Order(Some(Order::Claim(claim @ Claim { dir, force: true, .. }))) => {
                     has_forced = true;
@@ -220,7 +223,9 @@ impl Daemon {
                         );
                     }
                     self.shared.mount.cover(Ino(dir));
-                    put_in_place(&self.claimed, &sender, move |root| graft::cover(shared, root, &path, dir))?;
+                    put_in_place(&self.claimed, &self.link, &sender, move |root| {
+                        graft::cover(shared, root, &path, dir)
+                    })?;
                 }
                 Event::Checked { has_ended: false } => patience = CHECK_INTERVAL,
                 Event::Checked { has_ended: true } => {

@@ -4,15 +4,20 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use deputy_cluster::ClusterId;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Signal, Uid};
 use serde_json::json;
 
 use super::messages::Request;
+use super::processes;
 use super::supervisor::{FAILURE, say};
 use super::whereabouts::Whereabouts;
 use crate::control::paths::either_form;
-use crate::workspaces::Verdict;
+use crate::workspaces::{Record, Verdict, Worker};
 use crate::{control, link};
 
 pub(super) const KEEPER_HAS_DIED: &str = "the job's keeper has died, and its work is not known to be saved";
@@ -81,4 +86,27 @@ fn exchange(mut keeper: &UnixStream, has_failed: bool) -> io::Result<Result<Verd
     let (answer, _) = link::receive_with(keeper)?;
     let _ = keeper.read(&mut [0]);
     Ok(answer)
+}
+
+/// For a cluster that is being taken down. Finishes as failed the jobs that `deputy job start` has begun on the mount at `mountpoint`, since
+/// nothing else would end them. Returns the directories of those that are not known to have saved their work within `patience`.
+pub fn finish_all(cluster: ClusterId, mountpoint: &Path, patience: Duration) -> Vec<PathBuf> {
+    let (deadline, mut unsaved) = (Instant::now() + patience, Vec::new());
+    for record in Record::all_of(Worker::key_of(cluster, mountpoint)) {
+        let Some(start) = record.start().filter(|it| it.must_be_finished) else { continue };
+        let verdict = match record.connect() {
+            Ok(Some(keeper)) => {
+                let left = deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
+                let verdict = keeper.set_read_timeout(Some(left)).and_then(|()| ask(&keeper, true)).ok();
+                // Its daemon then tries to save for a while, and ends.
+                if let (None, Ok(peer)) = (&verdict, socket_peercred(&keeper)) {
+                    processes::signal(&[peer.pid], Signal::KILL);
+                }
+                verdict
+            }
+            _ => record.take_verdict(Uid::ROOT).ok().flatten(),
+        };
+        unsaved.extend(verdict.is_none_or(|it| it.loss.is_some()).then(|| start.path.into()));
+    }
+    unsaved
 }

@@ -45,6 +45,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow};
 
 use self::command::Launch;
+pub use self::finish::finish_all;
 pub use self::namespace::prepare_for_mounts;
 use self::step::Step;
 pub use self::supervisor::FAILURE;

@@ -46,10 +46,12 @@ pub(super) fn copy_for(user: &User) -> Result<[OwnedFd; 2]> {
     let mut founder = unsafe { founder.pre_exec(found) }.spawn().context("cannot make a user namespace")?;
     let path = |name: &str| format!("/proc/{}/{name}", founder.id());
     let open = || {
+        // First, since a shell may give up once it sees that its real and effective users differ.
+        let namespaces = [File::open(path("ns/user"))?.into(), File::open(path("ns/mnt"))?.into()];
         fs::write(path("setgroups"), "deny")?;
         fs::write(path("uid_map"), format!("{0} {0} 1", user.uid().as_raw()))?;
         fs::write(path("gid_map"), format!("{0} {0} 1", user.gid().as_raw()))?;
-        io::Result::Ok([File::open(path("ns/user"))?.into(), File::open(path("ns/mnt"))?.into()])
+        io::Result::Ok(namespaces)
     };
     let namespaces = open();
     founder.wait()?;

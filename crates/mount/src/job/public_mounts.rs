@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::CWD;
 use rustix::mount::{MountAttrFlags, MountFlags, MoveMountFlags, move_mount};
 
@@ -50,6 +51,12 @@ impl PublicMounts {
     pub(super) fn show(&self, device: DeviceNumber, path: &Path, callers: &MountNamespace) -> Result<()> {
         let (ino, state) = (inode(self.top.as_fd())?, &mut *self.state.lock());
         ensure!(!state.is_closed, "the job is being finished");
+        // A mount that has restarted may have its earlier device. It sends nothing more, so its link is readable only at the end.
+        let has_ended = |it: &Watcher| {
+            poll(&mut [PollFd::new(&it.link, PollFlags::IN)], Some(&Default::default())) == Ok(1)
+        };
+        state.watchers.retain(|it| it.device != device || !has_ended(it));
+        state.open.retain(PublicMount::is_open);
         if state.watchers.iter().all(|it| it.device != device) {
             let request = Request::WatchJob { dir: ino, must_be_finished: self.must_be_finished };
             let link = control::open_link(device, &request)?;

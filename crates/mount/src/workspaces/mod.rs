@@ -15,10 +15,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use deputy_cluster::ClusterId;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use rustix::process::Uid;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::public_mount::PublicMount;
 pub(crate) use self::record::{Entry, Record, Start, Verdict};
@@ -37,6 +39,13 @@ pub(crate) struct Worker {
     pub(crate) key: u64,
     /// On which the kernel itself has been proved to pass `syncfs` on.
     pub(crate) proven: Option<Transport>,
+}
+
+impl Worker {
+    /// `mountpoint` must be resolved.
+    pub(crate) fn key_of(cluster: ClusterId, mountpoint: &Path) -> u64 {
+        xxh3_64(format!("{cluster}{}", mountpoint.display()).as_bytes())
+    }
 }
 
 /// From a job's keeper, once it has asked to be watched.
@@ -127,10 +136,12 @@ impl Workspaces {
             }
         }
         watched.lock().has_died = true;
+        let any = watched.lock().public_mounts.first().and_then(|it| it.try_clone().ok());
         if !must_stay {
             close(&watched);
             Record::of(worker, dir).remove_if_abandoned();
         }
+        any.inspect(PublicMount::empty_if_dead);
         // The removal of a directory takes its public mounts along.
         self.watched.lock().retain(|_, it| {
             let it = it.lock();

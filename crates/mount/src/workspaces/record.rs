@@ -49,6 +49,20 @@ impl Record {
         Record { socket, file }
     }
 
+    pub(crate) fn all_of(worker: u64) -> Vec<Record> {
+        let start = format!("{worker:016x}-");
+        let dir = |entry: fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix(&start)?.strip_suffix(".json")?.parse().ok()
+        };
+        fs::read_dir(DIR)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(dir)
+            .map(|dir| Record::of(worker, dir))
+            .collect()
+    }
+
     /// `None` if no keeper listens.
     pub(crate) fn connect(&self) -> Result<Option<UnixStream>> {
         match UnixStream::connect(&self.socket) {

@@ -18,7 +18,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::frames::Sender;
-use super::versions::copy_one_version;
+use super::versions::{Failures, copy_one_version};
 use super::{Ids, News, Order, archive};
 use crate::control::paths::either_form;
 use crate::control::{self, Request};
@@ -197,11 +197,12 @@ impl Conversation {
 
     /// Prints each failure, with its path below `top`.
     fn hear(mut self, top: &Path, bar: &ProgressBar) -> Result<()> {
-        let mut failures = 0_u64;
+        let (mut failures, mut is_name_taken) = (0_u64, false);
         loop {
             match self.next()? {
                 News::Working(entries) => bar.set_message(entries.to_string()),
                 News::Failed { path, errno } => {
+                    is_name_taken |= path.is_empty() && errno == libc::EEXIST;
                     let path = if path.is_empty() { top.to_owned() } else { join(top, &path) };
                     bar.suspend(|| {
                         eprintln!("deputy: {path:?}: {}", explain(Errno::from_raw_os_error(errno)))
@@ -209,7 +210,7 @@ impl Conversation {
                     failures += 1;
                 }
                 _ if failures == 0 => return Ok(()),
-                _ => bail!("{failures} {} failed", if failures == 1 { "entry has" } else { "entries have" }),
+                _ => bail!(Failures { count: failures, is_name_taken }),
             }
         }
     }
