@@ -72,6 +72,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_positions_within_an_era_are_routine() {
+        let at = |term, index| Mark { commit: Position { term, index }, ..Mark::default() };
+        let gist =
+            |mark| Record { shards: [(ShardId(0), mark)].into(), ..Record::default() }.without_positions();
+        let usual = at(1, 5);
+        assert!(gist(usual) == gist(at(7, 900)));
+        let store_lease = Duration::from_secs(1);
+        for other in [at(1, 1), at(1_000_001, 6), Mark { begun: 1, ..usual }, Mark { store_lease, ..usual }] {
+            assert!(gist(usual) != gist(other), "{other:?}");
+        }
+    }
+
+    #[test]
     fn marks_of_format_7_are_read() {
         let record = Record::decode(&[1, 5, 1, 0, 1, 9, 2, 0, 3, 4, 6, 1, 7]).unwrap();
         let (commit, lease) = (Position { term: 1, index: 9 }, Duration::from_secs(2));

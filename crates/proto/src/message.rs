@@ -709,3 +709,10 @@ pub enum Note {
         inheritance: Option<Arc<crate::Inheritance>>,
     },
 }
+
+impl Note {
+    /// The memory that its lists take, if it is for the index. No other note is both long and frequent.
+    pub fn bulk_bytes(&self) -> usize {
+        if let Note::Index { note, .. } = self { note.bulk_bytes() } else { 0 }
+    }
+}

@@ -97,6 +97,19 @@ pub enum IndexNote {
     Reads { number: u64, reads: Vec<SoundRead> },
 }
 
+impl IndexNote {
+    /// The memory that its lists take.
+    pub(crate) fn bulk_bytes(&self) -> usize {
+        match self {
+            IndexNote::Find { hashes, .. } => size_of_val(&hashes[..]),
+            IndexNote::Found { whereabouts, .. } => size_of_val(&whereabouts[..]),
+            IndexNote::Offer { chunks, .. } => size_of_val(&chunks[..]),
+            IndexNote::Reads { reads, .. } => size_of_val(&reads[..]),
+            IndexNote::StillUploading { .. } | IndexNote::Started { .. } | IndexNote::AskReads { .. } => 0,
+        }
+    }
+}
+
 /// A server has read all of the shared `pack`, which had this `stamp`, and has found it sound. It began `age` ago.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SoundRead {

@@ -35,9 +35,9 @@ impl<M: Machine> Handle<M> {
         self.inbox.beat()
     }
 
-    /// Hands over a small input that may be lost, and that must not wait behind those submitted.
-    pub fn offer(&self, input: M::Input) {
-        self.inbox.offer_input(input);
+    /// Hands over an input that may be lost, and that must not wait behind those submitted. A small one counts for no `bytes`.
+    pub fn offer(&self, input: M::Input, bytes: usize) {
+        self.inbox.offer_input(input, bytes);
     }
 
     pub fn on_message(&self, from: ServerId, message: PeerMessage) {

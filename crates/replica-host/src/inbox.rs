@@ -18,6 +18,8 @@ const MAX_REQUEST_BYTES: usize = 8 << 20;
 const ROUND_REQUEST_BYTES: usize = 1 << 20;
 /// At this size, events that may be lost are.
 const MAX_EVENT_BYTES: usize = 128 << 20;
+/// A round takes all inputs that may be lost. So beyond this much, further large ones are.
+const MAX_INPUT_BYTES: usize = 8 << 20;
 /// What an event or a request weighs at least.
 const ITEM_BYTES: usize = 256;
 
@@ -60,6 +62,7 @@ struct Queues<M: Machine> {
     events: Vec<Event<M>>,
     event_bytes: usize,
     inputs: Vec<M::Input>,
+    input_bytes: usize,
     /// Requests and inputs wait until then.
     next_beat: Instant,
     /// The shard's thread sleeps until that at the latest, so they need not wake it.
@@ -82,6 +85,7 @@ impl<M: Machine> Inbox<M> {
             events: Vec::new(),
             event_bytes: 0,
             inputs: Vec::new(),
+            input_bytes: 0,
             next_beat: *FIRST_BEAT,
             awaits_beat: false,
             requests: VecDeque::new(),
@@ -134,9 +138,11 @@ impl<M: Machine> Inbox<M> {
         }
     }
 
-    pub(crate) fn offer_input(&self, input: M::Input) {
+    pub(crate) fn offer_input(&self, input: M::Input, bytes: usize) {
         self.put(|queues| {
-            if queues.inputs.len() < MAX_EVENT_BYTES / ITEM_BYTES {
+            let fits = bytes == 0 || queues.input_bytes < MAX_INPUT_BYTES;
+            if fits && queues.inputs.len() < MAX_EVENT_BYTES / ITEM_BYTES {
+                queues.input_bytes += bytes;
                 queues.inputs.push(input);
             }
         });
@@ -207,6 +213,7 @@ impl<M: Machine> Inbox<M> {
         let mut events = std::mem::take(&mut queues.events);
         if is_on_beat && (taken > 0 || !queues.inputs.is_empty()) {
             events.extend(queues.inputs.drain(..).map(Event::Input));
+            queues.input_bytes = 0;
             if taken < ROUND_REQUEST_BYTES {
                 queues.next_beat = self.beat_after(now);
             }
@@ -235,12 +242,23 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_of_large_inputs_is_cut_short_and_crowds_out_no_small_one() {
+        let inbox = Inbox::<Shard>::new(ShardId(0));
+        for _ in 0..2 {
+            for bytes in [MAX_INPUT_BYTES / 2; 5].into_iter().chain([0]) {
+                inbox.offer_input(ShardInput::Disconnect(ConnId(0)), bytes);
+            }
+            assert_eq!(inbox.take(true, Instant::now()).unwrap().events.len(), 3);
+        }
+    }
+
+    #[test]
     fn requests_and_inputs_wait_for_the_next_beat_unless_a_round_was_full_and_events_never_do() {
         let inbox = Inbox::<Shard>::new(ShardId(0));
         inbox.set_beat(Duration::from_secs(1 << 20));
         let round = |request_bytes| {
             inbox.submit(vec![ShardInput::Disconnect(ConnId(0))], request_bytes);
-            inbox.offer_input(ShardInput::Disconnect(ConnId(1)));
+            inbox.offer_input(ShardInput::Disconnect(ConnId(1)), 0);
             inbox.answer(Event::PeerLost(ServerId(0)));
             let Delivery { requests, events, .. } = inbox.take(true, Instant::now()).unwrap();
             (requests.len(), events.len())

@@ -75,7 +75,8 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Founders(founders) => crate::growth::found(shared, founders),
         PeerFrame::Note { from, to, note, hops } => {
             if let Some(shard) = shared.shard(to) {
-                shard.offer(ShardInput::Note { from, note, hops });
+                let bytes = note.bulk_bytes();
+                shard.offer(ShardInput::Note { from, note, hops }, bytes);
             }
         }
         PeerFrame::Census { shard, census, may_relay } => {

@@ -68,7 +68,8 @@ impl Router {
             if server != self.server {
                 self.frames.push((server, PeerFrame::Note { from, to, note, hops: Shard::NOTE_HOPS }));
             } else if let Some(sibling) = sibling {
-                sibling.offer(ShardInput::Note { from, note, hops: 0 });
+                let bytes = note.bulk_bytes();
+                sibling.offer(ShardInput::Note { from, note, hops: 0 }, bytes);
             }
         }
     }

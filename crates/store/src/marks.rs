@@ -272,7 +272,7 @@ pub struct MarksWriter {
     has_sign: bool,
     /// This process's latest confirmed write that was not routine, unless a reading has missed it or found it damaged.
     lasting: Option<MarksName>,
-    /// The last reading of all objects, unless some of them gave an error or there is garbage to find.
+    /// The last reading of all objects, unless one gave an error, a server's newest was damaged, or there is garbage to find.
     last_reading: Option<Vec<MarksObject>>,
 }
 
@@ -300,7 +300,13 @@ impl MarksWriter {
         self.last_reading = None;
         let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
         self.on_read(&objects);
-        self.last_reading = objects.iter().all(|(_, bytes)| bytes.is_ok()).then(|| objects.clone());
+        // What a damaged object was to say may follow in routine ones alone.
+        let is_known = |(name, bytes): &MarksObject| {
+            bytes
+                .as_ref()
+                .is_ok_and(|it| !it.is_empty() || objects.iter().any(|(other, _)| other.outdoes(*name)))
+        };
+        self.last_reading = objects.iter().all(is_known).then(|| objects.clone());
         Ok((objects, tickets))
     }
 

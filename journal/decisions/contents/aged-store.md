@@ -50,6 +50,9 @@ Sixteen empty objects sort after the marks, and the listing asks for only a few 
 What it costs: a server no longer copies the positions of shards that it has no replica of. Each shard's position is still in two objects of each of its replicas.
 A server's start, and a replica that has yet to join, still list all marks, with the day's deletions.
 
+Three servers with under five syncs a second took 0.06 cores of a new Garage 2.5, and 0.13 after the deletions of 24 server-hours (one run, on a busy machine). Before, with Garage 2.2, that was 0.04 and 0.36.
+What is left is probably the collector's listing, which walks on into the marks while the shard has under a thousand packs. That was not traced.
+
 ## The other listings
 
 | Listing | Now |

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use deputy_packs::Packs;
-use deputy_proto::ServerId;
-use deputy_store::{MarksWriter, Store};
+use deputy_proto::{ServerId, Stamp};
+use deputy_store::{Key, MarksWriter, Store};
 use parking_lot::Mutex;
 
 use crate::gateway::{behind, reply};
@@ -118,6 +118,22 @@ fn a_running_server_reads_each_lasting_write_and_a_new_one_every_write(site: Sit
         let (all, _) = MarksWriter::new(site.store(), ServerId(2)).read().unwrap();
         assert!(has(&all, &format!("{era}, 3")));
     }
+}
+
+#[test]
+fn a_running_server_learns_from_routine_writes_what_a_damaged_lasting_one_had() {
+    let site = Site::directory();
+    let [mut writer, mut reader] = [0, 1].map(|server| started(site.store(), server));
+    let Ok(Stamp::Marks(lasting)) = writer.write("new era".into()) else { panic!("it should be written") };
+    std::fs::write(site.root().join(format!("{}/{}", site.cluster.id, Key::first(lasting))), "damage")
+        .unwrap();
+    let mut has_era = || {
+        let (objects, _) = reader.read_lasting().unwrap();
+        objects.iter().any(|(_, bytes)| bytes.as_ref().is_ok_and(|it| it.starts_with(b"new era")))
+    };
+    assert!(!has_era());
+    writer.write_routine("new era, further on".into()).unwrap();
+    assert!(has_era());
 }
 
 #[test]

@@ -42,8 +42,8 @@ impl PeerFrame {
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
                 PeerFrame::Census { census, .. } => census.len(),
-                PeerFrame::Note { .. }
-                | PeerFrame::Roster(_)
+                PeerFrame::Note { note, .. } => note.bulk_bytes(),
+                PeerFrame::Roster(_)
                 | PeerFrame::Shards(_)
                 | PeerFrame::Founders(_)
                 | PeerFrame::Load(_)
