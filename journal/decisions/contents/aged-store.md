@@ -62,6 +62,8 @@ What is left is probably the collector's listing, which walks on into the marks 
 | The shared packs | It begins after the censuses |
 | A shard's packs | It must pass the deletions. Its rest was capped by the number of live packs, to forgive stalls. Three slow ones in a row now earn the whole rest |
 
+A job of `true` took 0.017 s of Garage's processor in a new bucket, and 0.036 s after the deletions of 100,000 jobs (one run). Before, that was 0.006 and 0.11.
+
 ## Compaction and censuses
 
 A pack was compacted once it had been mostly dead for two rounds, four seconds. A job's removal takes minutes, so a third of all packs were rewritten, at seven requests each, and then died. They now wait while their session's packs go on shrinking.
