@@ -44,6 +44,31 @@ The surprise was `ar`. For a thin archive it resolves each member's absolute pat
 | The answer about a thread's ancestors is renewed by use, for up to 2 s | At most the row above: 1 to 4% of `tar` |
 | Futures are boxed at once, and a claim's calls skip the rules for the kernel's caches | Not timed apart |
 
+## All of it together
+
+`scripts/bench-run`, in this order, at 087cd23b (before) and 4d875643 (after). The host was noisy: the same build took 118 and 91 s. So **the gain of 3 to 7% for the job is within the noise,** and the 13% for `tar` showed in one pair of two.
+
+| Seconds | `tar` | `make tinyconfig` | `make -j32` | `rm` | The job |
+|---|---|---|---|---|---|
+| ext4 | 4.4 | 6.9 | 16.6 | 14.1 | 43.2 |
+| Before | 63.4 | 12.2 | 28.6 | 14.1 | 118.2 |
+| After | 54.8 | 14.5 | 29.3 | 11.1 | 109.8 |
+| After, with `unpack` and `remove` | 4.1 | 9.7 | 25.2 | 1.3 | 40.3 |
+| Before | 43.2 | 9.7 | 25.3 | 13.0 | 91.2 |
+| After | 43.4 | 10.1 | 23.3 | 11.9 | 88.6 |
+
+A `tar` of 10,000 files took 5.6 s alone, 8.2 while another mount kept listing its top, and 9.3 while that kept walking its tree. That is one run each, after the changes.
+
+Other shapes, one run each, **before** the changes. The run after them met the trial's time limit. The links are of npm's 10,000 files.
+
+| Seconds | `npm ci` | `cp -al` | `cp -as` | `find -L` | `rm -r` of all three | Writing 1 GiB | Reading it | 10,000 `>>` | 20,000 absolute `stat`s | 1,000 levels |
+|---|---|---|---|---|---|---|---|---|---|---|
+| ext4 | 5.6 | 0.21 | 0.45 | 0.09 | 2.1 | 0.65 | 0.09 | 0.12 | 0.08 | 0.31 |
+| A job | 12.6 | 8.6 | 10.5 | 1.6 | 10.1 | 1.6 | 0.65 | 5.3 | 1.1 | 0.79 |
+
+The worst gaps are links and appends, at about 40 times. A link takes six getattrs, and the withdrawal of the timeout that its `stat` has just earned. Giving files a timeout only at a later `stat` is untried.
+An append by `>>` takes six requests, and took seven, at 75 µs each. Only its write is one on which the reader may begin to follow.
+
 ## The floor
 
 As root, `tar` waits for 12 to 13 requests a file, and the release is one more: 3.5 getattrs, 3.1 setattrs, 2.1 to 2.7 writes, 1.1 lookups, a create, a getxattr and a flush. All of Linux is 1.1 million.
