@@ -99,6 +99,7 @@ fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
     wb.stream(node.home()).is_ready(node.last_batch())
         && !wb.handles.is_open(ino)
         && !wb.cache.keeps_removed(ino)
+        && !wb.cache.is_kept_sealed(ino)
         && !wb.rt.waiters().has_waiter_on(ino)
 }
 

@@ -102,6 +102,12 @@ enum Command {
     ///
     /// Like rm, it goes on after a failure, exits with 1 then, and does not sync.
     Remove(deputy_mount::bulk_command::RemoveArgs),
+    /// Make a tree unchangeable, so that every worker's kernel can cache it
+    ///
+    /// It takes root, or the owner of all that is in it. Afterwards `deputy remove` can remove it whole, and nothing else can change it.
+    Seal(deputy_mount::bulk_command::TreeArgs),
+    /// Fetch the contents of a tree into this worker's disk cache
+    Warm(deputy_mount::bulk_command::TreeArgs),
     /// Limit the files and bytes in a directory's tree, or list the limits with their use
     ///
     /// A directory gets its quota while it is empty, and the limits can be changed at any time. That takes root. Past a limit, calls
@@ -209,6 +215,8 @@ impl Command {
             Command::Unpack(args) => deputy_mount::bulk_command::unpack(args),
             Command::Clone(args) => deputy_mount::bulk_command::clone(args),
             Command::Remove(args) => deputy_mount::bulk_command::remove(args),
+            Command::Seal(args) => deputy_mount::bulk_command::seal(args),
+            Command::Warm(args) => deputy_mount::bulk_command::warm(args),
             Command::Quota(args) => deputy_mount::quota_command::run(args),
             Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),

@@ -237,6 +237,10 @@ impl Driver {
         self.0.shared.waits.clone()
     }
 
+    pub fn packs(&self) -> Packs {
+        self.0.shared.lock().agent.packs().clone()
+    }
+
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }

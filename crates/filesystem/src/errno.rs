@@ -32,6 +32,7 @@ pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Revoked => Errno::KEYREVOKED,
         FsError::WrongVersion => Errno::PROTONOSUPPORT,
         FsError::Busy => Errno::BUSY,
+        FsError::Sealed => Errno::ROFS,
         FsError::CrossesEdge => Errno::XDEV,
         FsError::OverQuota => Errno::DQUOT,
         FsError::TextBusy => Errno::TXTBSY,

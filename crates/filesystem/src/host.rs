@@ -41,6 +41,8 @@ pub enum Job {
     /// Those that are in doubt, after the cuts that are to come.
     DropPages(NodeId),
     Purge(Purge),
+    /// For the top of a sealed tree.
+    PurgeSealed(Purge),
     Resize(Box<Resize>),
     LowerSize(Ino, Ticket),
     /// Makes [`Kernel::pass_lock_in_turn`], and then drops the place for its thread's id.

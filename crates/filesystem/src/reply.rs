@@ -62,6 +62,8 @@ pub struct EntryReply {
 pub enum LookupReply {
     Found(EntryReply),
     Absent,
+    /// Either of those, with an endless timeout for the name.
+    Sealed(Option<EntryReply>),
 }
 
 /// `struct fuse_open_out`

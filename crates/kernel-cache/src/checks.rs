@@ -99,6 +99,7 @@ mod tests {
             ino: Ino(NODE.0),
             attr,
             holes: 0,
+            may_be_sealed: false,
             birth: deputy_proto::Birth::UNKNOWN,
             acl: Default::default(),
             version: gid.into(),

@@ -66,6 +66,7 @@ impl CallKind {
             Call::Lookup { .. }
             | Call::Departed { .. }
             | Call::GetAttr { .. }
+            | Call::StatSealed { .. }
             | Call::LearnTimes { .. }
             | Call::GetXattrs { .. }
             | Call::ReadLink { .. } => CallKind::PathWalk,

@@ -29,6 +29,33 @@ impl Claim<'_> {
     }
 }
 
+/// No client may change anything in its volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub token: u64,
+    /// Who may remove the tree, besides root.
+    pub sealer: u32,
+    pub stage: SealStage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealStage {
+    /// Its inodes are being stamped. The seal may yet be given up.
+    Spreading,
+    /// All are stamped, and kernels may keep what they are told of them.
+    Whole,
+    /// The tree has left its name, and anybody may remove what is left of it.
+    Doomed,
+}
+
+impl Seal {
+    const XATTR: &[u8] = b"deputy.seal";
+
+    pub fn of(xattrs: &Xattrs) -> Option<Seal> {
+        postcard::from_bytes(xattrs.get(Seal::XATTR)?).ok()
+    }
+}
+
 /// Has the cluster remove a job's tree. It too is a hidden attribute of the top, and outlasts the claim.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
@@ -63,6 +90,11 @@ impl Xattrs {
     }
 
     #[must_use]
+    pub fn with_seal(self, seal: Option<Seal>) -> Xattrs {
+        self.with(Seal::XATTR, seal)
+    }
+
+    #[must_use]
     pub fn with_expiry(self, expiry: Option<&Expiry>) -> Xattrs {
         // Padded, so that setting the time takes no room, which full servers would refuse.
         let padding = |it: &Expiry| vec![0u8; size_of_val(&it.due) - crate::encode(&it.due).len()];
@@ -71,7 +103,7 @@ impl Xattrs {
 
     #[must_use]
     pub fn without_hidden(self) -> Xattrs {
-        self.with_claim(None).with_expiry(None).with_quota(None)
+        self.with_claim(None).with_seal(None).with_expiry(None).with_quota(None)
     }
 
     pub(crate) fn with(mut self, name: &[u8], value: Option<impl Serialize>) -> Xattrs {

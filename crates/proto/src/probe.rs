@@ -24,6 +24,8 @@ pub enum Bug {
     CommitUnprepared,
     /// Prefix: a client that relocates a directory forgets that the files in it have become remote.
     ForgetFilesLeftBehind,
+    /// Fresh: a client gives up the top of a sealed tree while its kernel keeps that tree.
+    KeepSealedTree,
     /// Saved: a collector takes no notice of the holds on its packs.
     IgnorePackHolds,
     /// Saved: a collector goes by a borrower's census from before a loan had ended.

@@ -13,4 +13,6 @@ pub struct Volume {
     pub top: Ino,
     /// Differs among all volumes that have had this top.
     pub token: u64,
+    /// Whether it goes with a [`Seal`](crate::Seal), or else with a [`Claim`](crate::Claim).
+    pub is_seal: bool,
 }

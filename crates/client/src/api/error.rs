@@ -56,6 +56,9 @@ pub enum FsError {
     /// `EBUSY`
     #[error("another client has claimed the tree")]
     Busy,
+    /// `EROFS`
+    #[error("the tree is sealed")]
+    Sealed,
     /// `EXDEV`
     #[error("that would cross the edge of a claimed tree, or of a quota")]
     CrossesEdge,

@@ -23,5 +23,6 @@ pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};
 pub(crate) use pack_bytes::PackBytes;
 pub use results::{
-    Created, Departure, Done, Found, Hindrance, Listing, LookupResult, Opened, Piece, Shared, Stat, Unnamed,
+    Created, Departure, Done, Found, Hindrance, Listing, LookupResult, Opened, Piece, SealedStat, Shared,
+    Stat, Unnamed,
 };

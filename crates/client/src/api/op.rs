@@ -9,8 +9,8 @@ use super::CallId;
 use super::args::{self, Allocation, Handle, NewInode, Position, Victim, XattrChange};
 use super::loss::{LossId, Losses};
 use super::results::{
-    Created, Departure, Done, Found, FromDone, Hindrance, Listing, LookupResult, Opened, Piece, Shared, Stat,
-    Unnamed,
+    Created, Departure, Done, Found, FromDone, Hindrance, Listing, LookupResult, Opened, Piece, SealedStat,
+    Shared, Stat, Unnamed,
 };
 
 /// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
@@ -162,6 +162,15 @@ operations! {
     /// For a tree whose job has gone. Gives its expiry a time, if that has none by `clock`. If it is due, ends any claim, moves the tree aside, and
     /// returns where to. The caller removes it.
     Expire { dir: Ino, clock: [u8; 8], now: deputy_proto::Timestamp } -> Option<Place>;
+
+    /// Keeps all clients from changing anything in or below `dir`, and returns when that is saved. `token` must be random.
+    /// Unless the caller `is_root`, it must own all of that. One that is interrupted leaves a part sealed, and can be made again.
+    Seal { dir: Ino, token: u64, is_root: bool } -> Option<Hindrance>;
+    /// `None` unless `ino` is in a tree whose seal is whole.
+    StatSealed { ino: Ino } -> Option<Box<SealedStat>>;
+    /// If `dir` at `place` is the top of a sealed tree, moves that aside once no other client's kernel keeps it, and returns where
+    /// to. The caller removes it, or else the cluster does. It takes root or the sealer.
+    Doom { place: Place, dir: Ino, is_root: bool } -> Option<Place>;
 
     /// Gives an empty directory a quota, or changes the one that a directory has. Returns when that is saved. It asks for no permission.
     SetQuota {

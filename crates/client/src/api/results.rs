@@ -17,6 +17,8 @@ pub struct Stat {
     pub acl: AclDigest,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
     pub version: u64,
+    /// Whether it has the stamp of a seal. That may have ended, and an inode that no right is held on never shows one.
+    pub may_be_sealed: bool,
 }
 
 impl Stat {
@@ -54,6 +56,8 @@ pub enum Departure {
 pub struct Listing {
     pub parent: Ino,
     pub entries: Entries,
+    /// It is set for the top of every sealed tree, and may be for the other directories there.
+    pub may_be_sealed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,11 +95,24 @@ pub enum Shared {
     AtMost(u64),
 }
 
-/// Why a tree can't be claimed. Each path leads from its top.
+/// An inode of a tree whose seal is whole.
+#[derive(Clone, Copy, Debug)]
+pub struct SealedStat {
+    pub stat: Stat,
+    pub top: Ino,
+    /// Whether the kernel may keep it until the next [`Purge`](crate::Purge) of `top`.
+    pub may_be_kept: bool,
+}
+
+/// Why a tree can't be claimed or sealed. Each path leads from its top.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Hindrance {
     #[error("{path} is claimed by the job {label}")]
     Claim { path: String, label: String },
+    #[error("{0} is sealed")]
+    Seal(String),
+    #[error("{0} is open for writing")]
+    OwnWriter(String),
     #[error("{0} has a hard link outside the directory")]
     Link(String),
     #[error("another mount has {0} open for writing")]
@@ -165,6 +182,7 @@ results! {
     Conflict(Option<Lock>),
     Offset(Option<u64>),
     Shared(Shared),
+    Sealed(Option<Box<SealedStat>>),
     Space(Space),
     Losses(Losses),
     Claimed(Option<Hindrance>),

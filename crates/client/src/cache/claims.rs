@@ -1,8 +1,8 @@
 //! What this client knows of claims, besides what their top directories say.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Ino, Instant, LockFamily, Seq, Volume, Xattrs};
+use deputy_proto::{Ino, Instant, LockFamily, Seq, ShardId, Volume, Xattrs};
 use rustc_hash::FxHashSet;
 
 use super::Cache;
@@ -17,6 +17,8 @@ pub(crate) struct Claims {
     pub(crate) own: Option<Volume>,
     /// While that is being made.
     pub(crate) walk: Option<Box<Walk>>,
+    /// The tops of the sealed trees of which the kernel may keep something. Their rights go only behind a purge.
+    kept: BTreeSet<Ino>,
     ended: FxHashSet<Volume>,
 }
 
@@ -54,6 +56,16 @@ pub(crate) struct Walk {
     /// The locks that others may have, and a descriptor for testing the last.
     pub(crate) locks: Vec<(Ino, LockFamily)>,
     pub(crate) handle: Option<Handle>,
+    /// The last batch for each shard when all had been visited. Other calls may go on adding to those.
+    pub(crate) last_batches: Option<Vec<(ShardId, Seq)>>,
+    /// Present if it is for a seal.
+    pub(crate) sealer: Option<Sealer>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sealer {
+    Root,
+    User(u32),
 }
 
 impl Walk {
@@ -65,6 +77,23 @@ impl Walk {
 impl Cache {
     pub(crate) fn claims(&mut self) -> &mut Claims {
         &mut self.claims
+    }
+
+    pub(crate) fn keep_sealed(&mut self, top: Ino) {
+        self.claims.kept.insert(top);
+    }
+
+    /// Call once the kernel keeps nothing of that tree.
+    pub(crate) fn stop_keeping_sealed(&mut self, top: Ino) {
+        self.claims.kept.remove(&top);
+    }
+
+    pub(crate) fn is_kept_sealed(&self, top: Ino) -> bool {
+        self.claims.kept.contains(&top)
+    }
+
+    pub(crate) fn kept_seals(&self) -> impl Iterator<Item = Ino> {
+        self.claims.kept.iter().copied()
     }
 
     /// Batch `seq` reports it.

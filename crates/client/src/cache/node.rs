@@ -101,6 +101,7 @@ impl Node {
             birth: self.birth,
             acl: self.xattrs.acl_digest(),
             version: self.version,
+            may_be_sealed: self.volume.is_some_and(|it| it.is_seal),
         }
     }
 

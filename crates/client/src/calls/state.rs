@@ -85,6 +85,9 @@ pub(crate) struct Retries {
     pub(crate) lock_volume: Option<Volume>,
     pub(crate) cleared_volume: Option<Volume>,
     pub(crate) charging: Option<Box<crate::cache::ChargeWalk>>,
+    pub(crate) sealing: Option<Box<crate::cache::Walk>>,
+    /// What a seal has met. It is told once that seal has been given up.
+    pub(crate) hindrance: Option<Box<crate::api::Hindrance>>,
     /// Until when it waits for readings of a quota that it could do without.
     pub(crate) glances_until: Option<Instant>,
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Claim, Expiry, Ino, Instant, Intent, Mode, Name, NameRange, Place, Query, QueryId, ShardId, Span,
-    Volume,
+    Answer, Claim, Expiry, Ino, Instant, Intent, Mode, Name, NameRange, Place, Query, QueryId, Seal,
+    SealStage, ShardId, Span, Volume,
 };
 
 use super::permission::Access;
@@ -40,6 +40,10 @@ pub(crate) struct Attempt<'a> {
     pub(super) watched: Option<(Ino, Unasked)>,
     /// What the call is sure to need after the inode that it asks for. If there is none, that is guessed.
     pub(super) next_needed: Vec<Ino>,
+    /// It does no more than remove a name, which a doomed tree allows.
+    pub(super) only_removes: bool,
+    /// The seal that does not bind it, since it is moving that tree aside.
+    pub(super) unsealed: Option<Volume>,
 }
 
 impl<'a> Attempt<'a> {
@@ -68,6 +72,8 @@ impl<'a> Attempt<'a> {
             other_calls,
             watched: None,
             next_needed: Vec::new(),
+            only_removes: false,
+            unsealed: None,
         }
     }
 
@@ -182,8 +188,13 @@ impl<'a> Attempt<'a> {
         self.wb.cache.get(ino).and_then(Node::volume).map_or(Ok(()), |volume| self.ensure_may_change(volume))
     }
 
-    /// Fails while `volume` is another client's claim, and once it has ceased to be this one's.
+    /// Fails while `volume` is another client's claim, and once it has ceased to be this one's. So it does for a seal.
     pub(super) fn ensure_may_change(&mut self, volume: Volume) -> OpResult<()> {
+        if let Some(seal) = self.seal_of(volume)? {
+            let is_allowed =
+                seal.stage == SealStage::Doomed && self.only_removes || self.unsealed == Some(volume);
+            return if is_allowed { Ok(()) } else { Err(FsError::Sealed.into()) };
+        }
         match (self.is_claimed(volume)?, self.wb.cache.claims().own == Some(volume)) {
             (true, false) => Err(FsError::Busy.into()),
             (false, true) => Err(FsError::Lost.into()),
@@ -193,23 +204,47 @@ impl<'a> Attempt<'a> {
 
     /// If so, its top is cached.
     pub(super) fn is_claimed(&mut self, volume: Volume) -> OpResult<bool> {
-        if self.wb.cache.claims().has_ended(volume) {
+        if volume.is_seal || self.wb.cache.claims().has_ended(volume) {
             return Ok(false);
         }
         let is_claimed = self.claim_on(volume.top)? == Some(volume);
         if !is_claimed {
-            // If this client has ended the claim, that could still be lost.
-            self.ensure_inode_saved(volume.top)?;
-            self.wb.cache.claims().note_ended(volume);
+            self.note_ended(volume)?;
         }
         Ok(is_claimed)
     }
 
+    /// If there is one, its top is cached.
+    #[inline]
+    pub(super) fn seal_of(&mut self, volume: Volume) -> OpResult<Option<Seal>> {
+        if !volume.is_seal || self.wb.cache.claims().has_ended(volume) {
+            return Ok(None);
+        }
+        match self.seal_on(volume.top)?.filter(|seal| seal.token == volume.token) {
+            None => self.note_ended(volume).map(|()| None),
+            seal => Ok(seal),
+        }
+    }
+
+    pub(super) fn seal_on(&mut self, top: Ino) -> OpResult<Option<Seal>> {
+        self.claim_on(top)?;
+        Ok(self.wb.cache.get(top).and_then(|node| Seal::of(node.xattrs())))
+    }
+
+    fn note_ended(&mut self, volume: Volume) -> OpResult<()> {
+        // If this client has ended it, that could still be lost.
+        self.ensure_inode_saved(volume.top)?;
+        self.wb.cache.claims().note_ended(volume);
+        Ok(())
+    }
+
     pub(super) fn claim_on(&mut self, top: Ino) -> OpResult<Option<Volume>> {
         match self.ensure_anchored(top) {
-            Ok(_) => {
-                Ok(Claim::of(self.wb.cache[top].xattrs()).map(|claim| Volume { top, token: claim.token }))
-            }
+            Ok(_) => Ok(Claim::of(self.wb.cache[top].xattrs()).map(|claim| Volume {
+                top,
+                token: claim.token,
+                is_seal: false,
+            })),
             Err(OpError::Failed(FsError::Stale)) => Ok(None),
             Err(error) => Err(error),
         }

@@ -1,4 +1,4 @@
-//! Making and ending [claims](Claim).
+//! Making and ending [claims](Claim). A seal is made by the same walk.
 //!
 //! The claim is saved on the top first. Then each inode is stamped, a directory before what it names. From its stamp on no other
 //! client changes it, so the walk misses nothing, and a file's link count is final when its names are counted.
@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::locks;
 use super::open_modes::ensure_open_mode;
 use crate::api::{FsError, Handle, Hindrance};
-use crate::cache::{Node, Step, Walk};
+use crate::cache::{Node, Sealer, Step, Walk};
 use crate::runtime::{OpError, OpResult, Wait};
 
 const STAMPS_PER_RECORD: usize = 1024;
@@ -65,7 +65,11 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
         Some(volume) if Some(volume) == own => volume,
         _ => {
             // An earlier try may have been saved and ended, and no volume comes back.
-            let volume = Volume { top, token: claim.token.wrapping_add(at.call.retries().count.into()) };
+            let volume = Volume {
+                top,
+                token: claim.token.wrapping_add(at.call.retries().count.into()),
+                is_seal: false,
+            };
             at.wb.cache.claims().own = None;
             let now = at.wb.rt.wall_time();
             let mark = |it: Xattrs| {
@@ -127,7 +131,7 @@ pub(super) fn unsaved_at(at: &mut Attempt<'_>, place: &Place) -> OpResult<Option
 }
 
 /// Cancels the expiry of an earlier job's tree, in which `top` is being claimed. The claim replaces that of `top` itself.
-fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
+pub(super) fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
     match at.expiry_of(dir)? {
         Some(Expiry { has_struck: true, .. }) => Err(FsError::NotFound.into()),
         Some(_) if dir != top => {
@@ -142,7 +146,7 @@ fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
     }
 }
 
-fn finish_pass(at: &mut Attempt<'_>, walk: &mut Walk, top: Ino) -> OpResult<Option<Hindrance>> {
+pub(super) fn finish_pass(at: &mut Attempt<'_>, walk: &mut Walk, top: Ino) -> OpResult<Option<Hindrance>> {
     let mut unstamped = Vec::new();
     let outcome = visit_all(at, walk, top, &mut unstamped);
     stamp(at, walk.step, &mut unstamped);
@@ -152,13 +156,18 @@ fn finish_pass(at: &mut Attempt<'_>, walk: &mut Walk, top: Ino) -> OpResult<Opti
     if let Some((&file, _)) = walk.links.first_key_value() {
         return Ok(Some(Hindrance::Link(path(at, top, file))));
     }
+    let shards = at.wb.sessions.shards();
     // Once a shard has a file's stamp, it gives nobody a new lock on that.
-    for shard in at.wb.sessions.shards() {
+    let flush = |shard| {
         at.wb.flush(shard);
+        (shard, deputy_proto::Seq(at.wb.stream(shard).open_seq().0 - 1))
+    };
+    for &(shard, last) in walk.last_batches.get_or_insert_with(|| shards.map(flush).collect()).iter() {
+        // The session may have ended since.
+        at.wb.ensure_saved(shard, last.min(deputy_proto::Seq(at.wb.stream(shard).open_seq().0 - 1)))?;
     }
-    for shard in at.wb.sessions.shards() {
-        let last_sealed = deputy_proto::Seq(at.wb.stream(shard).open_seq().0 - 1);
-        at.wb.ensure_saved(shard, last_sealed)?;
+    if walk.sealer.is_some() {
+        return Ok(None);
     }
     Ok(find_lock(at, walk)?.map(|file| Hindrance::Lock(path(at, top, file))))
 }
@@ -175,7 +184,7 @@ fn visit_all(
             at.next_needed =
                 walk.queue.iter().skip(1).take(MAX_PREFETCH as usize).map(|&(ino, _)| ino).collect();
         }
-        let outcome = inspect(at, walk.step, top, (ino, dir));
+        let outcome = inspect(at, (walk.step, walk.sealer), top, (ino, dir));
         at.next_needed.clear();
         match outcome {
             Ok(None) => {
@@ -208,7 +217,7 @@ fn visit_all(
 /// Unless it finds something, `ino` is held for writing.
 fn inspect(
     at: &mut Attempt<'_>,
-    step: Step,
+    (step, sealer): (Step, Option<Sealer>),
     top: Ino,
     (ino, dir): (Ino, Ino),
 ) -> OpResult<Option<Hindrance>> {
@@ -222,7 +231,20 @@ fn inspect(
     } else if !at.access(ino).claim(ino == top)? {
         return Ok(Some(Hindrance::Owner(path(at, top, ino))));
     }
-    if let Some(other) = volume.filter(|&it| step != Step::Stamp(it) && at.wb.cache.claims().own != Some(it))
+    if matches!(sealer, Some(Sealer::User(uid)) if uid != at.wb.cache[ino].attr().uid) {
+        return Ok(Some(Hindrance::Owner(path(at, top, ino))));
+    }
+    if sealer.is_some() && at.wb.handles.is_open_for_writing(ino) {
+        return Ok(Some(Hindrance::OwnWriter(path(at, top, ino))));
+    }
+    // A seal goes on from an earlier try at the same top.
+    if let Some(other) = volume.filter(|it| sealer.is_none() || it.top != top)
+        && at.seal_of(other)?.is_some()
+    {
+        return Ok(Some(Hindrance::Seal(path(at, top, ino))));
+    }
+    let own = at.wb.cache.claims().own.filter(|_| sealer.is_none());
+    if let Some(other) = volume.filter(|&it| step != Step::Stamp(it) && own != Some(it))
         && at.is_claimed(other)?
     {
         let label = Claim::of(at.wb.cache[other.top].xattrs()).map(|it| String::from_utf8_lossy(it.label));
@@ -315,7 +337,9 @@ pub(super) fn ensure_lockable(at: &mut Attempt<'_>, handle: Handle) -> OpResult<
     let cached = at.wb.cache.get(open.ino).and_then(Node::volume).filter(|_| at.call.locking().is_none());
     let retries = at.call.retries();
     if let Some(volume) = retries.lock_volume.or(cached).filter(|&it| retries.cleared_volume != Some(it)) {
-        at.ensure_may_change(volume)?;
+        if !volume.is_seal {
+            at.ensure_may_change(volume)?;
+        }
         at.call.retries().cleared_volume = Some(volume);
     }
     Ok(())

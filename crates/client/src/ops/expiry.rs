@@ -46,10 +46,14 @@ pub(super) fn expire(
     at.ensure_inode_saved(dir).map(|()| aside)
 }
 
+/// Where the tree of `top` in `dir` is while it is being removed.
+pub(super) fn aside(dir: Ino, top: Ino) -> Place {
+    Place { dir, name: Name::new(format!(".deputy-expired-{top}").as_bytes()).expect("it is short") }
+}
+
 /// The tree leaves its name in one step, so nobody finds a half of it there.
 fn strike(at: &mut Attempt<'_>, dir: Ino, expiry: Expiry) -> OpResult<Option<Place>> {
-    let name = Name::new(format!(".deputy-expired-{dir}").as_bytes()).expect("it is short");
-    let (place, aside) = (expiry.place.clone(), Place { dir: expiry.place.dir, name });
+    let (place, aside) = (expiry.place.clone(), aside(expiry.place.dir, dir));
     let is_at = |at: &mut Attempt<'_>, place: &Place| {
         OpResult::Ok(
             at.ensure_anchored(dir)? == place.dir && at.ensure_name(place)?.is_some_and(|it| it.ino == dir),

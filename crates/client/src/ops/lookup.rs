@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_proto::probe;
-use deputy_proto::{AclDigest, Attr, Birth, Glimpse, Ino, Intent, Kind, Mode, Place};
+use deputy_proto::{AclDigest, Attr, Birth, Glimpse, Ino, Intent, Kind, Mode, Place, Seal};
 
 use super::attempt::Attempt;
 use super::permission::Access;
@@ -117,14 +117,23 @@ fn held_as_changing(at: &mut Attempt<'_>, dir: Ino) -> Stat {
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
 fn unheld(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
     let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
-    Stat { ino, attr, holes: 0, birth: Birth::UNKNOWN, acl: AclDigest::default(), version }
+    Stat {
+        ino,
+        attr,
+        holes: 0,
+        birth: Birth::UNKNOWN,
+        acl: AclDigest::default(),
+        version,
+        may_be_sealed: false,
+    }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
     let node = at.cached(dir)?;
     let own_changes = node.as_ref().map(|node| (node.home(), node.last_batch()));
     if let Some(node) = node.filter(|node| node.holds(Mode::Read)) {
-        let listing = Listing { parent: node.parent().unwrap_or(dir), entries: node.list()? };
+        let may_be_sealed = node.volume().is_some_and(|volume| volume.is_seal);
+        let listing = Listing { parent: node.parent().unwrap_or(dir), entries: node.list()?, may_be_sealed };
         at.read_ahead.on_listed(dir);
         return Ok(listing);
     }
@@ -132,7 +141,8 @@ pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
         Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
         Some(glimpse) => {
             at.read_ahead.on_listed(dir);
-            Ok(Listing { parent: glimpse.parent, entries: glimpse.entries.clone() })
+            let may_be_sealed = Seal::of(&glimpse.xattrs).is_some();
+            Ok(Listing { parent: glimpse.parent, entries: glimpse.entries.clone(), may_be_sealed })
         }
         None => {
             // The shard has the other writers flush. This client must get its own changes there first.

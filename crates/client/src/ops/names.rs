@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
-use super::{claims, files, relocate, room, xattrs};
+use super::{claims, files, relocate, room, seals, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
@@ -232,7 +232,7 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
         _ => attr.linked(time),
     }
     at.access(ino).link()?;
-    let found = Found { stat: Stat { ino, attr, holes, birth, acl, version } };
+    let found = Found { stat: Stat { ino, attr, holes, birth, acl, version, may_be_sealed: false } };
     let target = Target { ino, kind: attr.kind };
     let change = match is_first {
         true => {
@@ -251,6 +251,7 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
 }
 
 pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: Victim) -> OpResult<Unnamed> {
+    at.only_removes = true;
     let target =
         at.ensure_name(place).map_err(|wait| unless_gone(at, place, wait))?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
@@ -279,8 +280,12 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     }
     at.read_ahead.on_found(dir, target);
     at.ensure_whole(target.ino, Mode::Write)?;
+    // Nobody could give its remover the permissions any more.
+    let is_anybodys = seals::is_doomed(at, dir)?;
     let node = &at.wb.cache[target.ino];
-    at.access(dir).remove(node)?;
+    if !is_anybodys {
+        at.access(dir).remove(node)?;
+    }
     if node.dir().is_some_and(|dir| !dir.entries().is_empty()) {
         return Err(FsError::NotEmpty.into());
     }

@@ -2,6 +2,8 @@
 //!
 //! A mapping or a `splice` uses a cached page without asking. So a page must not outlast the right under which it was read.
 //! A *purge* lasts until the right has gone, and the mount lets no page be filled meanwhile.
+//!
+//! The right on the top of a sealed tree stands for all that the kernel keeps of that tree, and is purged likewise.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,6 +54,10 @@ impl Purges {
         self.begin(wb.rt, ino, now + wait)
     }
 
+    pub(crate) fn is_under_way(&self, ino: Ino) -> bool {
+        self.open.contains_key(&ino)
+    }
+
     pub(super) fn is_advancing(&self, ino: Ino, now: Instant) -> bool {
         self.open.get(&ino).is_some_and(|open| open.is_long && open.until > now)
     }
@@ -77,6 +83,9 @@ impl Purges {
         let saved = wb.stream(shard).saved();
         let may_change =
             |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes || node.last_batch() > saved;
+        for top in wb.cache.kept_seals().filter(|&top| wb.cache.home_of(top) == shard) {
+            self.begin(wb.rt, top, until);
+        }
         for ino in wb.handles.open_files() {
             // A file that kept writers out has kept its pages without a right.
             let has_kept_pages = || ino.origin() == shard && wb.handles.may_keep_writers_out(ino);
@@ -96,7 +105,7 @@ impl Purges {
 
     /// Purges all for each lease that has run out. A mount that is cut off hears of nothing else.
     pub(crate) fn on_timer(&mut self, wb: &mut Writeback<'_>) {
-        if !wb.cache.has_kernel() || wb.handles.open_files().next().is_none() {
+        if !wb.cache.has_kernel() || wb.handles.open_files().chain(wb.cache.kept_seals()).next().is_none() {
             return;
         }
         for shard in wb.sessions.shards() {

@@ -170,7 +170,9 @@ impl<'a> Responder<'a> {
 
     /// Those of any other file are dropped at its next `open`.
     fn needs_purge(&self, ino: Ino) -> bool {
-        self.wb.cache.has_kernel() && self.wb.handles.needs_right_for_pages(ino)
+        self.wb.cache.has_kernel()
+            && (self.wb.handles.needs_right_for_pages(ino)
+                || self.wb.cache.is_kept_sealed(ino) && !probe::planted(Bug::KeepSealedTree))
     }
 
     fn flush_for(&mut self, open: &mut OpenRecall) {

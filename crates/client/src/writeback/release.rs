@@ -91,6 +91,7 @@ impl Writeback<'_> {
 
     /// Drops a node whose rights are gone.
     pub(crate) fn discard(&mut self, ino: Ino) {
+        self.cache.stop_keeping_sealed(ino);
         if self.cache.keeps_removed(ino) {
             self.handles.start_regaining(ino);
         }

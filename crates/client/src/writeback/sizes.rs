@@ -14,7 +14,15 @@ impl Writeback<'_> {
             // What has crossed a release may lack this client's own changes.
             (None, Some(saved)) if !self.stream(ino.origin()).is_releasing(ino, &Span::Whole) => {
                 let (acl, version) = (saved.xattrs.acl_digest(), self.cache.next_version());
-                Some(Stat { ino, attr: saved.attr, holes: saved.holes, birth: saved.birth, acl, version })
+                Some(Stat {
+                    ino,
+                    attr: saved.attr,
+                    holes: saved.holes,
+                    birth: saved.birth,
+                    acl,
+                    version,
+                    may_be_sealed: false,
+                })
             }
             (None, _) => None,
         };

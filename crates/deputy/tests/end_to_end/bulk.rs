@@ -12,7 +12,7 @@ use crate::jobs::{Job, job_arguments};
 
 const FUNCTIONS: (&str, &str) = ("FUNCTIONS", include_str!("bulk.sh"));
 
-fn cluster() -> TestCluster {
+pub(crate) fn cluster() -> TestCluster {
     cluster_of(4)
 }
 
@@ -26,7 +26,7 @@ fn cluster_of(shards: u32) -> TestCluster {
 
 /// In the cluster's directory and a mount namespace of its own, with the functions of `bulk.sh`.
 #[track_caller]
-fn run(cluster: &TestCluster, script: &str) -> String {
+pub(crate) fn run(cluster: &TestCluster, script: &str) -> String {
     let mut unshare = Command::new("unshare");
     unshare.args(["--mount", "bash", "-euo", "pipefail", "-c", "eval \"$FUNCTIONS$SCRIPT\"", DEPUTY]);
     unshare.envs([FUNCTIONS, ("SCRIPT", script)]);
@@ -34,7 +34,7 @@ fn run(cluster: &TestCluster, script: &str) -> String {
 }
 
 #[track_caller]
-fn assert_says(said: &str, parts: &[&str]) {
+pub(crate) fn assert_says(said: &str, parts: &[&str]) {
     parts.iter().for_each(|part| assert!(said.contains(part), "no {part:?} in: {said}"));
 }
 

@@ -90,6 +90,10 @@ impl<H: Host> Filesystem<H> {
             origin.request.began = self.host.now();
             stat = Box::pin(self.stat(origin, node)).await?;
         }
+        let mut keepable = None;
+        if stat.may_be_sealed || stat.attr.kind == Kind::Dir && self.seals.top_over_names(node).is_some() {
+            (stat, keepable) = Box::pin(self.stat_if_sealed(origin, node, stat)).await?;
+        }
         self.keep_if_fifo(origin, &stat).await?;
         self.await_extension(origin.request.thread, &stat).await?;
         if let Some(handle) = handle {
@@ -101,7 +105,8 @@ impl<H: Host> Filesystem<H> {
             self.reply_when_open(origin, node, |cache| cache.getattr(node, &stat)).await?;
         let Some(ticket) = reply else {
             self.await_end_of_call(origin, &stat).await;
-            return Ok(Cacheable { reply: attr_reply(&stat), receipt });
+            let is_lasting = keepable.is_some_and(|it| self.keep_sealed(node, &stat, it));
+            return Ok(Cacheable { reply: AttrReply { is_lasting, ..attr_reply(&stat) }, receipt });
         };
         let held = Box::pin(async {
             self.hold(origin.request.thread, ticket).await?;

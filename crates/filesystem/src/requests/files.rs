@@ -78,16 +78,19 @@ impl<H: Host> Filesystem<H> {
         if self.is_claimed() {
             return Box::pin(self.claimed_open(origin, ino, opening)).await.map(Cacheable::untracked);
         }
-        let origin = self.for_opening(origin, opening);
+        let (mut origin, is_sealed) =
+            (self.for_opening(origin, opening), self.seals.is_kept(NodeId::of(ino)));
+        origin.watches &= !is_sealed;
         let mode = opening.mode(self.host.allows_stores());
         let opened = self.call(origin, op::Open { ino, mode }).await?;
-        let (Opened { stat, handle, mode }, library) = self.reopen_if_library(origin, opened).await;
+        let (Opened { stat, handle, mode }, library) =
+            if is_sealed { (opened, None) } else { self.reopen_if_library(origin, opened).await };
         self.files.opened((ino, handle), origin.request.thread);
         self.files.descriptor((ino, handle), |it| it.late = library);
         self.watch_size(origin, ino, handle);
         let say = |cache: &mut Reply<'_>| {
             (
-                self.admit_file(cache, &stat, handle, (opening, mode)),
+                self.admit_file(cache, &stat, handle, (opening, mode), is_sealed),
                 cache.hold_open(ino).filter(|_| origin.watches),
             )
         };
@@ -128,7 +131,7 @@ impl<H: Host> Filesystem<H> {
         let say = |cache: &mut Reply<'_>| {
             let entry = entry_reply(cache, EntryFor::Change, &dentry, found.stat);
             self.watch_size(origin, found.stat.ino, handle);
-            (self.admit_file(cache, &found.stat, handle, (opening, mode)), entry)
+            (self.admit_file(cache, &found.stat, handle, (opening, mode), false), entry)
         };
         Ok(self.reply_behind_checks(origin, (NodeId::of(found.stat.ino), found.stat), say).await)
     }
@@ -146,8 +149,9 @@ impl<H: Host> Filesystem<H> {
         stat: &Stat,
         handle: Handle,
         (opening, mode): (Opening, OpenMode),
+        is_sealed: bool,
     ) -> OpenReply {
-        let is_cached = mode.executes || mode == OpenMode::MAP_READ && self.host.caches_reads();
+        let is_cached = is_sealed || mode.executes || mode == OpenMode::MAP_READ && self.host.caches_reads();
         self.files.with(stat.ino, |file| {
             file.route(handle, if is_cached { Route::Cached { is_followed: true } } else { Route::Direct });
             if mode.reserves() {

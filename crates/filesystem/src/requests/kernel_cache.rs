@@ -22,6 +22,7 @@ impl<H: Host> Filesystem<H> {
             Job::BringSize(node, larger, _token) => self.bring_size_for_pages(node, larger).await,
             Job::DropPages(node) => self.drop_doubted(node).await,
             Job::Purge(purge) => self.purge(purge).await,
+            Job::PurgeSealed(purge) => self.purge_sealed(purge).await,
             Job::Resize(resize) => self.resize(*resize).await,
             Job::LowerSize(ino, ticket) => self.lower_size(ino, ticket).await,
             Job::Witness(node, locker) => _ = self.host.pass_lock_in_turn(node, locker).await,

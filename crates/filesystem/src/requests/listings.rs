@@ -185,7 +185,7 @@ impl<H: Host> Filesystem<H> {
             return Ok(());
         }
         let dir = self.ino(dir);
-        let deputy_client::Listing { parent, entries } = self.call(origin, op::List { dir }).await?;
+        let deputy_client::Listing { parent, entries, .. } = self.call(origin, op::List { dir }).await?;
         let mut listing = Listing::new(dir, parent, entries, origin.uid);
         listing.fill(offset, add);
         self.listings.keep(handle, listing, MAX_BYTES_OF_USER)

@@ -25,6 +25,7 @@ mod purge;
 mod read_buffers;
 mod recipients;
 mod revalidations;
+mod seals;
 mod second_passes;
 mod sizes;
 mod streaks;
@@ -56,6 +57,7 @@ use self::listings::Listings;
 pub use self::locks::{LAST_BYTE, LockRequest};
 use self::look_ahead::LookedAhead;
 use self::open_files::OpenFiles;
+use self::seals::Seals;
 use self::second_passes::SecondPasses;
 use self::sizes::Sizes;
 use self::streaks::Streaks;
@@ -87,6 +89,7 @@ pub struct Filesystem<H> {
     listings: Listings,
     looked_ahead: LookedAhead,
     files: OpenFiles,
+    seals: Seals,
     second_passes: SecondPasses,
     sizes: Sizes,
     streaks: Streaks,
@@ -193,6 +196,7 @@ impl<H: Host> Filesystem<H> {
             listings,
             looked_ahead: LookedAhead::default(),
             files: OpenFiles::default(),
+            seals: Seals::default(),
             second_passes: SecondPasses::default(),
             sizes: Sizes::default(),
             streaks: Streaks::default(),
@@ -347,7 +351,14 @@ impl<H: Host> Filesystem<H> {
 
     /// Finding out a caller's groups and capabilities takes longer than most calls, and few need them.
     async fn call_core(&self, origin: Origin, call: Call) -> Result<Done, FsError> {
-        let standing = if origin.is_exempt { Standing::Exempt } else { Standing::Unknown };
+        // The kernel has checked those by attributes that can't have changed, and without a getattr that would show it.
+        let is_checked = match call {
+            Call::Lookup { place: Place { dir: ino, .. } }
+            | Call::Open { ino, .. }
+            | Call::GetXattrs { ino } => self.seals.is_kept(NodeId::of(ino)),
+            _ => false,
+        };
+        let standing = if origin.is_exempt || is_checked { Standing::Exempt } else { Standing::Unknown };
         match self.host.call(origin.id, origin.caller(standing), call.clone()).await {
             Err(FsError::Unidentified) => {
                 let thread = origin.request.thread;

@@ -35,7 +35,7 @@ impl<H: Host> Filesystem<H> {
         if self.cache.lock().refuses_target(origin.request, &dentry) {
             return Err(Errno::STALE);
         }
-        let read = origin.request.began;
+        let (read, sealed_top) = (origin.request.began, self.seals.top_over_names(dentry.parent));
         loop {
             let result = self.look_up(origin, &dentry).await;
             let is_absent = matches!(result, Ok(LookupResult::Absent));
@@ -56,6 +56,7 @@ impl<H: Host> Filesystem<H> {
                 }
             }
             let result = result?;
+            let truth = if let LookupResult::Found(found) = result { Some(found.stat.ino) } else { None };
             let result = match result {
                 LookupResult::Found(found) => self.as_target(origin, &dentry, found).await?,
                 result => result,
@@ -76,6 +77,8 @@ impl<H: Host> Filesystem<H> {
             };
             let must_not_move = matches!(&result, LookupResult::Found(found) if is_moved(found))
                 && !self.host.has_pass_to_spare(origin.request.thread).await;
+            let is_new = |ino| sealed_top.is_some() && !self.inspect_cache(|cache| cache.has(ino));
+            let is_new = truth.is_some_and(is_new);
             let say = |cache: &mut Reply<'_>| match result {
                 _ if cache.must_look_again(dentry.parent) => None,
                 LookupResult::Found(found) => {
@@ -94,10 +97,37 @@ impl<H: Host> Filesystem<H> {
                 }
             };
             if let Some(reply) = self.try_reply(origin, say).await {
-                return Ok(reply);
+                return Ok(reply.map(|reply| self.with_timeouts(&dentry, reply, truth, (sealed_top, is_new))));
             }
             origin.request.began = self.host.now();
         }
+    }
+
+    /// `truth` is what has that name, whatever the `reply` shows. `top` is that of the sealed tree that its directory was known to be
+    /// in before the lookup. What it finds `is_new` if the kernel did not have that.
+    fn with_timeouts(
+        &self,
+        dentry: &Dentry,
+        mut reply: LookupReply,
+        truth: Option<Ino>,
+        (top, is_new): (Option<Ino>, bool),
+    ) -> LookupReply {
+        let entry = if let LookupReply::Found(entry) = &mut reply { Some(entry) } else { None };
+        let is_true = entry.as_ref().map(|it| it.node) == truth.map(NodeId::of);
+        match (top, entry) {
+            // A rename from before the seal may have yet to move the dentry, and would take the timeout along.
+            (Some(top), entry) if is_true && !self.inspect_cache(|cache| cache.is_moving(dentry)) => {
+                entry.iter().filter(|_| is_new).for_each(|entry| self.seals.found(entry.node, top));
+                return LookupReply::Sealed(entry.copied());
+            }
+            // Each path into the tree looks its top up, and would otherwise cost a getattr more.
+            (None, Some(entry)) if is_true && entry.attributes.attr.kind == Kind::Dir => {
+                entry.attributes.is_lasting =
+                    self.seals.top_over_names(entry.node) == truth && self.seals.is_kept(entry.node)
+            }
+            _ => {}
+        }
+        reply
     }
 
     /// What to show of `target`, which may have the kernel decide a rename wrongly: see `pairs.rs` in `deputy_kernel_cache`.
@@ -207,7 +237,13 @@ impl<H: Host> Filesystem<H> {
             return self.claimed_forget(self.ino(node), lookups);
         }
         // Under the lock, so that no reply can give the kernel the inode again in between.
-        self.with(|cache| cache.forget(node, lookups).into_iter().for_each(|ino| self.let_go(ino))).await;
+        let forget = |cache: &mut deputy_kernel_cache::KernelCache| {
+            cache.forget(node, lookups).into_iter().for_each(|ino| self.let_go(ino));
+            if !cache.has_node(node) {
+                self.seals.forget(node);
+            }
+        };
+        self.with(forget).await;
     }
 
     pub async fn readlink(&self, origin: Origin, ino: Ino) -> Result<Bytes> {

@@ -39,6 +39,10 @@ fn stretches(size: u64) -> impl Iterator<Item = Range<u64>> {
 impl<H: Host> Filesystem<H> {
     /// For [`Event::Purge`](deputy_client::Event::Purge).
     pub fn begin_purge(&self, purge: Purge) {
+        self.seals.begin_purge();
+        if self.seals.keeps_any_of(purge.ino) {
+            return self.host.start(Job::PurgeSealed(purge));
+        }
         self.purge_waiters.lock().insert(purge.ino, Arc::default());
         self.purges.lock().begin(purge);
         self.cache.lock().set_reserved(purge.ino, false);

@@ -33,7 +33,7 @@ use super::host::Mount;
 use super::leaving::Departure;
 use super::replies::{
     Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
-    send_pieces, send_statfs, send_statx, send_xattr,
+    send_pieces, send_sealed, send_statfs, send_statx, send_xattr,
 };
 use super::tasks::{prepare, run};
 use crate::kernel::{Errand, LOCKS_XATTR, NO_INODE, SYNCFS_XATTR, set_time};
@@ -406,6 +406,7 @@ impl Filesystem for Adapter {
         self.answer_cacheable(reply, Box::pin(fs.lookup(origin, dentry)), move |reply, found| match found {
             LookupReply::Found(entry) => send_entry(fs, id, reply, entry),
             LookupReply::Absent => send_absent(fs, reply),
+            LookupReply::Sealed(entry) => send_sealed(reply, entry),
         });
     }
 

@@ -22,7 +22,7 @@ const GENERATION: Generation = Generation(0);
 /// Ten years. The kernel counts in ticks, which must not overflow.
 const ENDLESS: Duration = Duration::from_secs(10 * 365 * 86_400);
 
-/// Outside a claim the kernel asks about every name and attribute: see docs/design/kernel.md.
+/// Outside claims and sealed trees the kernel asks about every name and attribute: see docs/design/kernel.md.
 fn timeout(is_lasting: bool) -> &'static Duration {
     if is_lasting { &ENDLESS } else { &Duration::ZERO }
 }
@@ -68,6 +68,11 @@ pub(super) fn send_entry(fs: &Mount, id: RequestId, reply: ReplyEntry, entry: En
 
 pub(super) fn send_absent(fs: &Mount, reply: ReplyEntry) {
     reply.entry(timeout(fs.is_claimed()), &NO_INODE, GENERATION);
+}
+
+pub(super) fn send_sealed(reply: ReplyEntry, entry: Option<EntryReply>) {
+    let attr = entry.map_or(NO_INODE, |entry| file_attr(&entry.attributes));
+    reply.entry_with_ttls(timeout(false), timeout(true), &attr, GENERATION);
 }
 
 pub(super) fn send_opened(reply: ReplyOpen, open: OpenReply) {

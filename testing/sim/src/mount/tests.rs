@@ -1,6 +1,7 @@
 //! Scripted races between a mount's kernel and another client. The oracle judges these too.
 
 mod old_pages;
+mod sealed;
 mod starved_readers;
 
 use std::cell::Cell;

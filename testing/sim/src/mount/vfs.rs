@@ -35,6 +35,8 @@ pub(super) struct Dentry {
     pub inode: Option<Rc<Inode>>,
     /// Whether it has ever been invalidated, which detaches what is mounted below.
     pub was_dropped: Cell<bool>,
+    /// It has an endless timeout, outside a claim.
+    pub is_lasting: Cell<bool>,
 }
 
 impl Dentry {
@@ -76,7 +78,12 @@ impl Vfs {
             Attr { kind: Kind::Dir, perm, uid, gid, nlink, size, atime: time, mtime: time, ctime: time };
         let root = Rc::new(Inode::new(node, Ino::ROOT, attr, Rc::clone(&forgets)));
         let inodes = RefCell::new(BTreeMap::from([(node, Rc::downgrade(&root))]));
-        let root = Rc::new(Dentry { place: None.into(), inode: Some(root), was_dropped: false.into() });
+        let root = Rc::new(Dentry {
+            place: None.into(),
+            inode: Some(root),
+            was_dropped: false.into(),
+            is_lasting: false.into(),
+        });
         let (dentries, dirs, in_lookup, rename_lock, attr_version) = Default::default();
         Vfs { root, dentries, inodes, dirs, in_lookup, rename_lock, attr_version, forgets }
     }
@@ -131,7 +138,12 @@ impl Vfs {
 
     /// It has no name yet.
     pub(super) fn new_dentry(&self, inode: Option<Rc<Inode>>) -> Rc<Dentry> {
-        let dentry = Rc::new(Dentry { place: None.into(), inode, was_dropped: false.into() });
+        let dentry = Rc::new(Dentry {
+            place: None.into(),
+            inode,
+            was_dropped: false.into(),
+            is_lasting: false.into(),
+        });
         let dir = dentry.inode.as_ref().filter(|inode| inode.is_dir());
         self.dirs.borrow_mut().extend(dir.map(|dir| (dir.node, Rc::downgrade(&dentry))));
         dentry

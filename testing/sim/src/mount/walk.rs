@@ -117,31 +117,33 @@ impl Thread {
         let lookup = Rc::<Lock>::default();
         machine.vfs.in_lookup.borrow_mut().insert(key.clone(), Rc::clone(&lookup));
         let (_lookup, sent) = (lookup.exclusive().await, machine.vfs.attr_version());
-        let dentry = match self.fuse_lookup(key.clone()).await {
-            Ok(LookupReply::Found(found)) => self.file_entry(dir, name, &found, Some(sent)).await,
-            Ok(LookupReply::Absent) => {
+        let (reply, is_lasting) = plain(self.fuse_lookup(key.clone()).await);
+        let dentry = match reply {
+            Ok(Some(found)) => self.file_entry(dir, name, &found, Some(sent)).await,
+            Ok(None) => {
                 let dentry = machine.vfs.new_dentry(None);
                 machine.vfs.link(&dentry, dir, name);
                 Ok(dentry)
             }
             Err(errno) => Err(errno),
         };
+        dentry.iter().for_each(|dentry| dentry.is_lasting.set(is_lasting));
         machine.vfs.in_lookup.borrow_mut().remove(&key);
         dentry
     }
 
-    /// `fuse_dentry_revalidate`. Outside a claim, it always asks.
+    /// `fuse_dentry_revalidate`. Outside claims and sealed trees, it always asks.
     async fn revalidate(&mut self, dir: &Dentry, name: &Name, dentry: &Dentry) -> Result<bool> {
-        if self.machine.linux.is_claimed() {
+        if self.machine.linux.is_claimed() || dentry.is_lasting.get() {
             return Ok(true);
         }
         let (vfs, Some(inode)) = (&Rc::clone(&self.machine).vfs, &dentry.inode) else { return Ok(false) };
         let sent = vfs.attr_version();
         self.set(|status| status.is_revalidating = true);
-        let reply = self.fuse_lookup(dir.child_key(name)).await;
+        let (reply, is_lasting) = plain(self.fuse_lookup(dir.child_key(name)).await);
         self.set(|status| status.is_revalidating = false);
         let found = match reply {
-            Ok(LookupReply::Found(found)) => found,
+            Ok(Some(found)) => found,
             Err(Errno::INTR) => return Err(Errno::INTR),
             _ => return Ok(false),
         };
@@ -150,6 +152,7 @@ impl Thread {
             return Ok(false);
         }
         self.file_attributes(&vfs.get_inode(&found), &found.attributes, Some(sent)).await;
+        dentry.is_lasting.set(is_lasting);
         Ok(true)
     }
 
@@ -188,4 +191,14 @@ impl Thread {
             Err(Errno::STALE)
         }
     }
+}
+
+/// What a lookup has found, and whether the name has a timeout of its own.
+fn plain(reply: Result<LookupReply>) -> (Result<Option<EntryReply>>, bool) {
+    let found = reply.map(|reply| match reply {
+        LookupReply::Found(entry) => Some(entry),
+        LookupReply::Absent => None,
+        LookupReply::Sealed(entry) => entry,
+    });
+    (found, matches!(reply, Ok(LookupReply::Sealed(_))))
 }

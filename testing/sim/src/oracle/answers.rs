@@ -51,7 +51,7 @@ pub(crate) fn fits_success(tree: &Tree, op: &Op, done: &Done) -> bool {
         | (Call::Open { ino, .. }, Done::Opened(Opened { stat, .. })) => stat.ino == *ino,
         (Call::GetXattrs { .. }, Done::Xattrs(xattrs)) => node.has_xattrs(xattrs),
         (Call::ReadLink { .. }, Done::Link(target)) => node.data == target,
-        (Call::List { .. }, Done::Listing(Listing { parent, entries })) => {
+        (Call::List { .. }, Done::Listing(Listing { parent, entries, .. })) => {
             lists(node, entries) && (node.parent == *parent || node.nlink == 0)
         }
         (&Call::Read { offset, len, .. }, Done::Data(pieces)) => {

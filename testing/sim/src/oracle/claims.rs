@@ -6,6 +6,7 @@ use deputy_client::{Call, Done, FsError, Victim};
 use deputy_proto::{Ino, Name, Place};
 
 use super::history::Stamp;
+use super::tree::Op;
 use super::{Oracle, Pending, Tree, broken};
 use crate::network::ClientId;
 use crate::process::FsResult;
@@ -20,11 +21,11 @@ pub(super) struct Claim {
     ended: Option<Stamp>,
 }
 
-fn contains(tree: &Tree, top: Ino, ino: Ino) -> bool {
+pub(super) fn contains(tree: &Tree, top: Ino, ino: Ino) -> bool {
     top == ino || tree.get(top).is_some_and(|dir| dir.entries.values().any(|it| contains(tree, it.ino, ino)))
 }
 
-fn touches(tree: &Tree, top: Ino, Pending { op, .. }: &Pending) -> bool {
+pub(super) fn touches(tree: &Tree, top: Ino, op: &Op) -> bool {
     let named = op.places().into_iter().filter_map(|place| Some(tree.entry(place)?.ino));
     named.chain(op.inos()).any(|ino| contains(tree, top, ino))
         || matches!(op.call, Call::Claim { dir, .. } if contains(tree, top, dir) || contains(tree, dir, top))
@@ -38,9 +39,9 @@ fn is_excluded(call: &Call) -> bool {
         || matches!(call, Open { mode, .. } if mode.writes)
 }
 
-/// All that an expiry shows in the tree is that its directory is moved aside.
+/// All that an expiry or a doom shows in the tree is that its directory is moved aside.
 pub(super) fn as_rename(call: &mut Call, tree: &Tree) {
-    let Call::Expire { dir: top, .. } = *call else { return };
+    let (Call::Expire { dir: top, .. } | Call::Doom { dir: top, .. }) = *call else { return };
     let dir = tree.dirs_naming(top).next().expect("it has a name");
     let name = tree.get(dir).and_then(|it| it.entries.iter().find(|(_, target)| target.ino == top));
     let from = Place { dir, name: name.expect("it is there").0.clone() };
@@ -72,11 +73,11 @@ impl Oracle {
         let is_others = |claim: &&Claim| claim.client != pending.client;
         let mut others = self.claims.iter().filter(is_others);
         match result {
-            Ok(Done::Claimed(Some(_)) | Done::Expired(_)) => return true,
+            Ok(Done::Claimed(Some(_)) | Done::Expired(_) | Done::Expiry(_)) => return true,
             Ok(_) if is_excluded(&pending.op.call) => {
                 let stands =
                     |it: &&Claim| !it.is_threatened && it.made.is_some_and(|made| made < pending.stamp);
-                if others.filter(stands).any(|it| touches(self.history.current(), it.top, pending)) {
+                if others.filter(stands).any(|it| touches(self.history.current(), it.top, &pending.op)) {
                     broken!(
                         Fresh,
                         "{:?} {:?} succeeded in another client's claim",
@@ -89,7 +90,7 @@ impl Oracle {
             Err(FsError::Busy) => {
                 return others.any(|it| {
                     it.ended.is_none_or(|ended| ended > pending.stamp)
-                        && self.history.since(pending.moment).any(|tree| touches(tree, it.top, pending))
+                        && self.history.since(pending.moment).any(|tree| touches(tree, it.top, &pending.op))
                 });
             }
             Err(FsError::Lost) => return self.own_claim(pending.client).is_some_and(|it| it.is_threatened),

@@ -71,6 +71,7 @@ impl Oracle {
     pub(crate) fn end(&mut self, now: Time, clock: &Clock, id: CallId, result: &FsResult<Done>) {
         let Some(mut pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
         let Some(result) = &self.as_plain_end(id, &mut pending, result) else { return };
+        let Some(result) = &self.judge_seals(&mut pending, result) else { return };
         let stamp = self.next_stamp();
         self.finished.note_end(&pending, stamp);
         let written_back =

@@ -18,6 +18,7 @@ mod losses;
 mod open_modes;
 mod order;
 mod quotas;
+mod seals;
 mod sightings;
 mod sizes;
 mod tree;
@@ -169,6 +170,8 @@ pub(crate) struct Oracle {
     claims: Vec<claims::Claim>,
     /// The clients that have begun a claim, and not given it up.
     claimants: BTreeSet<ClientId>,
+    /// By top, from when a call begins to make one.
+    seals: BTreeMap<Ino, seals::Seal>,
     pub quotas: quotas::Quotas,
     open_modes: OpenModes,
     order: Order,
@@ -191,6 +194,7 @@ impl Oracle {
         Oracle {
             claims: Vec::new(),
             claimants: BTreeSet::new(),
+            seals: BTreeMap::new(),
             quotas: Default::default(),
             open_misses: BTreeMap::new(),
             moments: BTreeMap::new(),
@@ -242,6 +246,7 @@ impl Oracle {
     }
 
     pub(crate) fn begin(&mut self, now: Time, client: ClientId, id: CallId, caller: Caller, call: &Call) {
+        self.follow_seals(call);
         let open = judge::handle_of(call).map(|handle| self.account(client).descriptors[&handle].ino);
         match (call, open) {
             (Call::Lock { handle, lock, .. }, Some(ino)) => {
@@ -471,6 +476,7 @@ impl Oracle {
     }
 
     fn record(&mut self, call: CallId, made: Option<Ino>, batch: PackId, wall: Timestamp) {
+        self.calls.get(&call).inspect(|pending| self.hold_to_seals(&pending.op));
         let (stamp, is_abandoned) = (self.stamp, self.abandoned.contains_key(&call));
         let pending = self
             .calls

@@ -1,4 +1,4 @@
-//! Whole trees in one step: `deputy remove`, `unpack` and `clone`.
+//! Whole trees in one step: `deputy remove`, `unpack`, `clone`, `seal` and `warm`.
 //!
 //! Each is a loop over ordinary calls on the client core, which checks the caller's permissions and answers recalls between any
 //! two. All go by inode from a directory that the caller has opened, so no symbolic link leads out of it. The kernel sees none of it.
@@ -6,8 +6,10 @@
 mod clone;
 mod quotas;
 mod remove;
+mod seal;
 mod unpack;
 mod walk;
+mod warm;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

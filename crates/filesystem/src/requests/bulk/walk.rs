@@ -121,9 +121,12 @@ impl<H: Host> Bulk<'_, H> {
 
     pub(super) async fn list(&self, dir: Ino) -> Result<Entries> {
         let listing = self.call(op::List { dir }).await?;
-        // The core leaves the permission to list to the kernel. This takes the same.
-        self.call(op::GetXattrs { ino: dir }).await?;
-        Ok(listing.entries)
+        self.require_listable(dir).await.and(Ok(listing.entries))
+    }
+
+    /// The core leaves the permission to list to the kernel. This takes the same.
+    pub(super) async fn require_listable(&self, dir: Ino) -> Result<()> {
+        self.call(op::GetXattrs { ino: dir }).await.map(drop)
     }
 }
 

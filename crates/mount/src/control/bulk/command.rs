@@ -54,6 +54,22 @@ pub struct CloneArgs {
     dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct TreeArgs {
+    /// A directory on a mount
+    dir: PathBuf,
+}
+
+pub fn seal(TreeArgs { dir }: TreeArgs) -> Result<()> {
+    let sealed = Conversation::begin(&dir, Order::Seal, &[open(&dir, OFlags::DIRECTORY)?]);
+    let sealed = sealed.and_then(|it| it.hear(&dir, &bar(None, "{spinner}")));
+    sealed.with_context(|| format!("cannot seal {}", dir.display()))
+}
+
+pub fn warm(TreeArgs { dir }: TreeArgs) -> Result<()> {
+    Conversation::begin(&dir, Order::Warm, &[open(&dir, OFlags::DIRECTORY)?])?.hear(&dir, &counter())
+}
+
 pub fn remove(RemoveArgs { path, force }: RemoveArgs) -> Result<()> {
     let (parent, name) = split(&path)?;
     let is_no_directory = |error: io::Error| error.kind() == io::ErrorKind::NotADirectory;
@@ -227,6 +243,7 @@ fn explain(errno: Errno) -> String {
         Errno::LOOP => "its path leads through a symbolic link that loops or leaves the directory".into(),
         Errno::XDEV => "another file system is mounted there, or it would cross the edge of a quota".into(),
         Errno::BUSY => "a job has claimed it".into(),
+        Errno::ROFS => "it is in a sealed tree, which can only be removed whole".into(),
         Errno::DEADLK => "it is the copy itself".into(),
         Errno::OVERFLOW => "this user namespace lacks its owner or group".into(),
         errno => errno.to_string(),

@@ -1,6 +1,8 @@
 //! The mount's side. It trusts only the socket's credentials and the descriptors, and checks what the kernel would of those.
 
+use std::cell::Cell;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -15,6 +17,7 @@ use deputy_client::{Credentials, Limits};
 use deputy_cluster::ClusterId;
 use deputy_filesystem::{Bulk, Commander, Errno, Item, NamedAccount};
 use deputy_kernel_cache::Tid;
+use deputy_packs::Packs;
 use deputy_proto::{Ino, MAX_NESTED_QUOTAS, Name, Place};
 use futures_executor::block_on;
 use parking_lot::Mutex;
@@ -35,6 +38,9 @@ use crate::visits::notes::Stake;
 
 /// A command that has been killed is noticed when it is next sent news.
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
+/// How often, and for how long at most, `deputy warm` waits for the disk.
+const BYTES_BETWEEN_FLUSHES: u64 = 128 << 20;
+const TIME_TO_FLUSH: Duration = Duration::from_secs(60);
 
 /// The mount that takes an order.
 #[derive(Clone, Copy)]
@@ -132,7 +138,8 @@ impl Site {
             .first()
             .filter(|it| it.mount.device == self.device)
             .context("the directory is not on this mount")?;
-        let only_lists = matches!(order, Order::Quota { limits, .. } if limits.get().is_none());
+        let only_lists = matches!(order, Order::Quota { limits, .. } if limits.get().is_none())
+            || matches!(order, Order::Warm);
         ensure!(
             only_lists || !dir.mount.flags.contains(MountFlags::RDONLY),
             "the file system is mounted read-only"
@@ -154,7 +161,7 @@ impl Site {
         };
         // A removal would also detach what is mounted there by way of another bind mount.
         let removes = matches!(order, Order::Remove { .. });
-        let walks = !matches!(order, Order::Quota { .. });
+        let walks = !matches!(order, Order::Quota { .. } | Order::Seal);
         for path in
             mountpoints(&table, |it| walks && it.id == walked.mount.id || removes && it.device == self.device)
         {
@@ -192,6 +199,16 @@ impl Site {
                     }
                     block_on(bulk.clone_tree(walked.ino, place(&name)?));
                 }
+                Order::Seal => {
+                    ensure!(
+                        dir.ino != Ino::ROOT,
+                        "it is the root of the file system, which could never be removed"
+                    );
+                    if let Some(hindrance) = block_on(bulk.seal(dir.ino, RandomState::new().hash_one(())))? {
+                        bail!(hindrance);
+                    }
+                }
+                Order::Warm => warm(bulk, dir.ino, &self.mount.host().driver.packs()),
                 Order::Unpack { .. } => unpack(bulk, dir.ino, stream, peer.pid)?,
                 Order::Quota { limits, lists_all } => {
                     let is_owner = peer.uid.is_root() || peer.uid == geteuid();
@@ -257,6 +274,20 @@ fn quota(
         QuotaReport { path, files, files_limit: quota.files, bytes, bytes_limit: quota.bytes }
     };
     Ok(block_on(bulk.quotas(dir, is_owner && limits.is_none()))?.into_iter().map(report).collect())
+}
+
+/// The cache drops what it can't write in time.
+fn warm(bulk: &Bulk<'_, Linux>, dir: Ino, packs: &Packs) {
+    let unwritten = Cell::new(0);
+    let on_read = |bytes| {
+        unwritten.update(|sum| sum + bytes);
+        if unwritten.get() >= BYTES_BETWEEN_FLUSHES {
+            unwritten.set(0);
+            packs.flush_disk_cache(TIME_TO_FLUSH);
+        }
+    };
+    block_on(bulk.warm(dir, &on_read));
+    packs.flush_disk_cache(TIME_TO_FLUSH);
 }
 
 fn unpack(bulk: &Bulk<'_, Linux>, dir: Ino, stream: &UnixStream, caller: Pid) -> Result<()> {

@@ -1,4 +1,4 @@
-//! `deputy remove`, `unpack`, `clone` and `quota`. The [`command`] opens a directory, and the mount's [`daemon`] does the work.
+//! `deputy remove`, `unpack`, `clone`, `seal`, `warm` and `quota`. The [`command`] opens a directory, and the mount's [`daemon`] does the work.
 //!
 //! The request brings descriptors over the control socket. The daemon answers with lines of [`News`], and an archive's members
 //! follow the first of those in [`frames`].
@@ -35,6 +35,8 @@ pub(crate) enum Order {
         limits: LimitArgs,
         lists_all: bool,
     },
+    Seal,
+    Warm,
 }
 
 /// A user for whom root gives an order.
