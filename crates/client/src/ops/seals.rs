@@ -154,6 +154,7 @@ pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool)
 }
 
 fn with_doom(xattrs: Xattrs, seal: Seal, place: Place, due: Timestamp) -> Xattrs {
-    let expiry = Expiry { place, keep: Duration::ZERO, due: Some(due), clock: [0; 8], has_struck: true, user: 0 };
+    let expiry =
+        Expiry { place, keep: Duration::ZERO, due: Some(due), clock: [0; 8], has_struck: true, user: 0 };
     xattrs.with_seal(Some(Seal { stage: SealStage::Doomed, ..seal })).with_expiry(Some(&expiry))
 }

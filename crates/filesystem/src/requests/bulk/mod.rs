@@ -55,12 +55,14 @@ pub struct Bulk<'a, H> {
     turn: futures_util::lock::Mutex<()>,
     is_stopped: AtomicBool,
     entries: AtomicU64,
+    /// How many lookups and listings are under way.
+    looks: AtomicU64,
 }
 
 impl<H: Host> Filesystem<H> {
     pub fn bulk<'a>(&'a self, who: Commander, report: Report<'a>) -> Bulk<'a, H> {
-        let (covered, waiting, turn, is_stopped, entries) = Default::default();
-        Bulk { fs: self, who, report, covered, waiting, turn, is_stopped, entries }
+        let (covered, waiting, turn, is_stopped, entries, looks) = Default::default();
+        Bulk { fs: self, who, report, covered, waiting, turn, is_stopped, entries, looks }
     }
 }
 
@@ -168,7 +170,10 @@ impl<H: Host> Bulk<'_, H> {
         let end = |errno| if self.is_stopped.swap(true, Ordering::SeqCst) { Errno::CANCELED } else { errno };
         self.fs.admit(origin, &call).map_err(end)?;
         self.waiting.lock().insert(id);
+        let looks = u64::from(matches!(call, Call::Lookup { .. } | Call::List { .. }));
+        self.looks.fetch_add(looks, Ordering::Relaxed);
         let outcome = self.fs.host.call(id, caller, call).await;
+        self.looks.fetch_sub(looks, Ordering::Relaxed);
         self.waiting.lock().remove(&id);
         self.fs.calls.lock().remove(&id);
         outcome.map(O::output).map_err(|error| match error {

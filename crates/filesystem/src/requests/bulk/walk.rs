@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use deputy_client::op;
@@ -65,8 +66,11 @@ impl<H: Host> Bulk<'_, H> {
         // Another step begins only when all others wait. So a tree that is at hand is visited in order, which the core foresees.
         poll_fn(|context| {
             loop {
-                let has_room = steps.len() < V::WIDTH;
-                if let Poll::Ready(Some(rest)) = steps.poll_next_unpin(context) {
+                let polled = steps.poll_next_unpin(context);
+                // A miss fetches what follows it. Further ones meanwhile would fetch that again.
+                let has_room =
+                    steps.is_empty() || steps.len() < V::WIDTH && self.looks.load(Ordering::Relaxed) == 0;
+                if let Poll::Ready(Some(rest)) = polled {
                     stack.push(rest);
                 } else if let Some(step) = has_room.then(|| self.next_step(&mut stack)).flatten() {
                     steps.push(self.take_step(visitor, step));
