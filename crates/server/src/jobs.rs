@@ -18,7 +18,7 @@ pub(crate) fn top(tree: &Namespace, dir: Ino, xattrs: &Xattrs) -> Option<JobTop>
         Duration::from_nanos(to.0.saturating_sub(from.0).max(0).cast_unsigned())
     };
     Some(JobTop {
-        volume: Volume { top: dir, token: claim.token },
+        volume: Volume { top: dir, token: claim.token, is_seal: false },
         label: String::from_utf8_lossy(claim.label).into(),
         age: Claim::time_of(xattrs).map(|made| between(made, now)),
         keep: expiry.as_ref().map(|it| it.keep),

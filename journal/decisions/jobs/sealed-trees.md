@@ -13,6 +13,6 @@
 | Give a timeout to attributes in a lookup's reply | An invalidation does not overtake the reply that makes an inode. The top is the exception, since every path looks it up: the purge waits for those who have looked for it. |
 | A right of its own kind at the shard | An ordinary right on the top is already recalled by any change to it, and ends with the lease. |
 
-**What is left.** Shards track the readers of a sealed tree as of any other, by pages. Each file still costs an open, a flush and a release, and listings are not cached. A tree can't be unsealed or renamed: clone it, which moves no bytes.
+**What is left.** Shards track the readers of a sealed tree as of any other, by pages. Each file still costs an open and a release, and listings are not cached. A tree can't be unsealed or renamed: clone it, which moves no bytes.
 
 **Tests.** `sim: seals` races seals with changes and faults, and the oracle refuses any change after one has returned. `testing/sim/src/mount/tests/sealed.rs` runs the model of the kernel beside a seal and a removal, and catches the planted bug `KeepSealedTree`.

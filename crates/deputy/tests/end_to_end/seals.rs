@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Read};
 use std::os::fd::AsRawFd;
 
 use deputy_local::Node;
+use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::bulk::{assert_says, cluster, run};
 use crate::harness::succeed;
@@ -52,6 +53,11 @@ fn a_kernel_keeps_a_sealed_tree_without_its_daemon_and_not_beyond_its_removal() 
     let expected = (Some(bytes.len() as u64), Some(ErrorKind::NotFound));
 
     (0..3).for_each(|_| assert_eq!(look(), expected));
+    let locked = File::open(sub.join("f")).unwrap();
+    fcntl_lock(&locked, FlockOperation::NonBlockingLockShared).unwrap();
+    locked.lock().unwrap();
+    assert!(File::open(cluster.mount(0).join("w/t/sub/f")).unwrap().try_lock_shared().is_err());
+    drop(locked);
     cluster.pause(&[Node::Mount(1)]);
     std::thread::scope(|scope| {
         let (done, looked) = std::sync::mpsc::channel();

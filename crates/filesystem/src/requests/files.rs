@@ -78,8 +78,8 @@ impl<H: Host> Filesystem<H> {
         if self.is_claimed() {
             return Box::pin(self.claimed_open(origin, ino, opening)).await.map(Cacheable::untracked);
         }
-        let (mut origin, is_sealed) =
-            (self.for_opening(origin, opening), self.seals.is_kept(NodeId::of(ino)));
+        let is_sealed = opening.0 & libc::O_ACCMODE == libc::O_RDONLY && self.seals.is_kept(NodeId::of(ino));
+        let mut origin = self.for_opening(origin, opening);
         origin.watches &= !is_sealed;
         let mode = opening.mode(self.host.allows_stores());
         let opened = self.call(origin, op::Open { ino, mode }).await?;
@@ -158,9 +158,11 @@ impl<H: Host> Filesystem<H> {
                 file.allow_stores(handle);
             }
         });
-        self.files.descriptor((stat.ino, handle), |it| it.is_syncing = opening.has(libc::O_DSYNC));
+        self.files.descriptor((stat.ino, handle), |it| {
+            (it.is_syncing, it.is_sealed) = (opening.has(libc::O_DSYNC), is_sealed)
+        });
         let keeps_pages = cache.open(stat, opening.access());
-        OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: false }
+        OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: is_sealed }
     }
 
     /// The last descriptor of an open file has been closed.

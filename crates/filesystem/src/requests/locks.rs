@@ -51,7 +51,7 @@ impl<H: Host> Filesystem<H> {
     /// Call this first for each `fcntl` lock. The kernel counts from the size that it has, and does not say that it has.
     /// That size may be old if the file is open only to append.
     pub async fn place_lock(&self, origin: Origin, request: LockRequest) -> Result<LockRequest> {
-        if self.files.is_watched(request.ino) {
+        if self.files.is_watched(request.ino) || self.is_on_sealed(request) {
             return Ok(request);
         }
         let from_end = self.host.lock_from_end(origin.request.thread).await.map_err(|_| Errno::NOLCK)?;
@@ -61,7 +61,17 @@ impl<H: Host> Filesystem<H> {
         Ok(LockRequest { first, last, ..request })
     }
 
+    fn is_on_sealed(&self, request: LockRequest) -> bool {
+        self.files.descriptor((request.ino, request.handle), |it| it.is_sealed) == Some(true)
+    }
+
     pub async fn set_lock(&self, origin: Origin, request: LockRequest, wait: bool) -> Result<()> {
+        if request.owner.family != LockFamily::Flock
+            && request.mode == Some(Mode::Read)
+            && self.is_on_sealed(request)
+        {
+            return Ok(());
+        }
         let LockRequest { ino, handle, owner, first, last, .. } = request;
         self.follow_write_backs(origin).await?;
         let is_flock = owner.family == LockFamily::Flock;

@@ -57,6 +57,7 @@ pub struct CloneArgs {
 #[derive(clap::Args)]
 pub struct TreeArgs {
     /// A directory on a mount
+    #[arg(value_parser = either_form::<PathBuf>())]
     dir: PathBuf,
 }
 
