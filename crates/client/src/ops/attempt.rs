@@ -226,6 +226,13 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Whether a held `dir` is in a doomed tree.
+    #[inline]
+    pub(super) fn is_doomed(&mut self, dir: Ino) -> OpResult<bool> {
+        let seal = self.wb.cache[dir].volume().map_or(Ok(None), |volume| self.seal_of(volume))?;
+        Ok(seal.is_some_and(|seal| seal.stage == SealStage::Doomed))
+    }
+
     pub(super) fn seal_on(&mut self, top: Ino) -> OpResult<Option<Seal>> {
         self.claim_on(top)?;
         Ok(self.wb.cache.get(top).and_then(|node| Seal::of(node.xattrs())))

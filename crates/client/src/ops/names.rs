@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
-use super::{claims, files, relocate, room, seals, xattrs};
+use super::{claims, files, relocate, room, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
@@ -281,7 +281,7 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     at.read_ahead.on_found(dir, target);
     at.ensure_whole(target.ino, Mode::Write)?;
     // Nobody could give its remover the permissions any more.
-    let is_anybodys = seals::is_doomed(at, dir)?;
+    let is_anybodys = at.is_doomed(dir)?;
     let node = &at.wb.cache[target.ino];
     if !is_anybodys {
         at.access(dir).remove(node)?;

@@ -121,13 +121,6 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Option<Box<Sealed
     Ok(Some(SealedStat { stat: at.wb.cache[ino].stat(ino), top, may_be_kept }.into()))
 }
 
-/// Whether a held `dir` is in a doomed tree.
-#[inline]
-pub(super) fn is_doomed(at: &mut Attempt<'_>, dir: Ino) -> OpResult<bool> {
-    let seal = at.wb.cache[dir].volume().map_or(Ok(None), |volume| at.seal_of(volume))?;
-    Ok(seal.is_some_and(|seal| seal.stage == SealStage::Doomed))
-}
-
 pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool) -> OpResult<Option<Place>> {
     let caller = if is_root { Sealer::Root } else { Sealer::User(at.call.caller().uid) };
     at.ensure_anchored(top)?;

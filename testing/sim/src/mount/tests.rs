@@ -24,6 +24,7 @@ use super::walk::{Lookup, Path};
 use crate::network::ClientId;
 use crate::process::{Fs, FsResult};
 use crate::time::Time;
+use crate::world::Sighting;
 use crate::{Settings, World, millis, secs};
 
 fn name(name: &str) -> Name {

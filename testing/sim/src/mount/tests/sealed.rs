@@ -6,7 +6,6 @@ use deputy_proto::probe::Bug;
 
 use super::*;
 use crate::process::place;
-use crate::world::Sighting;
 
 async fn plant(fs: Fs) -> FsResult<()> {
     fs.mkdir("t").await.and(fs.mkdir("t/sub").await)?;
