@@ -16,7 +16,7 @@ pub(crate) fn cluster() -> TestCluster {
     cluster_of(4)
 }
 
-fn cluster_of(shards: u32) -> TestCluster {
+pub(crate) fn cluster_of(shards: u32) -> TestCluster {
     let cluster = TestCluster::empty();
     let options = with_slowed_timeouts(&format!("--mounts 2 --shards {shards} {NO_TIMEOUTS}"));
     succeed(cluster.up_command().args(options).env("DEPUTY_XATTRS", "true"));

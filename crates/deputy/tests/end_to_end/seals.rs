@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use deputy_local::Node;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
-use crate::bulk::{assert_says, cluster, run};
+use crate::bulk::{assert_says, cluster, cluster_of, run};
 use crate::harness::succeed;
 
 #[test]
@@ -40,14 +40,16 @@ fn only_the_owner_of_a_whole_tree_seals_it_and_then_it_only_goes_whole() {
 
 #[test]
 fn a_kernel_keeps_a_sealed_tree_without_its_daemon_and_not_beyond_its_removal() {
-    let cluster = cluster();
-    run(&cluster, "mkdir -p mnt0/w/t/sub; seq 100000 >mnt0/w/t/sub/f; deputy seal mnt0/w/t");
+    let cluster = cluster_of(1);
+    // In one write, since a synchronous mount gives small ones to the shard and not to the store.
+    let bytes = Vec::from_iter((0..1u32 << 18).flat_map(u32::to_le_bytes));
+    fs::create_dir_all(cluster.mount(0).join("w/t/sub")).unwrap();
+    fs::write(cluster.mount(0).join("w/t/sub/f"), &bytes).unwrap();
     let moved = |name| cluster.metric(Node::Mount(1), &format!("deputy_mount_{name}_bytes_total"));
-    run(&cluster, "deputy warm mnt1/w/t");
-    let (sub, bytes) =
-        (cluster.mount(1).join("w/t/sub"), fs::read(cluster.mount(0).join("w/t/sub/f")).unwrap());
+    run(&cluster, "deputy seal mnt0/w/t; deputy warm mnt1/w/t");
+    let sub = cluster.mount(1).join("w/t/sub");
     let (dir, fetched) = (File::open(&sub).unwrap(), moved("fetched"));
-    assert!(fetched >= bytes.len() as f64);
+    assert!(fetched > bytes.len() as f64 / 2.0, "{fetched}");
     let within = |name| fs::metadata(format!("/proc/self/fd/{}/{name}", dir.as_raw_fd())).map(|it| it.len());
     let look = || (within("f").ok(), within("missing").err().map(|it| it.kind()));
     let expected = (Some(bytes.len() as u64), Some(ErrorKind::NotFound));

@@ -114,7 +114,7 @@ fn a_kernel_shows_nothing_from_before_a_seal_or_of_a_sealed_tree_that_has_been_r
 #[test]
 fn a_mount_that_lets_a_sealed_tree_go_without_a_purge_is_caught() {
     probe::plant(Some(Bug::KeepSealedTree));
-    let story = catch_unwind(|| seal_and_remove_beside_a_kernel(2)).unwrap_err();
+    let story = catch_unwind(|| (0..30).for_each(seal_and_remove_beside_a_kernel)).unwrap_err();
     probe::plant(None);
     assert!(story.downcast::<String>().unwrap().starts_with("Fresh"));
 }
