@@ -301,7 +301,16 @@ impl Recovery {
     /// Why a member that is not current is not.
     pub(crate) fn obstacle(&self, reports: &Reports) -> Option<Waiting> {
         match self.phase {
-            Phase::AwaitingPeers => self.unmet(reports),
+            Phase::AwaitingPeers => {
+                // A loss is not hidden while the era is being recorded, or an override that came just then would be refused.
+                let committed = self.evidence.max(reports.own.commit);
+                self.unmet(reports).map(|unmet| match unmet {
+                    Waiting::Era(_) if committed > reports.best_log() => {
+                        Waiting::Lost { committed_index: committed.index }
+                    }
+                    unmet => unmet,
+                })
+            }
             Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > reports.best_log() => {
                 self.unmet(reports).or(Some(Waiting::Lost { committed_index: floor.index }))
             }
