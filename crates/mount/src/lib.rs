@@ -24,6 +24,7 @@ mod placement;
 mod service;
 mod shell;
 mod task;
+mod trial;
 mod view;
 mod visits;
 

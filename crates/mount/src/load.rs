@@ -70,7 +70,7 @@ pub(crate) fn spin<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
     if let found @ Some(_) = look() {
         return found;
     }
-    let end = has_idle_cores().then(|| Instant::now() + MAX_SPIN)?;
+    let end = (crate::trial::TRIAL.always_spins || has_idle_cores()).then(|| Instant::now() + if std::thread::current().name() == Some("worker") { MAX_SPIN } else { Duration::from_micros(crate::trial::TRIAL.spin_us) })?;
     while Instant::now() < end {
         (0..8).for_each(|_| std::hint::spin_loop());
         if let found @ Some(_) = look() {

@@ -53,6 +53,7 @@ pub(crate) struct Placement {
     alarm: OnceLock<OwnedFd>,
     /// The count of requests when the following began.
     first: AtomicU64,
+    pub(crate) seems_lost: AtomicBool,
     last_look: Mutex<Option<Look>>,
 }
 
@@ -68,7 +69,7 @@ impl Placement {
     pub(crate) fn new() -> io::Result<Placement> {
         let (requests, is_moving, is_backing_off, reader, alarm, first, last_look) = Default::default();
         let (core, allowed) = (NOWHERE.into(), sched_getaffinity(None)?);
-        Ok(Placement { requests, core, is_moving, is_backing_off, allowed, reader, alarm, first, last_look })
+        Ok(Placement { requests, core, is_moving, is_backing_off, allowed, reader, alarm, first, last_look, seems_lost: false.into() })
     }
 
     /// `device` is the connection, only ever polled.
@@ -92,6 +93,12 @@ impl Placement {
         }
     }
 
+    pub(crate) fn before_reply(&self) {
+        if crate::trial::TRIAL.yields && self.is_following() {
+            thread::yield_now();
+        }
+    }
+
     pub(crate) fn requests(&self) -> u64 {
         self.requests.load(Relaxed)
     }
@@ -102,6 +109,12 @@ impl Placement {
 
     /// For the reader, when `task` has been its only caller for a while, waits for an answer, and is not in `exec`.
     pub(crate) fn keep_up_with(&self, task: Task) {
+        if self.seems_lost.swap(false, Relaxed) && self.is_following() {
+            let from = self.core.load(SeqCst);
+            if let Some(to) = task.core().filter(|&to| to != from && self.allowed.is_set(to)) {
+                return self.follow(from, to);
+            }
+        }
         let Some((last, look)) = self.look() else { return };
         let (requests, from) = (look.requests - last.requests, self.core.load(SeqCst));
         let should_move = if from == NOWHERE {

@@ -67,7 +67,7 @@ impl Visits {
 
     /// What a [look](Self::look) has just found, which then stands for another.
     pub(crate) fn recall(&self, question: Question) -> Option<Visit> {
-        if question.1.is_none() && self.hears_all() {
+        if crate::trial::TRIAL.no_visits || question.1.is_none() && self.hears_all() {
             return Some(Visit { is_heard: true, is_noted: true });
         }
         let (since, answers) = &mut *self.known.lock();

@@ -156,7 +156,7 @@ impl Connection {
         let (attributes, tag) = (restrictions.attributes(), Tag::draw());
         let mount = new_mount(transport, &source, device.as_fd(), Some(tag), &[], attributes)?;
 
-        let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
+        let session = Session::from_fd(filesystem, device.into(), SessionACL::All, { let mut config = fuser::Config::default(); config.n_threads = Some(crate::trial::TRIAL.readers); config })?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
         let guardian = Guardian::start(id.0)
             .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))

@@ -111,6 +111,7 @@ async fn send_cacheable<R: Refuse, T>(
     Cacheable { reply: outcome, receipt }: Cacheable<Result<T>>,
     send: impl FnOnce(R, T),
 ) {
+    fs.host().placement.before_reply();
     match outcome {
         Ok(value) => send(reply, value),
         Err(errno) => reply.refuse(errno),
@@ -135,7 +136,8 @@ impl Adapter {
 
     /// For an error that programs meet all the time.
     fn refuse(&self, reply: impl Refuse, errno: deputy_filesystem::Errno) {
-        self.serve(async move { reply.refuse(errno) });
+        let fs = self.fs;
+        self.serve(async move { fs.host().placement.before_reply(); reply.refuse(errno) });
     }
 
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
@@ -229,7 +231,8 @@ impl Adapter {
         work: impl Future<Output = Result<T>> + Send + 'static,
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
-        self.serve(work.map(|outcome| match outcome {
+        let fs = self.fs;
+        self.serve(work.inspect(|_| fs.host().placement.before_reply()).map(|outcome| match outcome {
             Ok(value) => send(reply, value),
             Err(errno) => reply.refuse(errno),
         }));

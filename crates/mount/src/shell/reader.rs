@@ -49,6 +49,7 @@ impl Reader {
     /// `device` is the connection, only ever polled.
     pub(crate) fn new(device: BorrowedFd<'static>, placement: &'static Placement) -> io::Result<Reader> {
         let count = (thread::available_parallelism()?.get() / CORES_PER_WORKER).min(MAX_WORKERS);
+        let count = crate::trial::TRIAL.workers.unwrap_or(count);
         let workers = (count > 0).then(|| Workers::start(count)).transpose()?;
         Ok(Reader {
             device,
@@ -74,7 +75,7 @@ impl Reader {
 
     /// After [`note`](Self::note) of a request that `task` waits for, and that is never made in the middle of `exec`.
     pub(super) fn keep_up_with(&self, task: Task) {
-        if self.has_one_caller() && task.is_visible() {
+        if !crate::trial::TRIAL.no_follow && self.has_one_caller() && task.is_visible() {
             self.placement.keep_up_with(task);
         }
     }
@@ -103,8 +104,17 @@ impl Reader {
 
     /// After any request. Returns when it is time to read again.
     pub(super) fn linger(&self) {
-        if self.workers.is_some() && !self.placement.is_following() {
-            spin(|| has_requests(self.device).then_some(()));
+        if !self.placement.is_following() {
+            // With several readers, one spins.
+            static IS_SPINNING: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+            if crate::trial::TRIAL.readers == 1 {
+                spin(|| has_requests(self.device).then_some(()));
+            } else if !IS_SPINNING.swap(true, Acquire) {
+                spin(|| has_requests(self.device).then_some(()));
+                IS_SPINNING.store(false, Release);
+            }
+        } else if crate::trial::TRIAL.is_quick && !has_requests(self.device) && spin(|| has_requests(self.device).then_some(())).is_some() {
+            self.placement.seems_lost.store(true, Relaxed);
         }
     }
 

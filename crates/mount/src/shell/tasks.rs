@@ -19,6 +19,14 @@ pub(super) fn run(task: impl Future<Output = ()> + Send + 'static) {
 
 /// The same, but for the first poll.
 pub(super) fn prepare(task: impl Future<Output = ()> + Send + 'static) -> Runnable {
+    if crate::trial::TRIAL.sizes {
+        static SEEN: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+        let (name, mut seen) = (std::any::type_name_of_val(&task), SEEN.lock());
+        if !seen.contains(&name) {
+            seen.push(name);
+            eprintln!("SIZE {} {name}", size_of_val(&task));
+        }
+    }
     let (runnable, task) = async_task::spawn(task, |runnable: Runnable| _ = runnable.run());
     task.detach();
     runnable
