@@ -87,6 +87,10 @@ impl Departures {
     /// Without a `rename`, it is half of an exchange.
     pub(crate) fn begin(&mut self, nodes: &Nodes, rename: Option<CallId>, source: &Occupants, from: &Dentry) {
         let Some(ino) = source.latest.filter(|_| self.are_needed) else { return };
+        // A name may be exchanged with itself. The later steps find a departure by its name, so a second would never end.
+        if self.latest.iter().any(|it| it.from == *from) {
+            return;
+        }
         if let Some(&node) = source.nodes.iter().rfind(|&&node| nodes.ino(node) == ino) {
             let elsewhere = nodes.possible_places(node).filter(|&at| at != from).cloned().collect();
             let stage = rename.map_or(Stage::Exchanging, Stage::Asked);

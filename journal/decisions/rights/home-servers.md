@@ -112,8 +112,7 @@ With `DEPUTY_HOME=yes`, 188 of the tests of real processes were run, and passed.
 - **The direct path stays,** and with it the search, the poll and the sentries' notes. Small clusters, far mounts and servers' own clients use it. To delete it, a home must serve its own shards with no hop, and far mounts need a cure.
 - **A mount that becomes far away changes homes too slowly.** A ping and a hello take a round trip and a half after the silence has shown, and a real connection two more. In the simulator 0.4 s is survived and 1.4 s is not.
   With `DEPUTY_HOME=yes`, five of its scenarios of far holders fail, some with no fault of the home's own but a pause of all servers. So a mount that is far away when it starts takes no home.
-- **Three of 2,000 seeds with homes failed at c6adf44c.** In 500001800 a mount was 1.2 s away while its home was cut off, as above. In 500001427 and 500001687 the threads of one modelled kernel stalled for good amid concurrent renames of directories,
-  with no call pending in the client. That is not traced. None of 500 seeds with that model and no homes did so.
+- **Three of 2,000 seeds with homes failed at c6adf44c.** In 500001800 a mount was 1.2 s away while its home was cut off, as above. In 500001427 and 500001687 a mount hung for [a cause that has nothing to do with homes](../../bugs/kernel/exchange-with-itself-shuts-a-directory.md).
 - **A home that hangs counts as an election does.** A holder that dies with it costs up to 3.7 s, so two in turn can pass the 5 s. A holder that died just after two homes and a shard had hung was evicted after 5.0 s.
 - **An old hello that opens a session is not refused,** only one that resumes. It can take the session back until the mount's next request.
 - **A change of home is a reconnection,** so a waiter for a lock loses its place in line.

@@ -603,6 +603,21 @@ fn an_old_name_is_not_found_though_this_mount_has_given_its_directory_that_name_
     assert_eq!(race.end(), (Err(Errno::NOENT), vec!["x".into()]));
 }
 
+/// Seeds 500001427 and 500001687 at c6adf44c. The kernel sends such an exchange if its two lookups give it two nodes of the directory.
+#[test]
+fn an_exchange_of_a_directory_with_itself_leaves_its_parent_open() {
+    let program = async |thread: &mut Thread, root: Rc<Dentry>| {
+        let (_held, key) = (thread.resolve(&path(&root, "a")).await?, root.child_key(&name("a")));
+        thread.fuse_lookup(key.clone()).await?;
+        thread.fuse_exchange(key.clone(), key).await?;
+        next_call(thread);
+        thread.resolve(&path(&root, "a")).await.map(drop)
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, dir, program));
+    let race = races.find(|race| race.machine.linux.drops_names_at_once()).unwrap();
+    assert_eq!(race.end(), (Ok(()), vec!["a".into()]));
+}
+
 /// Seed 1171000147. The kernel has looked the source up before another client replaces it, and the daemon is slow to answer.
 #[test]
 fn a_lookup_beside_a_rename_is_not_given_a_source_that_another_client_had_moved_away() {
