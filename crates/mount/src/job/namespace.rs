@@ -1,15 +1,17 @@
 //! A job's mount namespace, and the ways into it.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
+use nix::sys::wait::waitpid;
+use nix::unistd::{ForkResult, fork};
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
+use super::graft::path_of;
 use super::listener;
 use super::user::User;
 use crate::kernel::{choose_transport, has_own_mount_namespace};
@@ -32,30 +34,49 @@ pub(super) fn enter_new() -> io::Result<()> {
 
 /// A user namespace that has only `user`, and a copy of this mount namespace that belongs to it. The user can enter those without root.
 /// The kernel locks the mounts of such a copy together, with their flags.
+///
+/// A child makes them. The user has every capability over that child, and could trace it once it had run a program. So it runs none.
 #[allow(unsafe_code)]
 pub(super) fn copy_for(user: &User) -> Result<[OwnedFd; 2]> {
-    let (mut founder, its_user) = (Command::new("/bin/sh"), user.clone());
-    founder.args(["-c", "read -r _"]).env_clear().stdin(Stdio::piped()).stderr(Stdio::null());
-    // Its real user stays root, so that nobody else can trace it.
-    let found = move || {
-        its_user.assume_effectively()?;
-        // SAFETY: the table of descriptors is left alone.
-        Ok(unsafe { unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }?)
+    let (link, its_end) = UnixStream::pair()?;
+    // SAFETY: the child makes only system calls, and neither allocates nor locks.
+    let ForkResult::Parent { child } = unsafe { fork() }? else {
+        let _ = found(user, &its_end);
+        // SAFETY: likewise.
+        unsafe { libc::_exit(0) }
     };
-    // SAFETY: it makes only system calls, and neither allocates nor locks.
-    let mut founder = unsafe { founder.pre_exec(found) }.spawn().context("cannot make a user namespace")?;
-    let path = |name: &str| format!("/proc/{}/{name}", founder.id());
-    let open = || {
-        // First, since a shell may give up once it sees that its real and effective users differ.
-        let namespaces = [File::open(path("ns/user"))?.into(), File::open(path("ns/mnt"))?.into()];
+    drop(its_end);
+    let set_up = |mut link: UnixStream| {
+        // First, since the user can kill it afterwards, and another process may get its id.
+        let process = File::open(format!("/proc/{child}"))?;
+        let (path, mut errno) = (|name: &str| path_of(process.as_fd()).join(name), [0; 4]);
+        link.write_all(&[0])?;
+        link.read_exact(&mut errno)?;
+        if let errno @ 1.. = i32::from_ne_bytes(errno) {
+            return Err(io::Error::from_raw_os_error(errno));
+        }
         fs::write(path("setgroups"), "deny")?;
         fs::write(path("uid_map"), format!("{0} {0} 1", user.uid().as_raw()))?;
         fs::write(path("gid_map"), format!("{0} {0} 1", user.gid().as_raw()))?;
-        io::Result::Ok(namespaces)
+        Ok([File::open(path("ns/user"))?.into(), File::open(path("ns/mnt"))?.into()])
     };
-    let namespaces = open();
-    founder.wait()?;
-    namespaces.context("cannot set up a user namespace")
+    let namespaces = set_up(link);
+    // The supervisor reaps every child, and may have come first.
+    let _ = waitpid(child, None);
+    namespaces.context("cannot make a user namespace")
+}
+
+/// The child of [`copy_for`]. It begins at the first byte on `link`, answers with an error number, and stays until `link` ends.
+#[allow(unsafe_code)]
+fn found(user: &User, mut link: &UnixStream) -> io::Result<()> {
+    // SAFETY: this process uses no other descriptor from here on. The user could stop it, and so keep those open.
+    unsafe { close_fds::close_open_fds(0, &[link.as_raw_fd()]) };
+    link.read_exact(&mut [0])?;
+    // SAFETY: the table of descriptors is left alone.
+    let unshare = || Ok(unsafe { unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }?);
+    let failure = user.assume().and_then(|()| unshare()).err();
+    link.write_all(&failure.map_or(0, |it| it.raw_os_error().unwrap_or(libc::EIO)).to_ne_bytes())?;
+    link.read_exact(&mut [0])
 }
 
 /// For a process with one thread.

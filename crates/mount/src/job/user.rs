@@ -144,7 +144,7 @@ impl User {
     }
 
     /// The same for one thread, whose real ids stay. So the user can neither signal nor trace it.
-    pub(super) fn assume_effectively(&self) -> io::Result<()> {
+    fn assume_effectively(&self) -> io::Result<()> {
         self.assume_groups()?;
         set_thread_res_gid(None, self.gid(), None)?;
         Ok(set_thread_res_uid(None, self.uid(), None)?)
