@@ -6,7 +6,18 @@ Garage remembers each deletion for a day. A listing walks over those, and goes o
 Each server also read every server's marks up to once a second, and each upload read the one marker.
 
 The farm's benchmark showed 4.6 requests for 1,000 changes, against 2.2 at 73338cdf. The guess was the reading of shared packs every few minutes. That is wrong: the run lasts 30 s, and no pack is due before 120.
-The store there is a directory, and each write to one looked for the stamp before and after, in two operations of their own. So a write counted three times.
+The store there is a directory, and each write to one looked for the stamp before and after, in two operations of their own. So a write counted three times. That was found by reading, and fits the one upload for 1,000 changes that the run makes.
+
+`scripts/bench-case farm --sessions 4000 --files 2000 --seconds 30`, in turn on 32 idle cores. The second build has other work too, so its rate is not this change's alone.
+
+| | 73338cdf | b25f9e21 |
+|---|---|---|
+| Requests for 1,000 changes | 2.17; 2.07; 2.04 | 1.43; 1.41; 1.39 |
+| Of those, uploads | 1.04; 1.04; 1.03 | 1.01; 0.99; 0.98 |
+| Thousands saved a second | 518; 557; 585 | 681; 687; 712 |
+| Most GB stored | 3.9; 3.7; 3.6 | 4.2; 4.1; 4.1 |
+
+The goal was half, or 1.04, and is missed. All but the uploads fell by three fifths, and the uploads alone are at the goal. Fewer would take batches that stay open for longer than 3 s, so that a mount that dies loses more.
 
 These are the requests to a stand-in for S3, in 45 s of `deputy bench farm --sessions 100 --rate 125 --files 2000`, with three servers and eight shards. That is 550,000 changes, and one run of each build.
 
