@@ -2,11 +2,11 @@
 
 use deputy_proto::{
     Answer, Body, Change, Edit, Ino, Intent, Kind, Mode, Record, Refusal, Removal, Reply, Settings, Target,
-    Timestamp, encode,
+    Timestamp, encode, stable_hash,
 };
 use deputy_shard::{Headroom, Snapshot};
 
-use crate::rig::{Rig, create, place};
+use crate::rig::{Rig, SECOND, config, create, place};
 
 const RESERVE_BYTES: u64 = 8 << 20;
 const SOME: Headroom = Headroom { room_bytes: 1, reserve_bytes: RESERVE_BYTES, ..Headroom::UNLIMITED };
@@ -119,6 +119,62 @@ fn any_number_of_truncations_may_follow_the_last_write() {
     let cuts = (1..window / 4).rev().map(|size| Edit::Clear { start: size, end: size + 1 });
     let edits = Vec::from_iter(cuts.chain([Edit::Put { offset: 0, len: 1, pack_offset: 0 }]));
     assert!(is_taken(&mut rig, client, vec![update(file.ino, 1, &edits)]));
+}
+
+/// With so small a reserve that a few thousand files can use it up.
+const TIGHT: Headroom = Headroom { reserve_bytes: 256 << 10, ..NONE };
+
+/// A shard that has just become full, a client, and that client's files.
+fn full_of_files() -> (Rig, usize, Vec<Ino>) {
+    let ((mut rig, client, _), mut files) = (holder(), Vec::new());
+    while files.len() < 50_000 {
+        let numbers = rig.numbers(client);
+        let new = Vec::from_iter((numbers.start.0..numbers.end.0).take(1000).map(Ino));
+        let file = |&ino: &Ino| create(place(Ino::ROOT, &ino.to_string()), Target { ino, kind: Kind::File });
+        assert!(is_taken(&mut rig, client, new.iter().map(file).collect()));
+        files.extend(new);
+    }
+    rig.shard.set_headroom(TIGHT);
+    assert!(!rig.shard.is_overfull());
+    (rig, client, files)
+}
+
+/// Gives each of `files` an owner and times that are like no other's.
+fn rewrite(rig: &mut Rig, client: usize, files: &[Ino]) {
+    let record = |&ino: &Ino| {
+        let [owner, atime, mtime, ctime] = [0, 1, 2, 3].map(|nth| stable_hash(&encode(&(ino, nth))));
+        let [atime, mtime, ctime] = [atime, mtime, ctime].map(|it| Timestamp(it.cast_signed()));
+        let (uid, gid) = (owner as u32, (owner >> 32) as u32);
+        let settings = Settings { perm: 0, uid, gid, size: 0, atime, mtime, ctime };
+        Record::Update { ino, settings, edits: Default::default() }
+    };
+    is_taken(rig, client, files.iter().map(record).collect());
+    rig.shard.set_headroom(TIGHT);
+}
+
+#[test]
+#[should_panic(expected = "known issue: only clients limit changes of attributes")]
+fn a_client_that_ignores_an_overfull_shard_cannot_outgrow_its_reserve() {
+    let (mut rig, client, files) = full_of_files();
+    let when_full = rig.shard.namespace().usage().tree_bytes;
+    files.chunks(100).for_each(|files| rewrite(&mut rig, client, files));
+    assert!(rig.shard.is_overfull());
+    let grown = rig.shard.namespace().usage().tree_bytes - when_full;
+    assert!(
+        grown < 4 * TIGHT.reserve_bytes,
+        "known issue: only clients limit changes of attributes: {grown}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart grants the reserve again")]
+fn an_overfull_shard_stays_so_through_a_restart() {
+    let (mut rig, client, files) = full_of_files();
+    rewrite(&mut rig, client, &files[..5000]);
+    assert!(rig.shard.is_overfull());
+    rig.restart(config(5 * SECOND));
+    rig.shard.set_headroom(TIGHT);
+    assert!(rig.shard.is_overfull(), "known issue: a restart grants the reserve again");
 }
 
 /// A mount hears nothing else from that server, and no lease is renewed, until all of a reply has been sent and decoded.

@@ -83,6 +83,33 @@ fn a_full_shard_lets_attributes_grow_by_half_of_its_reserve_and_can_still_be_emp
 }
 
 #[test]
+#[should_panic(expected = "known issue: creates count as changes of attributes")]
+fn a_replica_that_has_caught_up_with_a_full_shard_lets_attributes_change() {
+    const FULL: Headroom = Headroom { reserve_bytes: 2000, ..NONE };
+    let (mut world, a, _) = cluster();
+    let leader = world.leader(ShardId(0)).unwrap();
+    let mut placement = Vec::from_iter(world.servers());
+    placement.sort_by_key(|&server| server == leader);
+    let late = placement[0];
+    world.crash(late);
+    for number in 0..200 {
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/{number}")).await);
+    }
+    syncfs(&mut world, a).unwrap();
+    world.restart(late);
+    world.set_headroom(FULL);
+    world.run_for(secs(5));
+    world.place(ShardId(0), placement);
+    world.run_for(secs(5));
+    assert_eq!(world.leader(ShardId(0)), Some(late));
+
+    world.set_headroom(FULL);
+    world.run_for(secs(1));
+    let outcome = world.run(a, async |fs| fs.chmod("d/old", 0o600).await.map(drop));
+    assert_eq!(outcome, Ok(()), "known issue: creates count as changes of attributes");
+}
+
+#[test]
 fn a_large_directory_that_is_due_to_move_as_the_servers_fill_up_stops_nothing() {
     const FILES: u32 = 1500;
     for job in 0..4 {
