@@ -113,11 +113,6 @@ fn a_file_that_is_forgotten_behind_its_relocated_directory_is_caught() {
 }
 
 #[test]
-fn a_change_that_is_shown_after_its_transaction_is_lost_is_caught() {
-    assert_caught(Bug::ShowAbortedChanges, Promise::Fresh);
-}
-
-#[test]
 fn a_skipped_recall_is_caught() {
     assert_caught(Bug::SkipRecall, Promise::Fresh);
 }

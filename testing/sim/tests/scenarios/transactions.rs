@@ -1,6 +1,7 @@
 //! Changes that span shards are answered at once, share their commits, and are saved or lost whole.
 
 use deputy_client::NewInode;
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Note, Place, ServerId};
 use deputy_shard::Headroom;
 use deputy_sim::{millis, place};
@@ -313,6 +314,33 @@ fn leaders_that_no_one_server_links_commit_a_move_between_them() {
 }
 
 /// The session with the lost change ends only once it has saved the upload before that.
+/// One shard evicts the mover before it hears of the move. The mover's lease with the other is still good.
+#[test]
+fn a_move_that_one_shard_has_lost_is_not_shown_on_the_other() {
+    for (servers, lost, kept) in [(SERVERS[1], "far", "d"), (SERVERS[0], "d", "far")] {
+        let (mut world, a, b) = two_trees(Settings::default().latency);
+        let dir = must(&mut world, a, async move |fs| {
+            fs.rename("d/n1", "far/n1").await.and(fs.syncfs().await).and(fs.stat(kept).await)
+        });
+        servers.into_iter().for_each(|server| world.cut(a, server));
+        must(&mut world, a, async |fs| fs.rename("d/n0", "far/n0").await);
+        must(&mut world, b, async move |fs| fs.touch(&format!("{lost}/other")).await);
+        assert_eq!(ls(&mut world, b, lost).contains(&"n0".into()), lost == "d");
+        let lookup = world.spawn(a, async move |fs| fs.lookup(place(dir.ino, "n0")).await.map(drop));
+        world.run_for(secs(1));
+        world.heal();
+        assert_eq!(world.join(lookup), if kept == "d" { Ok(()) } else { Err(FsError::NotFound) });
+        world.audit();
+    }
+}
+
+#[test]
+#[should_panic(expected = "Fresh:")]
+fn a_change_that_is_shown_after_its_transaction_is_lost_is_caught() {
+    probe::plant(Some(Bug::ShowAbortedChanges));
+    a_move_that_one_shard_has_lost_is_not_shown_on_the_other();
+}
+
 #[test]
 fn a_mount_that_has_lost_a_transaction_finds_saved_names_while_the_store_is_away() {
     let (mut world, a, _) = two_trees(Settings::default().latency);
