@@ -409,6 +409,15 @@ mod tests {
     }
 
     #[test]
+    fn a_lost_entry_is_reported_while_the_era_is_being_recorded() {
+        let (mut recovery, others) = (Recovery::new(ServerId(0)), [report(4, BEST), report(4, BEST)]);
+        recovery.on_mark(Mark { commit: Position { index: 10, ..BEST }, ..Mark::default() }, true);
+        assert_eq!(recovery.review_reports(0, &reports(&others)), None);
+        assert_eq!(recovery.era_to_record(0, &reports(&others)), Some(1));
+        assert_eq!(recovery.obstacle(&reports(&others)), Some(Waiting::Lost { committed_index: 10 }));
+    }
+
+    #[test]
     fn a_founder_takes_no_old_report_for_a_cold_start() {
         let formed = Position { term: 1, index: 1 };
         let current = Report { is_current: true, ..report(4, BEST) };

@@ -8,4 +8,5 @@
 
 **Cure.** A meter remembers by how many files a reading has fallen, if the tree leads on from that shard, until every shard has been read since. A call that would not fit with those counted waits for new readings. No call is refused for them.
 
-**What is left, by reading.** A directory that moves between two shards' answers to the same round of questions is in neither. That lasts until the next round, and lets in one file for each such directory.
+**What is left.** A directory that moves between two shards' answers to the same round of questions is in neither. That lasts until the next round, and lets in one file for each such directory.
+`a_full_tree_stays_full_if_a_directory_moves…` stages that.

@@ -375,3 +375,30 @@ fn a_full_tree_stays_full_while_the_shard_that_its_directories_have_moved_to_is_
     assert_eq!(world.run(a, async |fs| fs.touch("q/more").await.map(drop)), OVER);
     world.audit();
 }
+
+/// The second shard answers before the move, and the first after it.
+#[test]
+#[should_panic(expected = "known issue: a directory is in neither account")]
+fn a_full_tree_stays_full_if_a_directory_moves_between_two_shards_answers() {
+    let (mut world, a, b) = limited(sharded(2), Some(3), None);
+    for name in ["q/a", "q/b", "q/c"] {
+        must(&mut world, a, async move |fs| fs.mkdir(name).await.and(fs.syncfs().await));
+    }
+    // The mover takes the directory beforehand, so that the writer is asked for nothing.
+    let dir = must(&mut world, b, async |fs| {
+        let (ino, set) = (fs.stat("q/a").await?.ino, SetAttr { perm: Some(0o700), ..SetAttr::default() });
+        fs.call(op::SetAttr { ino, handle: None, set }).await?;
+        fs.syncfs().await.and(Ok(ino))
+    });
+    assert_eq!(world.run(a, async |fs| fs.touch("q/more").await.map(drop)), OVER);
+
+    let slow = world.leader(ShardId(0)).unwrap();
+    assert_ne!(Some(slow), world.leader(ShardId(1)));
+    world.cut(a, slow);
+    let touch = world.spawn(a, async |fs| fs.touch("q/more").await.map(drop));
+    world.run_for(millis(50));
+    must(&mut world, b, async move |fs| fs.call(op::Relocate { dir, home: ShardId(1) }).await);
+    assert!(!touch.is_done());
+    world.mend(a, slow);
+    assert_eq!(world.join(touch), OVER, "known issue: a directory is in neither account");
+}
