@@ -4,7 +4,7 @@
 //! full store allows, and waits to see whether it is replaced. Until then it starts no shard from the disks alone.
 //!
 //! A twin that is cut off from the store gives no answer, and may serve until its store lease ends. So that is outwaited too, even after
-//! a reboot, which nothing tells from the start of a clone. A server that has tried to answer and failed renews that lease no more.
+//! a reboot, which nothing tells from the start of a clone. A server that has been asked renews that lease only once it has answered.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -62,7 +62,7 @@ pub struct Twins {
     is_established: AtomicBool,
     /// The store has had both of its beacons, so a twin would ask it.
     has_had_beacons: AtomicBool,
-    /// Since then, its last look has failed.
+    /// Since then, its last look has failed, or has yet to replace one of those.
     is_mute: AtomicBool,
     twin: Mutex<Option<Twin>>,
 }
@@ -162,6 +162,10 @@ impl Twins {
             } else {
                 others.push(beacon);
             }
+        }
+        if own.len() < BEACONS {
+            // A twin may have asked. Its wait does not allow for an answer that hangs before it fails.
+            self.is_mute.store(self.has_had_beacons.load(Relaxed), Relaxed);
         }
         let new = Vec::from_iter(others.iter().copied().filter(|it| !watch.seen.contains(it)));
         let asked_at = asked_at.filter(|_| new.is_empty());

@@ -11,6 +11,9 @@ Three cases broke the assumption. Each lets two histories confirm changes at onc
 
 With the cures, none of 1,000 seeds fails.
 
+**A fourth case: writes that hang.** The first cure acted only once a look had failed, and a write that hangs fails after a minute. Idle originals went on reading the store meanwhile, so they renewed their leases for up to 65 s after the question.
+That was found by reading, and the episode `ClonesOfHungServers` then failed in 36 of 40 seeds. A server now stops renewing as soon as it sees that a beacon is missing, until it has replaced that. None of the 40 fails. A slow store costs nothing, unless a twin has asked.
+
 **What they cost.** A cold start after a reboot takes 5 s longer. After an outage of the store, the lease is renewed up to half a second later, when the next look has succeeded.
 
 **Options that were dropped.**

@@ -25,4 +25,4 @@ Without the search for a claimed stamp, the seeds show a shard that never serves
 - The fall back to an earlier stamp, and the refusal of a disk without stamps, held in every seed.
 - `a_holder_that_alone_lacks_a_slow_store…` had passed by luck. Its reader waited over 5 s in 5 of 20 phases, and in none of 20 once each write took the 2 s that the test names, and not anything up to 4 s. It now runs those 20. The longer wait is among the known issues.
 
-**What the episodes leave out.** A store is replaced only while no call is under way, since a write that follows its check can land in the copy. Calls fail, but none hangs or lands late. Stamps are never lost with the page cache. The farm has one shard and fixed members.
+**What the episodes leave out.** A store is replaced only while no call is under way, since a write that follows its check can land in the copy. Calls fail, but none lands late, and only one episode has writes that hang. Stamps are never lost with the page cache. The farm has one shard and fixed members.

@@ -61,6 +61,12 @@ fn the_removal_of_each_guard_is_caught() {
 }
 
 #[test]
+fn originals_whose_answers_hang_have_stopped_before_their_clones_serve() {
+    let failures = (0..40).filter_map(|seed| story(seed, &[Episode::ClonesOfHungServers]));
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: they go on before it has had an answer")]
 fn clones_wait_for_a_late_one_whose_original_still_serves() {
     let overlap =

@@ -31,12 +31,14 @@ pub enum Episode {
     MissedDisk,
     /// Clones of all servers are started beside them.
     Clones,
-    /// The same, but the only clone whose original can answer is started last, and much later. That is a known issue.
+    /// The same, while the originals can read the store, and their writes to it hang.
+    ClonesOfHungServers,
+    /// As `Clones`, but the only clone whose original can answer is started last, and much later. That is a known issue.
     LateClone,
 }
 
 impl Episode {
-    /// But for the known issue.
+    /// But for the two that stage one case each.
     pub const ALL: [Episode; 8] = {
         use Episode::*;
         [Restarts, OldDisks, FullStore, OldStore, StoreLosesPower, StrayServer, MissedDisk, Clones]
@@ -61,6 +63,7 @@ pub fn run_episodes(seed: u64, episodes: &[Episode]) {
             Episode::StrayServer => farm.stray_server(),
             Episode::MissedDisk => farm.missed_disk(),
             Episode::Clones => farm.clones(),
+            Episode::ClonesOfHungServers => farm.clones_of_hung_servers(),
             Episode::LateClone => farm.late_clone(),
         }
     }
@@ -315,6 +318,19 @@ impl Farm {
         let clones = self.machines.len()..2 * self.machines.len();
         self.add_machines(disks);
         clones
+    }
+
+    fn clones_of_hung_servers(&mut self) {
+        let clones = self.clone_all();
+        self.all().for_each(|server| self.set_access(server, Access::Hanging));
+        self.run_up_to(secs(10));
+        clones.clone().for_each(|clone| self.start(clone));
+        // Until the originals save, no write of marks holds up their readings.
+        let idle = secs(self.rng.u64(45..60));
+        self.run_for(idle);
+        self.load = Load::Names;
+        self.run_for(secs(120) - idle);
+        self.machines.drain(self.all());
     }
 
     fn late_clone(&mut self) {

@@ -16,7 +16,7 @@ use fastrand::Rng;
 
 use super::store::{Lineage, Name, Object, Store};
 use crate::oracle::broken;
-use crate::time::any_span;
+use crate::time::{any_span, secs};
 
 /// What a server can do with its store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub(crate) enum Access {
     #[default]
     Open,
     ReadOnly,
+    /// The same, but the other calls fail only when they have waited for a minute, as the real store's do.
+    Hanging,
     None,
 }
 
@@ -107,8 +109,13 @@ impl Host {
     async fn call<T>(&self, call: Call, act: impl FnOnce(&mut Store) -> T) -> Outcome<T> {
         self.calls.update(|it| it + 1);
         self.travel().await;
+        let hangs = self.surroundings.access.get() == Access::Hanging && call > Call::Read;
+        if hangs {
+            deputy_history::Host::sleep(self, secs(60)).await;
+        }
         let store = self.surroundings.store.borrow().clone();
         let outcome = match self.surroundings.access.get() {
+            _ if hangs => Err("it does not answer"),
             Access::None => Err("it is away"),
             Access::ReadOnly if call > Call::Read => Err("it is read-only"),
             _ if call == Call::Write && store.borrow().is_full => Err("it is full"),
