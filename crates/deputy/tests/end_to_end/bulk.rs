@@ -296,12 +296,13 @@ fn remove_spares_a_file_that_is_named_as_a_directory_and_a_mount_point_behind_a_
     assert_says(&run(&cluster(), script), &["Not a directory", "is mounted there"]);
 }
 
-/// `deputy who` and `deputy quota` name trees from the root of the file system.
+/// `deputy who` and `deputy quota` name trees from the root of the file system. Such a path must never succeed and leave its tree.
 #[test]
 fn remove_fails_on_a_missing_path_that_is_on_no_mount() {
     let script = "
-        top=missing-$RANDOM$RANDOM; mkdir -p mnt0/$top/42
-        refused deputy remove --force /$top/42; refused deputy remove $top/42; [[ -d mnt0/$top/42 ]]";
+        export DEPUTY_CLUSTER=cluster.toml; top=missing-$RANDOM$RANDOM; mkdir -p mnt0/$top/{42,43}
+        refused deputy remove --force /also-$top/42; refused deputy remove $top/42; [[ -d mnt0/$top/42 ]]
+        deputy remove --force /$top/42; [[ $(ls mnt1/$top) == 43 ]]";
     assert_eq!(run(&cluster(), script).matches("not on a running Deputy mount").count(), 2);
 }
 
