@@ -321,6 +321,76 @@ fn a_cache_is_cloned_into_a_job_and_replaced_only_by_one_that_succeeds() {
 }
 
 #[test]
+fn a_run_that_is_finished_from_outside_publishes_no_cache() {
+    let cluster = cluster_with("mkdir -p own/cache; chown -R 4321 own");
+    for user in ["0", "4321"].into_iter().take(if hears_all() { 2 } else { 1 }) {
+        let script = format!(
+            r#"as {user} deputy run mnt0/own/{user} --cache mnt0/own/cache:copy -- sh -c 'trap "exit 0" TERM; touch copy/half; echo; read _'"#
+        );
+        let mut job = Job::start(&mut worker(&cluster, &script));
+        job.line();
+        on_the_worker(&cluster, &format!("deputy job finish mnt0/own/{user}"));
+        job.end();
+        let names = |path: &str| list(&cluster.mount(1).join("own").join(path));
+        assert_eq!(names(&format!("{user}/copy")), ["half"]);
+        assert!(names("cache").is_empty(), "{user}");
+    }
+}
+
+/// The kernel checks an `fchmod` against the owner that it last heard of.
+#[test]
+fn a_users_overlay_gives_no_right_to_a_directory_that_root_has_taken_over() {
+    let cluster = cluster_with("mkdir -p own/{lower,upper,work,merged}; chown -R 4321:4321 own");
+    let script = r#"
+        mkdir farm; touch farm.log; deputy mount farm --xattrs --cluster cluster.toml --cache-size 0 2>farm.log &
+        daemon=$!; trap 'exec 3<&- {COPROC[1]}>&-; kill $daemon; wait' EXIT
+        until grep -q 'mounted path' farm.log; do kill -0 $daemon; sleep 0.05; done
+        coproc as 4321 unshare --map-root-user --mount sh -ec 'cd farm/own
+            mount -t overlay -o userxattr,lowerdir=lower,upperdir=upper,workdir=work overlay merged
+            mkdir -m 700 merged/d; echo $$; read _'
+        read -u ${COPROC[0]} mounter; exec 3</proc/$mounter/cwd/merged/d
+        set_mode() { status as 4321 /usr/bin/python3 -c "import os; os.fchmod(3, 0o$1)"; }
+        set_mode 755; chown 0:0 mnt1/own/upper/d; set_mode 777; stat -c '%u %a' mnt1/own/upper/d"#;
+    assert_eq!(crate::jobs::on_another_machine(&cluster, &[PRELUDE, script].concat()), "0\n1\n0 755\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the only copy is lost")]
+fn a_saved_file_outlives_a_loss_while_the_worker_moves_it_into_a_job() {
+    assert!(
+        hears_all(),
+        "known issue: the only copy is lost, but this kernel has no public mount to show it"
+    );
+    let cluster = cluster_with("echo saved >f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
+    without_store(&cluster, || {
+        on_the_worker(&cluster, "mv mnt0/f mnt0/job; sync mnt0");
+        kill_process(processes_of_job(&cluster)[1], Signal::KILL).unwrap();
+        assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+    });
+    let copies = bash(&cluster.mount(1), "find -name f -exec cat {} + | uniq");
+    assert_eq!(copies, "saved\n", "known issue: the only copy is lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the worker sees an old size")]
+fn a_paused_jobs_directory_shows_nothing_old_once_its_claim_is_forced() {
+    assert!(
+        hears_all(),
+        "known issue: the worker sees an old size, but this kernel has no public mount to show it"
+    );
+    let cluster = cluster_with("mkdir job; echo 1 >job/f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; for n in $(seq 50); do stat mnt0/job/f; done");
+    let [_, daemon] = processes_of_job(&cluster);
+    crate::harness::stop(&[daemon]);
+    on_the_worker(&cluster, "deputy run mnt1/job --force -- sh -c 'echo 2 >>f'");
+    let size = on_the_worker(&cluster, "timeout --signal KILL 100 stat -c %s mnt0/job/f || :");
+    kill_process(daemon, Signal::CONT).unwrap();
+    assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+    assert_ne!(size, "2\n", "known issue: the worker sees an old size");
+}
+
+#[test]
 fn an_overlay_has_its_upper_layer_on_a_mount_or_in_a_job() {
     const CHANGES: &str = r#"
         mkdir -p lower/{gone,moved} upper work merged; cd lower; echo old | tee kept renamed removed gone/f moved/f >/dev/null

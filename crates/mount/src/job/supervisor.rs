@@ -216,6 +216,10 @@ impl Supervisor {
         self.end.unwrap_or(true)
     }
 
+    pub(super) fn is_finished_as_failed(&self) -> bool {
+        self.end == Some(true)
+    }
+
     pub(super) fn must_end(&self) -> bool {
         self.end.is_some() || self.must_kill() || self.interruption.is_some()
     }

@@ -179,7 +179,10 @@ impl Plan {
             let public_mounts = PublicMounts::new(workplace.dir().try_clone_to_owned()?, must_be_finished);
             let (user, mount) = (self.user.clone(), self.mount.clone());
             let job = Description { name, dir: dir.into(), ino, claimed, user, mount, worker, first_root };
-            let steps = Steps::new(job, public_mounts, supervisor.finisher());
+            // Whoever finishes a `deputy run` from outside cuts its command short.
+            let finish = supervisor.finisher();
+            let steps =
+                Steps::new(job, public_mounts, move |has_failed| finish(has_failed || !must_be_finished));
             let Some(worker) = worker else { return Ok((workplace, caches, steps, None, false)) };
             let path = home.root.join(dir.strip_prefix(&home.mountpoint)?);
             let is_shown = claimed.hears_all && home.is_for(Purpose::Machine);
@@ -312,6 +315,7 @@ impl Workspace {
         let (mut saved, mut unpublished, mut report) = (self.end_and_save(), None, Vec::new());
         if saved.is_ok() {
             self.steps.public_mounts.close();
+            let has_failed = has_failed || self.supervisor.is_finished_as_failed();
             if !has_failed && !self.caches.is_empty() && self.supervisor.check_inner_jobs().is_ok() {
                 saved = self.publish().map(|failure| unpublished = failure);
             }
