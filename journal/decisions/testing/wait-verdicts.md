@@ -72,6 +72,9 @@ They are sorted by the faults, leaders and evictions during the wait. The first 
 
 In the two with one dead holder, the second leader waited 3.7 s: time to be found, and a whole patience. The holder had been cut off before it died, and its recall timeout started again just as that cut ended. That points to a greeting which arrived late, and which no shard can tell from a live holder's.
 
+Seed 1954, on b76cd462 with the fix of 6b462a8f, confirms that, with the leader's timers printed. A holder was cut off, sent a hello, and died. Two handovers gave it 1.5 s more to find a leader. The cut ended and its hello arrived 70 ms before that time was up, which earned it a patience and a new recall timeout.
+A third handover came just before that patience ended, and gave it the rest of the new timeout. The judge stopped the listing after 7.5 s; by those timers it would have taken about 9 s.
+
 An earlier soak had 10 in 87,500. That rise is not explained. In 1,500 seeds each at 2484948, 1c84d6c and 9ea6068, about 15, 25 and 31 bursts of calls waited over 3 s, and none over 5 s.
 So most of it seems to be older than the deletion at 093f832, but those numbers are small.
 
