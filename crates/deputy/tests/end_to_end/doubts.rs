@@ -64,8 +64,12 @@ fn a_store_is_saved_to_a_page_that_was_asked_for_during_a_copy_that_was_killed()
     let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
     cluster.pause_every_thread(Node::Mount(1));
     without_store(&cluster, || {
+        // A byte that is not saved can't be shared, so the copy has to fetch those that follow it.
+        open_both_ways(&cluster.mount(0).join("source")).write_all_at(b"1", 0).unwrap();
+        let fetches = || cluster.metric(Node::Mount(0), "deputy_mount_blocking_fetches_total");
+        assert_eq!(fetches(), 0.0);
         drop(copier.stdin.take());
-        eventually("the copy waits", || cluster.log(Node::Mount(0)).contains("waiting for the object store"));
+        eventually("the copy waits", || fetches() > 0.0);
         fadvise(&file, 0, None, Advice::WillNeed).unwrap();
     });
     kill_after_its_change(&cluster, copier, 8192);
