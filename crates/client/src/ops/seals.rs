@@ -138,7 +138,17 @@ pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool)
                 return Err(FsError::Stale.into());
             }
             at.unsealed = Some(volume);
-            names::rename(at, place, &aside, Victim::None)?;
+            // The mark adds to the shard, even if the new name does not.
+            let home = at.wb.cache[top].home();
+            at.wb.ensure_space(home)?;
+            if *place == aside {
+                // An earlier try has been lost after its rename.
+                at.ensure_whole(top, Mode::Write)?;
+                at.access(place.dir).remove(&at.wb.cache[top])?;
+                at.wb.ensure_credit(home)?;
+            } else {
+                names::rename(at, place, &aside, Victim::None)?;
+            }
             let due = Timestamp(at.wb.rt.wall_time().0.saturating_add(TIME_TO_REMOVE.as_nanos() as i64));
             at.wb.set_hidden(top, |xattrs| with_doom(xattrs, seal, aside.clone(), due));
         }

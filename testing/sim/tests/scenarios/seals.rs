@@ -2,6 +2,7 @@
 
 use deputy_client::{Hindrance, op};
 use deputy_proto::{Expiry, Ino, OpenMode, Place, Timestamp};
+use deputy_shard::Headroom;
 use deputy_sim::{millis, place};
 
 use super::*;
@@ -116,6 +117,23 @@ fn only_its_sealer_dooms_a_tree_and_then_names_only_go_and_an_open_file_keeps_it
     world.audit();
 }
 
+/// So it is left by a remover that dies between its rename and its mark.
+#[test]
+fn a_sealed_tree_that_is_aside_already_can_be_removed() {
+    let (mut world, sealer, other) = cluster();
+    let top = must(&mut world, sealer, async |fs| {
+        let top = format!(".deputy-expired-{}", fs.stat("d").await?.ino);
+        fs.rename("d", &top).await?;
+        assert_eq!(seal(&fs, &top, 1).await?, None);
+        Ok(top)
+    });
+    must(&mut world, other, async move |fs| {
+        assert_eq!(doom(&fs, &top).await?, Some(fs.locate(&top).await?));
+        fs.unlink(&format!("{top}/old")).await.and(fs.rmdir(&top).await).and(fs.syncfs().await)
+    });
+    world.audit();
+}
+
 /// The oracle sees to it that nothing changes once a seal has returned.
 #[test]
 fn seals_that_race_changes_each_other_and_faults_freeze_the_whole_tree() {
@@ -226,4 +244,22 @@ fn a_kept_tree_is_spared_when_a_job_or_a_seal_begins_above_or_below_it_or_it_is_
         assert_eq!(strikes, [false, expires], "{how}");
         world.audit();
     }
+}
+
+/// Its name is longer than the one that it gets, so only the mark adds to the shard.
+#[test]
+fn a_full_shard_refuses_a_doom_and_evicts_nobody() {
+    const TOP: &str = "x86_64-unknown-linux-gnu-gcc-14.2.0-toolchain";
+    let (mut world, sealer, _) = cluster();
+    must(&mut world, sealer, async |fs| fs.rename("d", TOP).await);
+    assert_eq!(try_seal(&mut world, sealer, TOP), None);
+    world.set_headroom(Headroom { room_bytes: 0, reserve_bytes: 1 << 20, ..Headroom::UNLIMITED });
+    world.run_for(secs(2));
+    let late = world.add_client();
+    assert_eq!(world.run(late, async |fs| doom(&fs, TOP).await), Err(FsError::NoSpace));
+    world.set_headroom(Headroom::UNLIMITED);
+    world.run_for(secs(2));
+    assert!(must(&mut world, late, async |fs| doom(&fs, TOP).await).is_some());
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
 }
