@@ -110,8 +110,12 @@ impl Objects {
         let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
         // A store that can only be read will do.
         _ = self.delete_marks(left.map(|it| it.name).collect()).await;
-        let has_all = signs.iter().all(|sign| names.iter().any(|it| it.server == sign.server));
-        Ok((is_quick || has_all).then_some(names))
+        // A lasting object stays while any number of routine ones come and go, so by itself it may be of any age.
+        let has_recent = |sign: &MarksName| {
+            let its = Vec::from_iter(names.iter().filter(|it| it.server == sign.server));
+            its.len() > 1 || its.iter().any(|it| it.is_routine)
+        };
+        Ok((is_quick || signs.iter().all(has_recent)).then_some(names))
     }
 
     async fn leave_sign(&self, server: ServerId) -> Result<(), StoreError> {

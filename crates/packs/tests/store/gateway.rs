@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
 
+use bytes::Bytes;
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
-use deputy_proto::ServerId;
-use deputy_store::{MarksWriter, Store};
+use deputy_proto::{ServerId, Stamp};
+use deputy_store::{MarksWriter, Store, StoreError};
 
 use crate::site::{SERVER, Site, pack, read, start_upload, wait};
 
@@ -240,9 +241,24 @@ fn marks_that_are_replaced_between_the_listing_and_the_fetch_are_listed_again() 
 /// The service scans its keys in order, and the writer's new ones keep landing behind the scan.
 #[test]
 fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
+    disbelieve_slow_listings(3, MarksWriter::write, |key| !key.contains("/marks/0-"));
+}
+
+#[test]
+fn slow_listings_that_show_only_a_servers_lasting_marks_are_not_believed() {
+    let is_routine = |key: &str| key.contains("/marks/0") && !key.contains("/marks/0-");
+    disbelieve_slow_listings(4, MarksWriter::write_routine, is_routine);
+}
+
+/// So many `writes` make the server delete one of its objects, and so leave its sign.
+fn disbelieve_slow_listings(
+    writes: u8,
+    write: fn(&mut MarksWriter, Bytes) -> Result<Stamp, StoreError>,
+    misses_key: fn(&str) -> bool,
+) {
     let (site, server) = (Site::garage(), ServerId(1));
     let mut writer = MarksWriter::new(site.store(), server);
-    (0..3).for_each(|turn| _ = writer.write(vec![turn].into()).unwrap());
+    (0..writes).for_each(|turn| _ = write(&mut writer, vec![turn].into()).unwrap());
     let newest = |misses| {
         let listings = AtomicU32::new(0);
         let store = behind(&site, move |request, service| {
@@ -252,7 +268,7 @@ fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
             }
             thread::sleep(std::time::Duration::from_millis(1100));
             let answer = String::from_utf8(answer).unwrap();
-            let is_missed = |part: &&str| part.contains("<Key>") && !part.contains("/marks/0-");
+            let is_missed = |part: &&str| part.contains("<Key>") && misses_key(part);
             let parts = answer.split_once("\r\n\r\n").unwrap().1.split("<Contents>");
             let mut parts = parts.flat_map(|part| part.split_inclusive("</Contents>"));
             let head = parts.next().unwrap();
@@ -265,7 +281,7 @@ fn slow_listings_that_miss_all_of_a_servers_marks_are_not_believed() {
         });
         store.marks(server).map(|mut objects| objects.pop().map(|(_, bytes)| bytes.unwrap()[0]))
     };
-    assert_eq!(newest(2), Ok(Some(2)));
+    assert_eq!(newest(2), Ok(Some(writes - 1)));
     assert!(newest(u32::MAX).is_err());
 }
 
