@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_fsck::{Entry, Plan, Violation, join, plan};
-use deputy_proto::{Ino, ServerId, ShardId};
+use deputy_proto::{Ino, MAX_PACKS_TO_HOLD, PackHolds, ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
 
 use crate::scrub::{EXAMINATION_TIMEOUT, NeededPacks, RETRY_INTERVAL};
@@ -14,6 +14,9 @@ use crate::{
     Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, Progress, ReplicaReport,
     ServerReport,
 };
+
+/// Well within a round of the collector, which ends a hold again if its last copy has gone meanwhile.
+const HOLDS_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -26,6 +29,8 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,
     needed: NeededPacks,
+    /// Those that files need on other shards' packs. Every census counts the shared ones anyway.
+    holds: PackHolds,
     plan: Plan,
     mischarged: BTreeSet<Ino>,
     /// Replicas that were not compared, and why.
@@ -89,7 +94,32 @@ impl Admin {
         Ok(findings)
     }
 
-    /// The same, but it reads no pack.
+    /// Has each shard log the holds that the files of other shards need on its packs, if it lacks them.
+    pub fn restore_holds(&mut self, timeout: Duration) -> Result<(), AdminError> {
+        // Only the leaders count, and a replica that an override has passed over never catches up.
+        let deadline = Instant::now() + timeout;
+        let holds = loop {
+            match self.audit_once(&Focus::Packs) {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    thread::sleep(RETRY_INTERVAL)
+                }
+                findings => break Vec::from_iter(findings?.holds),
+            }
+        };
+        let by_keeper = holds.chunk_by(|((pack, _), _), ((next, _), _)| pack.keeper() == next.keeper());
+        for some in by_keeper.flat_map(|it| it.chunks(MAX_PACKS_TO_HOLD)) {
+            let (keeper, deadline) = (some[0].0.0.keeper(), Instant::now() + timeout);
+            while !self.call_leader(keeper, LeaderCall::RestoreHolds(some.iter().copied().collect()))? {
+                if Instant::now() >= deadline {
+                    return Err(AdminError::Unsettled(keeper));
+                }
+                thread::sleep(HOLDS_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    /// The same as [`audit`](Admin::audit), but it reads no pack.
     pub(crate) fn audit_tree(&mut self, timeout: Duration) -> Result<Findings, AdminError> {
         self.audit_with(&Focus::Suspects(BTreeSet::new()), timeout)
     }
@@ -142,10 +172,12 @@ impl Admin {
         let (mut findings, mut summaries, mut inspections) = (Findings::default(), Vec::new(), Vec::new());
         for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {
             let ReplicaReport { digest, examination } = take_report(&mut answers, one, shard)?;
-            let Examination { summary, inspection, packs } =
+            let Examination { summary, inspection, packs, loan } =
                 examination.ok_or(AdminError::NoLeader(shard))?;
             findings.inodes += summary.inodes;
             findings.entries += summary.entries;
+            let borrowed = packs.iter().filter(|(pack, _)| !pack.is_shared() && pack.shard != shard);
+            findings.holds.extend(borrowed.filter_map(|&(pack, _)| Some(((pack, shard), loan?))));
             findings.needed.add(shard, packs);
             summaries.push(summary);
             inspections.push(inspection);

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use deputy_fsck::{Entry, Inspection, Summary, Violation};
 use deputy_net::{Roster, Version};
-use deputy_proto::{Ino, Mode, Name, PackId, Principal, ServerId, SessionId, ShardId, Span, Volume};
+use deputy_proto::{
+    Ino, Mode, Moment, Name, PackHolds, PackId, Principal, ServerId, SessionId, ShardId, Span, Volume,
+};
 use deputy_replica::{Order, Position};
 use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
@@ -98,6 +100,8 @@ pub enum LeaderCall {
     EndClaims(Vec<Volume>),
     /// [`Harm`]: the files that need bytes which these packs lack. It may take minutes.
     FindHarm { packs: Vec<DoubtfulPack>, reads_contents: bool },
+    /// `bool`: whether the shard has them all. Puts in the log those that it lacks.
+    RestoreHolds(PackHolds),
 }
 
 /// A directory that a job has claimed.
@@ -153,6 +157,8 @@ pub struct Examination {
     pub inspection: Inspection,
     /// Each with the end of the last bytes that a file needs.
     pub packs: Vec<(PackId, u32)>,
+    /// The latest that the shard has begun.
+    pub loan: Option<Moment>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

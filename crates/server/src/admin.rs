@@ -245,6 +245,9 @@ impl Operator<'_> {
             LeaderCall::Repaired { era } => self.answer(
                 self.shared.on_leader(shard, move |replica| Ok(replica.machine_mut().on_repaired(era))),
             ),
+            LeaderCall::RestoreHolds(holds) => self.answer(
+                self.shared.on_leader(shard, move |replica| Ok(replica.machine_mut().restore_holds(holds))),
+            ),
             LeaderCall::ReleasePacks => self.answer(self.shared.on_leader(shard, |replica| {
                 replica.machine_mut().release_packs();
                 Ok(replica.machine().kept_through().is_none())

@@ -65,12 +65,13 @@ pub(crate) fn report(shared: &Shared, audit: &Audit) -> ServerReport {
 }
 
 fn examine(focus: &Focus, Capture { snapshot, moved }: Capture) -> Examination {
-    let summary = Summary::of(&snapshot, moved);
+    let (summary, loan) = (Summary::of(&snapshot, moved), snapshot.latest_loan());
     if let Focus::Suspects(suspects) = focus {
         return Examination {
             summary,
             inspection: Inspection::of(snapshot.namespace(), suspects),
             packs: vec![],
+            loan,
         };
     }
     let mut ends = FxHashMap::<PackId, u32>::default();
@@ -79,7 +80,7 @@ fn examine(focus: &Focus, Capture { snapshot, moved }: Capture) -> Examination {
         *end = extent.pack_offset.saturating_add(extent.len).max(*end);
     }
     let packs = ends.into_iter().filter(|&(pack, _)| !snapshot.keeps(pack)).collect();
-    Examination { summary, inspection: Inspection::default(), packs }
+    Examination { summary, inspection: Inspection::default(), packs, loan }
 }
 
 /// Those of `packs` whose bytes, up to the given end, can't all be read.

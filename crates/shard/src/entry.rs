@@ -244,6 +244,8 @@ pub(crate) enum Command {
         ended: PackHolds,
         fence: u64,
     },
+    /// Copies on other shards need these, and an override may have given them up.
+    RestoreHolds(PackHolds),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next,
@@ -342,7 +344,9 @@ impl Command {
                 }
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
                 Command::HoldPacks { packs, .. } => size_of_val(&packs[..]),
-                Command::EndHolds { ended, .. } => ended.len() * size_of::<(PackId, ShardId, Moment)>(),
+                Command::EndHolds { ended: holds, .. } | Command::RestoreHolds(holds) => {
+                    holds.len() * size_of::<(PackId, ShardId, Moment)>()
+                }
                 Command::Extend { abandoned, .. } => size_of_val(&abandoned[..]),
                 _ => 0,
             }

@@ -292,6 +292,16 @@ impl Shard {
         self.leader.as_mut().is_some_and(|leader| leader.end_holds(ended, fence))
     }
 
+    /// Logs those of `holds` that it lacks, if this replica leads. Returns whether it has all.
+    pub fn restore_holds(&mut self, mut holds: PackHolds) -> bool {
+        holds.retain(|key, loan| self.holds().get(key).is_none_or(|held| held < loan));
+        let has_all = holds.is_empty();
+        if let (Some(leader), false) = (&mut self.leader, has_all) {
+            leader.restore_holds(holds);
+        }
+        has_all
+    }
+
     /// Which shard it is, and how far it has got.
     pub fn position(&self) -> (ShardId, deputy_proto::Moment) {
         (self.config.id, self.state.moment())

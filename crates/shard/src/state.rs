@@ -525,6 +525,7 @@ impl State {
                 self.answer(session, query, answer, events);
             }
             Command::EndHolds { ended, fence } => self.loans.end_holds(&ended, fence),
+            Command::RestoreHolds(holds) => self.loans.add_holds(holds),
             Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Setback => {

@@ -20,6 +20,6 @@ A clone keeps half of that rule, since it points only at bytes that are live. Wh
 
 For the same reason a keeper's holds for itself last until it uses nothing of the pack. If they ended when its own snapshot showed the copy, a rival with an older snapshot would see neither.
 
-**What is left.** Bytes that began as resident are copied, also once they are shelved. A horizon is one number, so the open loan of a dead mount delays the collection of all packs that its shard has borrowed since, until that session ends. An override that gives up a hold leaves its copies without their bytes once the kept packs are released.
+**What is left.** Bytes that began as resident are copied, also once they are shelved. A horizon is one number, so the open loan of a dead mount delays the collection of all packs that its shard has borrowed since, until that session ends. Overrides [needed two more rules](../../bugs/restores/overrides-take-the-bytes-of-clones.md).
 
 **Tests.** `sim: clones` has collectors that pause at any step, and two planted bugs, `IgnorePackHolds` and `SettleOpenLoans`. The audit requires a hold for each borrowed pack.

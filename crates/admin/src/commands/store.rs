@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_replica::Role;
 
@@ -12,6 +12,7 @@ use crate::{Admin, Call, ClusterStatus, LeaderCall, ServerStatus};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A server first asks the others about its disk.
 const ACCEPTING_TIME: Duration = Duration::from_secs(60);
+const HOLDING_TIME: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct AcceptArgs {
@@ -72,6 +73,8 @@ fn is_outweighed(server: &ServerStatus, statuses: &ClusterStatus) -> anyhow::Res
 
 pub fn release_packs(option: &ClusterOption) -> anyhow::Result<()> {
     let mut admin = Admin::new(&option.load()?)?;
+    // An override may have given up the holds of clones, and their copies on other shards are still there.
+    admin.restore_holds(HOLDING_TIME).context("cannot make sure that clones keep their bytes")?;
     for shard in admin.shards() {
         while !admin.call_leader::<bool>(shard, LeaderCall::ReleasePacks)? {
             sleep(POLL_INTERVAL);

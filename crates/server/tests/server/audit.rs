@@ -4,11 +4,11 @@ use std::fs;
 use std::sync::mpsc;
 
 use deputy_admin::commands::fsck;
-use deputy_admin::{Findings, Progress};
+use deputy_admin::{Findings, LeaderCall, Progress};
 use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
 use deputy_packs::Packs;
-use deputy_proto::{Ino, Instant, PackId, Seq, ServerId, SessionId};
+use deputy_proto::{Answer, Edit, Extent, Ino, Instant, PackId, Query, Seq, ServerId, SessionId, ShardId};
 use deputy_replica::Waiting;
 use deputy_server::Server;
 use deputy_shard::{Config, Shard};
@@ -125,6 +125,24 @@ fn packs_are_judged_though_the_leader_stops_once_the_tree_is_checked() {
     assert_eq!((findings.packs, findings.violations.len()), (3, 2), "{findings:?}");
     assert_eq!(victims, ["missing", "short"]);
     assert_eq!(state.lock().1, [(0, 3), (3, 3)]);
+}
+
+/// The client asks for no hold, which leaves the keeper as an override that gave up the hold would.
+#[test]
+fn a_keeper_gets_back_the_holds_that_clones_on_other_shards_need() {
+    let cluster = TestCluster::start(1, 2);
+    let mut writer = Writer::open(&cluster);
+    let Answer::Loan(loan) = writer.wire.ask(Query::Loan) else { panic!("no loan") };
+    let pack = |batch| PackId { shard: ShardId(1), session: SessionId(1), batch: Seq(batch) };
+    let borrow = Edit::Borrow(Extent { offset: 0, len: 8, pack: pack(1), pack_offset: 0 });
+    let batch = writer.batch_with(Ino::ROOT, &["copy".into()], Some(borrow));
+    writer.save(batch);
+    cluster.admin().with_timeout(PATIENCE).restore_holds(PATIENCE).unwrap();
+    let is_held = |batch| {
+        let call = LeaderCall::RestoreHolds([((pack(batch), ROOT_SHARD), loan)].into());
+        cluster.admin().with_timeout(PATIENCE).call_leader::<bool>(ShardId(1), call).unwrap()
+    };
+    assert_eq!([1, 2].map(is_held), [true, false]);
 }
 
 #[test]

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{
-    Answer, Batch, Edit, Ino, Instant, Intent, Kind, MAX_REPLY_BYTES, Mode, Name, Place, Query, QueryId,
-    Record, Refusal, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Answer, Batch, Edit, Ino, Instant, Intent, Kind, MAX_REPLY_BYTES, Mode, Name, PackId, Place, Query,
+    QueryId, Record, Refusal, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp,
+    encode,
 };
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
@@ -120,10 +121,16 @@ impl Writer {
 
     /// With a `len`, they are files that have so many of the first bytes of the batch's pack.
     pub(crate) fn batch_of(&mut self, dir: Ino, names: &[String], len: Option<u32>) -> Batch {
-        let (time, size) = (Timestamp(1), len.map_or(0, u64::from));
+        self.batch_with(dir, names, len.map(|len| Edit::Put { offset: 0, len, pack_offset: 0 }))
+    }
+
+    /// With an `edit`, they are files that have its bytes.
+    pub(crate) fn batch_with(&mut self, dir: Ino, names: &[String], edit: Option<Edit>) -> Batch {
+        let extent = edit.and_then(|it| it.extent(PackId::shared(0, 0)));
+        let (time, size) = (Timestamp(1), extent.map_or(0, |it| it.end()));
         let settings = Settings { perm: 0o755, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
         let create = |name: &String| {
-            let target = Target { ino: self.numbers.start, kind: len.map_or(Kind::Dir, |_| Kind::File) };
+            let target = Target { ino: self.numbers.start, kind: edit.map_or(Kind::Dir, |_| Kind::File) };
             self.numbers.start = target.ino.next();
             let place = Place { dir, name: Name::new(name.as_bytes()).unwrap() };
             Record::Create {
@@ -131,7 +138,7 @@ impl Writer {
                 target,
                 time,
                 settings,
-                edits: len.into_iter().map(|len| Edit::Put { offset: 0, len, pack_offset: 0 }).collect(),
+                edits: edit.into_iter().collect(),
                 link: Default::default(),
             }
         };

@@ -173,6 +173,12 @@ impl Leader {
         (!self.intake.is_full()).then(|| self.intake.push(Command::EndHolds { ended, fence })).is_some()
     }
 
+    pub(crate) fn restore_holds(&mut self, holds: PackHolds) {
+        if !self.intake.is_full() {
+            self.intake.push(Command::RestoreHolds(holds));
+        }
+    }
+
     pub(crate) fn retire(&mut self, packs: Retired, state: &State) {
         if !self.intake.is_full() && state.retired().union(&packs) != *state.retired() {
             self.intake.push(Command::Retire(packs));

@@ -30,6 +30,10 @@ impl Loans {
         self.open.values().map(|&(first, _)| first).min().or(self.latest.map(Moment::next))
     }
 
+    pub(crate) fn latest(&self) -> Option<Moment> {
+        self.latest
+    }
+
     pub(crate) fn holds(&self) -> &Arc<PackHolds> {
         &self.holds
     }
@@ -75,12 +79,16 @@ impl Loans {
         if self.holds.len() + packs.len() > MAX_HOLDS {
             return Answer::Exhausted;
         }
+        self.add_holds(packs.iter().map(|&pack| ((pack, borrower), loan)));
+        Answer::Held
+    }
+
+    pub(super) fn add_holds(&mut self, new: impl IntoIterator<Item = ((PackId, ShardId), Moment)>) {
         let holds = Arc::make_mut(&mut self.holds);
-        for &pack in packs {
-            let latest = holds.entry((pack, borrower)).or_insert(loan);
+        for (key, loan) in new {
+            let latest = holds.entry(key).or_insert(loan);
             *latest = loan.max(*latest);
         }
-        Answer::Held
     }
 
     /// Those that a later loan has renewed stay.

@@ -125,6 +125,11 @@ impl Snapshot {
         self.0.loans.horizon().is_some()
     }
 
+    /// All that its files have borrowed has come under this loan, or earlier ones.
+    pub fn latest_loan(&self) -> Option<deputy_proto::Moment> {
+        self.0.loans.latest()
+    }
+
     pub fn holds(&self) -> &Arc<PackHolds> {
         self.0.loans.holds()
     }

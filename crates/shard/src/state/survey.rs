@@ -75,8 +75,9 @@ impl Survey {
     }
 
     /// Its references have all that the loans before this have brought. `None` if the shard has never borrowed.
+    /// It is also `None` from an override until the packs are released, since a copy that was passed over may use more.
     pub fn loan_horizon(&self) -> Option<Moment> {
-        self.snapshot.0.loans.horizon()
+        self.snapshot.0.loans.horizon().filter(|_| self.snapshot.0.kept_through.is_none())
     }
 
     /// Any later shard inherits all of [`retired`](Survey::retired) before it takes a batch.
@@ -91,5 +92,24 @@ impl Survey {
 
     pub fn keeps_for_override(&self, pack: PackId) -> bool {
         self.snapshot.keeps_for_override(pack)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{SessionId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_borrower_accounts_for_no_loan_while_it_keeps_packs_for_an_override() {
+        let mut state = State::new(ShardId(1), 2);
+        state.loans.begin(SessionId(1), Moment(5));
+        state.loans.end_all();
+        let horizons = [None, Some(SessionId(1)), None].map(|kept_through| {
+            state.kept_through = kept_through;
+            state.survey(&mut Vec::new()).loan_horizon()
+        });
+        assert_eq!(horizons, [Some(Moment(6)), None, Some(Moment(6))]);
     }
 }
