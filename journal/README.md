@@ -6,18 +6,22 @@
 
 Each says what was run, on which machines, and what stopped it from going faster.
 
+- [Clones and sealed trees, in counts](measurements/clones-and-seals.md)
 - [What the fixes since af270e7 cost](measurements/cost-of-the-fixes.md)
 - [The farm's speed](measurements/farm-speed.md)
+- [Figures from before homes and packed inodes](measurements/figures-before-homes.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [The first version: commit 9bdb540](measurements/first-version.md)
 - [Do the judges see the worst bugs?](measurements/fixes-taken-out.md)
 - [The farm at full size](measurements/full-size.md)
 - [The farm with contents on many machines](measurements/many-machines.md)
+- [The farm under overload, with homes](measurements/overload.md)
 - [Which S3 services keep what they confirm](measurements/power-cuts-of-s3-services.md)
 - [On separate machines](measurements/separate-machines.md)
 - [Why two farms are slower than at 46539c7](measurements/slower-farms.md)
 - [Why `tar` is slow under `deputy run`](measurements/tar-under-run.md)
 - [Ten times the farm](measurements/ten-times-the-farm.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Decisions
 
@@ -25,8 +29,11 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 
 ### Contents
 
+- [A store that has aged, and fewer requests to it](decisions/contents/aged-store.md)
+- [Clones hold their packs at the keeper, under a loan from the borrower](decisions/contents/clones.md)
 - [Collecting packs by mark and sweep](decisions/contents/collection.md)
 - [A cache on the worker's disk](decisions/contents/disk-cache.md)
+- [One index, with a copy at each shard](decisions/contents/one-index-with-copies.md)
 - [One key for each try](decisions/contents/one-key-for-each-try.md)
 - [A store that is too slow](decisions/contents/pacing.md)
 - [Packs: blocks that prove where they belong](decisions/contents/pack-format.md)
@@ -44,6 +51,10 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Doubts in a claim](decisions/jobs/doubts-in-a-claim.md)
 - [`deputy run`, and `syncfs` on old kernels](decisions/jobs/jobs.md)
 - [Quotas: shards count, and clients refuse](decisions/jobs/quotas.md)
+- [A sealed tree is a volume, and the right on its top covers what kernels keep](decisions/jobs/sealed-trees.md)
+- [Seeing the jobs](decisions/jobs/seeing-jobs.md)
+- [The speed of unmodified tools in a job](decisions/jobs/speed-of-plain-tools.md)
+- [Jobs of many steps, without root](decisions/jobs/steps.md)
 - [Unpacking what GNU tar unpacks](decisions/jobs/unpacking-like-tar.md)
 - [Whole trees in one step](decisions/jobs/whole-trees.md)
 
@@ -99,6 +110,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [A leader needs a mandate](decisions/restores/mandate.md)
 - [Marks and tickets are written once](decisions/restores/marks-are-written-once.md)
 - [An override goes on with one copy](decisions/restores/one-copy-goes-on.md)
+- [The rules about old disks and stores are a core](decisions/restores/rules-in-a-core.md)
 - [A starting replica asks first, and then votes by a floor](decisions/restores/start-up-rule.md)
 
 ### Rights
@@ -110,6 +122,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [A name that nobody can predict](decisions/rights/early-grants.md)
 - [The farm through failures](decisions/rights/failures-under-load.md)
 - [What is fought over](decisions/rights/fights.md)
+- [A home server for each mount](decisions/rights/home-servers.md)
 - [Locks that one mount uses are its own](decisions/rights/locks.md)
 - [After a loss, a mount is read-only](decisions/rights/loss.md)
 - [What is lost from a mapping stops only its file's users](decisions/rights/losses-of-some-users.md)
@@ -119,6 +132,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Long searches for leaders share one rate](decisions/rights/pacing-greetings.md)
 - [A fixed patience, instead of one time limit for all failures](decisions/rights/patience.md)
 - [A reader marks the writer's stream, and takes no right](decisions/rights/read-recall.md)
+- [A budget for retries, and a beat between servers](decisions/rights/retry-budget.md)
 - [A silent reader keeps its session](decisions/rights/silent-readers.md)
 - [A slow upload is not the holder's failure](decisions/rights/slow-uploads.md)
 - [Times that `tar` and `make` compare](decisions/rights/times-that-tools-compare.md)
@@ -136,7 +150,9 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Less work for a change](decisions/shards/less-work-for-a-change.md)
 - [A log of decisions](decisions/shards/log-of-decisions.md)
 - [Order across shards](decisions/shards/order-across-shards.md)
+- [Packing inodes and entries](decisions/shards/packed-inodes.md)
 - [Questions go through the log](decisions/shards/questions-through-the-log.md)
+- [Short records, and what a change still costs](decisions/shards/short-records.md)
 - [Spreading directories over shards](decisions/shards/spreading-over-shards.md)
 - [Times and hashes on the wire](decisions/shards/times-and-hashes.md)
 - [Shards take no client's word for each other](decisions/shards/vetting.md)
@@ -190,6 +206,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A leader without the store kept readers waiting for five minutes](bugs/contents/leader-without-the-store-relays-nothing.md)
 - [On Garage 2.2, one refused write ended compaction](bugs/contents/missing-key-ends-compaction.md)
 - [A change of leader had known bytes stored again](bugs/contents/new-leader-stores-known-bytes-again.md)
+- [A paused leader trusted old reads of shared packs](bugs/contents/paused-leader-trusts-old-reads.md)
 - [A reader waited for a minute after a full store had room again](bugs/contents/reader-outwaits-a-full-store.md)
 - [A batch that bounced twice could hang its stream](bugs/contents/second-bounce-hangs-a-stream.md)
 - [A batch that bounced twice stalled its stream](bugs/contents/second-bounce-stalls-a-stream.md)
@@ -215,6 +232,9 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A directory kept its new name after another mount had taken it](bugs/jobs/claimed-directory-keeps-its-name.md)
 - [Ctrl-C missed a command that had left its process group](bugs/jobs/ctrl-c-misses-a-command.md)
 - [No job started while a dead FUSE mount had another below it](bugs/jobs/dead-fuse-mount-stops-jobs.md)
+- [A sealed tree's removal could be refused for good, or have its batch refused](bugs/jobs/doom-of-a-sealed-tree.md)
+- [Another thread's exit left unwritten bytes in a mapping](bugs/jobs/exit-leaves-unwritten-bytes-in-a-page.md)
+- [What public mounts and overlays leave open](bugs/jobs/gaps-of-public-mounts.md)
 - [A guardian could be killed while it started](bugs/jobs/guardian-dies-as-it-starts.md)
 - [A job inside a job outlived the outer one, and notes were left behind](bugs/jobs/inner-job-outlives-the-outer.md)
 - [A job's `http_proxy` took its mount from the store](bugs/jobs/job-daemon-takes-the-jobs-proxy.md)
@@ -235,9 +255,13 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A move across a claim's edge lost a saved file](bugs/jobs/move-across-a-claims-edge.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bugs/jobs/outer-job-kills-an-inner-daemon.md)
+- [A quota missed directories that had just moved](bugs/jobs/quota-misses-moved-directories.md)
+- [A user's overlay gave root's rights, and a run that was cut short published its cache](bugs/jobs/rights-and-caches-on-a-second-reading.md)
 - [`syncfs` saved nothing for a process that had entered a job](bugs/jobs/syncfs-saves-nothing-after-nsenter.md)
+- [The test of a killed copy waited for a fetch that clones had done away with](bugs/jobs/test-of-a-killed-copy.md)
 - [An unknown `--user` gave status 2, like a failed `make`](bugs/jobs/unknown-user-gives-status-2.md)
 - [A job's unread output turned a warning into an eviction](bugs/jobs/unread-log-evicts-a-job.md)
+- [A user could trace a process whose real user was root](bugs/jobs/user-traces-the-namespaces-founder.md)
 
 ### Kernel
 
@@ -266,6 +290,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [`mkdir` gave `ESTALE` after a directory was moved back](bugs/kernel/estale-after-a-move-back.md)
 - [`open` with `O_CREAT` gave `ESTALE`](bugs/kernel/estale-after-two-lost-creates.md)
 - [A program that nobody had written got `SIGBUS` after two evictions](bugs/kernel/evicted-program-loses-its-pages.md)
+- [An exchange of a directory with itself shuts its parent for good](bugs/kernel/exchange-with-itself-shuts-a-directory.md)
 - [A fault gave `SIGBUS` after another mount's cut and this one's extension](bugs/kernel/extension-passes-a-cut.md)
 - [A truncation that extended a file zeroed another thread's store](bugs/kernel/extension-zeroes-a-store.md)
 - [A direct write that fails cuts off what another mount has saved](bugs/kernel/failed-direct-write-cuts-the-file.md)
@@ -419,6 +444,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A demotion that could not commit stopped a shard](bugs/replication/stuck-demotion.md)
 - [A crash at a new log file made a later start discard the whole log](bugs/replication/torn-header-spoils-a-log.md)
 - [Two of three servers were up, and nothing brought the shard back (H8)](bugs/replication/two-of-three-never-serve.md)
+- [Two voters, and one's disk stalls](bugs/replication/two-voters-and-a-stalled-disk.md)
 - [A lying client could have half of a change across shards applied](bugs/replication/vote-outlives-its-abort.md)
 
 ### Restores
@@ -430,6 +456,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A backup that was copied over a server's data made it panic](bugs/restores/backup-over-a-disk-panics.md)
 - [One bad byte in the marks stopped every cold start](bugs/restores/bad-byte-in-the-marks.md)
 - [A clone passed for a reboot](bugs/restores/clone-passes-for-a-reboot.md)
+- [Clones served beside originals that could not answer](bugs/restores/clones-serve-beside-their-originals.md)
 - [Names that an override leaves dangling could not be removed](bugs/restores/dangling-names-after-an-override.md)
 - [A disk without a stamp undid a restore](bugs/restores/disk-without-a-stamp-undoes-a-restore.md)
 - [A server that was frozen through a restore stopped the restored cluster](bugs/restores/frozen-server-outlives-a-restore.md)
@@ -452,8 +479,10 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [After an override, the new garbage of every mount that stayed was kept too](bugs/restores/override-keeps-new-garbage.md)
 - [An override gave up a connected mount's work, and the mount said "Nothing is lost"](bugs/restores/override-loses-work-in-silence.md)
 - [An override took an old backup, though a server without a vote had more](bugs/restores/override-passes-over-a-learner.md)
+- [An override was refused while a cold start recorded its era](bugs/restores/override-refused-while-an-era-is-recorded.md)
 - [A sync after an override succeeded for a file whose pack was gone](bugs/restores/override-revives-a-session.md)
 - [With five replicas, overrides on both sides of a partition gave two leaders](bugs/restores/overrides-give-two-leaders.md)
+- [An override took the bytes of clones on other shards](bugs/restores/overrides-take-the-bytes-of-clones.md)
 - [The packs of a disk that was kept aside were collected](bugs/restores/packs-of-a-passed-over-disk.md)
 - [A disk that an override had passed over dropped the end of its log](bugs/restores/passed-over-disk-drops-its-tail.md)
 - [A running majority that an override had passed over went on confirming changes](bugs/restores/passed-over-majority-goes-on.md)
@@ -465,6 +494,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Mounts kept a newer roster after a restore, and hung](bugs/restores/roster-outlives-a-restore.md)
 - [A roster shut out the servers that an override needed](bugs/restores/rosters-ignore-overrides.md)
 - [A short store lease lapsed beside a healthy store](bugs/restores/short-store-lease-lapses.md)
+- [A slow listing believed a server's lasting marks](bugs/restores/slow-listing-believes-lasting-marks.md)
 - [An old disk of a shard's only replica took that shard back](bugs/restores/sole-replicas-old-disk.md)
 - [Servers that were started elsewhere served beside those that were only cut off](bugs/restores/stand-ins-outwait-nothing.md)
 - [A store that lost its last marks needed an operator](bugs/restores/store-loses-its-last-marks.md)
@@ -547,6 +577,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [With five servers, a leader that clients could not reach stayed](bugs/rights/stranded-at-a-spare.md)
 - [A mount that had just become far away was evicted](bugs/rights/sudden-distance-goes-unseen.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bugs/rights/three-holders-in-turn.md)
+- [A late answer about a token left a mount connected to every server](bugs/rights/token-opens-every-connection.md)
 - [A quiet directory went on showing the present (half open)](bugs/rights/unheard-goodbye-hides-times.md)
 - [S3: a user's unlocks got the mount evicted](bugs/rights/unlocks-evict-the-mount.md)
 - [L8: a mount wrote under a lock that had moved on](bugs/rights/write-after-the-lock-has-moved.md)
@@ -562,6 +593,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A rename gave `EINVAL` for a cycle, after the kernel had missed a move](bugs/shards/false-cycle-after-a-missed-move.md)
 - [W3: a file that its directory left behind lost its order](bugs/shards/file-left-behind-loses-its-order.md)
 - [An `fsync` waits for unrelated work on a shard that is away (open)](bugs/shards/fsync-waits-for-every-shard.md)
+- [A full shard's limit on attributes has three gaps](bugs/shards/full-shard-and-attributes.md)
 - [A shard that had just filled up refused work that a mount had answered](bugs/shards/full-shard-refuses-answered-work.md)
 - [One batch from a lying client could stop every replica of a shard](bugs/shards/lying-extent-stops-the-shard.md)
 - [A shard dropped its half of a committed change that no longer fitted](bugs/shards/misfit-commit-is-dropped.md)
@@ -582,9 +614,12 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A guest of `make test` stalled](bugs/testing/guest-stalls-in-boot.md)
 - [The judges saw neither a refused page nor an old one](bugs/testing/judges-miss-refused-and-old-pages.md)
 - [`make test` failed on a fresh machine](bugs/testing/make-test-on-a-fresh-machine.md)
+- [No random seed caught a planted bug any more](bugs/testing/no-seed-caught-a-planted-bug.md)
 - [Seeds beyond the usual range failed](bugs/testing/oracle-false-alarms.md)
 - [The oracle refused a load of a store that a write then covered](bugs/testing/oracle-forgets-a-covered-store.md)
 - [Two test suites could choose the same port](bugs/testing/suites-share-ports.md)
+- [A test killed a server that had yet to answer](bugs/testing/test-killed-a-server-before-its-answer.md)
+- [Tests copied directories that servers were changing](bugs/testing/tests-copied-live-directories.md)
 - [Tests stalled each other's disk](bugs/testing/tests-stall-each-others-disk.md)
 - [Tests took a create to be lost with its write](bugs/testing/tests-took-a-create-to-be-lost-with-its-write.md)
 - [The test of sudden distance fails now and then on a starved machine](bugs/testing/the-check-fails-on-a-starved-machine.md)

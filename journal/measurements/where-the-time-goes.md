@@ -104,3 +104,48 @@ Its data directory has `chattr +D`, which on ext4 does for a tree what the guide
 A first try on those machines measured nothing about the store: its 240 workers unpacked new sources at 330 files a second each, and the store was mostly idle.
 
 **The next question:** does the full size, 850 million files, fit on 16 servers, and where does its time go?
+
+## The full size: c956becc
+
+4,000 workers had trees of 200,000 files. There were 18 servers of 6 cores, since 16 of these disks would only just hold the peak, and 40 client machines of 3 cores. There were 64 shards, so that each of 64 MinIO nodes of 2 cores could take one shard's packs. It is one run.
+The generators outgrew their 12 GiB, so they were given swap in the third minute, and used it throughout the builds. **That slows the later phases, and is no cost of the product.** The first generator had not reported when the machines were given back, so 3,900 workers count, and the servers' own counters were not compared.
+
+**It held 2.2 to 2.8 million changes a second from second 20 to 160, and 869 million inodes at its peak, in at most 12.5 GB on a server. But the job did not end.** In its limit of 1,700 s, 378 workers finished, and the mean was 891,000 saved changes a second.
+No answer was wrong. Three sessions were evicted; two are in the servers' logs, for not answering a recall, while their machines were swapping. Two calls then failed.
+
+**The limit is about 400 s.** The 2.2 billion changes take the generators' 120 cores that long at 22 µs each. The builds' 1.3 TB take the store 210 s at 100 MB/s a node. By its last rate the job would have needed about 2,200 s, which is 5.5 times the limit.
+
+| Phase | Half had ended, s | 90% | The last | Workers that ended it | Mean time of the first 90%, or of those, s | Of which waiting for |
+|---|---|---|---|---|---|---|
+| Unpack | 805 | 1,305 | never | 3,860 | 862 | **Writes 63%,** names in scratch directories 36% |
+| First sync | 810 | 1,310 | never | 3,860 | 6.6 | The sync 89% |
+| Build | 1,392 | never | never | 2,966 | 509 | Scratch 44%, writes 42%, their own shard 11%, reads 3% |
+| Remove | never | never | never | 378 | 497 | Scratch 66%, writes 30% |
+| Last sync | never | never | never | 378 | 0.5 | The sync |
+
+| Calls that had to wait | Number | Typical | Slowest 1% |
+|---|---|---|---|
+| A name in a shared directory | 26,309,000 | 78 ms | 0.43 s |
+| Any other name | 251,000 | 0.47 s | 11 s |
+| `write` | 1,808,000 | 0.41 s | 21 s |
+| `read` | 736,000 | 0.18 s | 0.66 s |
+| `syncfs` | 7,800 | 1.0 s | 18 s |
+
+| The median machine: seconds 30 to 150; 300 to 700; from 1,000 | Server | Client | Store |
+|---|---|---|---|
+| Computing, % of its cores | 24; 18; 20 | 44; 16; 22 | 1; 1; 13 |
+| In the kernel, for packets and the clients' swap | 33; 26; 27 | 22; 16; 46 | 3; 3; 22 |
+| Waiting for the disk | 2; 2; 2 | 0; 0; 4 | 0; 0; 2 |
+| Withheld by the host | 11; 12; 14 | 6; 11; 8 | 2; 3; 7 |
+| Idle | 27; 40; 35 | 25; 57; 17 | 96; 94; 56 |
+| TCP segments in, thousands a second | 50; 37; 41 | 13; 8; 15 | 0.6; 0.6; 4.4 |
+
+**Why the last were last.** The last tenth to unpack waited 900 s in writes, against 540, and 440 s for scratch names, against 310. The median store node was idle meanwhile, so those writes waited for something that all share. Two things were busy, and which of them counts for more is **not traced:**
+
+- **Shard 0's leader,** which has the index. It copies every new source into a shared pack, at 40 MB/s. At second 160, when the rate fell, it also began to read packs again that were two minutes old and still in use. The store node with the shared packs then sent up to 134 MB/s instead of 45, and took 15 to 25 MB/s of new copies instead of 40. At times the leader's host also withheld 2.3 of its 6 cores.
+- **One store node,** which used a whole core for 5 MB/s, so for small objects. Later the node of shard 5 answered with 429. A busy scratch directory's shard shelves each small pack as an object of its own, which would do that.
+
+One store node's disk filled at second 1,471. Clients sent 1.31 times the new bytes, in packs of 720 KB on average.
+
+**What stands in the way,** in order: the reading and copying of shared packs on one server; shelving many small packs as one object; the 78 ms for a scratch name, where 2 million a second allows 117 on average and the round trips take 5; and 122 MB of the generator's memory for each worker.
+The next run needs client machines of 16 GiB or more, and counters for what a waiting `write` waits for.
