@@ -106,6 +106,21 @@ With `DEPUTY_HOME=yes`, 188 of the tests of real processes were run, and passed.
 - **That sentries cost nothing behind a home.** One that was late made a note for each shard by way of each server, which is 8,000 frames with 32 servers and 256 shards. By reading, that is what swamped `mounts-20000`.
   Shards are no longer told of such sentries, and those notes go by two servers. That case has not been run since. With 8 servers, 48 shards and 1,500 mounts, the share of the offer that was saved went from 87% to 96%, in one run each.
 
+## The older scenarios, through homes
+
+With `DEPUTY_HOME=yes`, 17 of the first 466 of the simulator's 607 scenarios failed at 1e6ea9ac. The rest were not run.
+
+| How many | Why |
+|---|---|
+| 1 | A bug: [old hellos took a session back](../../bugs/rights/old-hellos-take-a-session-back.md) |
+| 4 | A holder that has become far away, [as below](#what-is-left). By their messages; one of them only finds no leader where its script expects one |
+| 2 | They pause three of six servers, and so some homes. A reader took over 0.5 s, and a dead holder went after 5.0 s in place of 3.4. By reading |
+| 1 | A dead holder cost 2.51 s, where 2.5 are allowed |
+| 3 | They cut a mount from some servers and expect its eviction. It now goes through another. By reading |
+| 3 | They expect a query at each shard for `statfs`, or that a planted bug shows. By reading |
+| 2 | Their staging depends on timing: a poll for a lock crosses an unlock, and a `stat` gets a glimpse in place of a grant |
+| 1 | Among disks that take 2 s to sync, the leader changed after 43 s. That is not traced |
+
 ## What is left
 
 - **Leases are still one for each session.** A mount's renewals share a packet and a round, but each leader handles each. That kept the watchdog as it was. It is no cost that has shown yet, since sessions that hold nothing are quiet.
@@ -116,4 +131,5 @@ With `DEPUTY_HOME=yes`, 188 of the tests of real processes were run, and passed.
 - **A home that hangs counts as an election does.** A holder that dies with it costs up to 3.7 s, so two in turn can pass the 5 s. A holder that died just after two homes and a shard had hung was evicted after 5.0 s.
 - **An old hello that opens a session is not refused,** only one that resumes. It can take the session back until the mount's next request.
 - **A change of home is a reconnection,** so a waiter for a lock loses its place in line.
+- **Trunks are outside a server's budget for buffers.** Each end of each holds up to 256 MiB, and a home takes no more long requests for one past 64 MiB.
 - **A client polls every shard's session at each timer.** With 256 shards that is most of a slow client's processor time.

@@ -20,7 +20,7 @@ pub(super) struct Clients {
 #[derive(Default)]
 struct Client {
     conn: Option<ConnId>,
-    /// When its last hello to this leader was sent, by its own clock.
+    /// When its newest hello to this leader was sent, by its own clock.
     greeted_at: Instant,
     /// The credit that it was last told.
     credit: u32,
@@ -48,11 +48,12 @@ impl Clients {
         self.all.get(&session).is_some_and(|client| client.conn.is_some())
     }
 
-    /// Returns false if the hello before was sent later. Then this has come by a route that the client has left.
+    /// Returns false if any hello before was sent later. Then this has come by a route that the client has left.
     pub(super) fn note_hello(&mut self, session: SessionId, sent: Instant) -> bool {
-        self.all
-            .get_mut(&session)
-            .is_none_or(|client| std::mem::replace(&mut client.greeted_at, sent) <= sent)
+        self.all.get_mut(&session).is_none_or(|client| {
+            client.greeted_at = client.greeted_at.max(sent);
+            client.greeted_at == sent
+        })
     }
 
     /// Moves a session to `conn`. It may be new.

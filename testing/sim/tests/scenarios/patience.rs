@@ -382,8 +382,18 @@ fn a_distant_holder_outlasts_one_break_or_two_in_quick_succession() {
 
 #[test]
 fn nobody_is_evicted_as_the_network_returns_to_all() {
+    outlast_a_blackout(false);
+}
+
+/// A mount's old home then delivers several old hellos, after the one that has gone through its new home.
+#[test]
+fn nor_is_anybody_who_has_a_home() {
+    outlast_a_blackout(true);
+}
+
+fn outlast_a_blackout(has_homes: bool) {
     for (asks_first, beat) in beats().flat_map(|beat| [(false, beat), (true, beat)]) {
-        let mut farm = Farm::new(2, 3, beat).walk_within(millis(100));
+        let mut farm = Farm::with(Settings { has_homes, ..sharded(2) }, 3, beat).walk_within(millis(100));
         for (&holder, &dir) in farm.holders.iter().zip(&farm.dirs) {
             work(&mut farm.world, holder, dir, "unsaved");
             farm.world.isolate(holder);

@@ -249,3 +249,27 @@ fn a_holder_goes_elsewhere_if_its_home_is_not_heard_by_the_leader_or_does_not_he
         farm.assert_unharmed(0);
     }
 }
+
+/// A healthy holder needs that time to leave its home, and no shard can tell it from a dead one.
+#[test]
+#[should_panic(expected = "known issue: two dead holders and a home that hangs")]
+fn two_holders_that_die_in_turn_and_a_home_that_hangs_fit_in_the_recall_timeout() {
+    let (mut farm, home) = farm(millis(97));
+    farm.world.pause(home);
+    farm.world.crash_client(farm.holders[0]);
+    let walk = farm.walk();
+    farm.world.run_for(millis(3300));
+    farm.world.crash_client(farm.holders[1]);
+    assert!(farm.ends_in_time(walk, secs(6), 2), "known issue: two dead holders and a home that hangs");
+}
+
+/// As when a rack loses its power.
+#[test]
+fn holders_that_die_together_with_a_home_fit_in_the_recall_timeout() {
+    for beat in beats() {
+        let (mut farm, home) = farm(beat);
+        farm.world.cut_power(home);
+        farm.holders.clone().into_iter().for_each(|holder| farm.world.crash_client(holder));
+        farm.walk_within(RECALL_TIMEOUT).assert_unharmed(2);
+    }
+}

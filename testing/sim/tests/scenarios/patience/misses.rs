@@ -15,7 +15,7 @@ impl Farm {
     /// Ends the walk, which must not take longer than it is known to. The holders from `first` on must be unharmed.
     /// Returns whether the reader was in time.
     #[track_caller]
-    fn ends_in_time(mut self, walk: Walk, known: Duration, first: usize) -> bool {
+    pub(super) fn ends_in_time(mut self, walk: Walk, known: Duration, first: usize) -> bool {
         assert!(!walk.task.is_done(), "its time is not known");
         let began = walk.began;
         self = self.end_within(walk, known);
