@@ -556,6 +556,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A mount could exit before it had recorded its last loss](bugs/rights/mount-exits-before-its-last-loss.md)
 - [Two mounts showed different times for one quiet directory](bugs/rights/mounts-disagree-on-a-directorys-time.md)
 - [A create gives `ENOSPC` when its mount has 65,536 rights on names](bugs/rights/name-rights-give-enospc.md)
+- [Old hellos took a session back, and a healthy mount was evicted](bugs/rights/old-hellos-take-a-session-back.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bugs/rights/open-file-ends-with-an-eviction.md)
 - [Long after an eviction, open files had old sizes and could be freed](bugs/rights/open-files-are-regained-slowly.md)
 - [A directory's mtime left out the mount's own change](bugs/rights/own-change-missing-from-a-directorys-time.md)
