@@ -10,3 +10,5 @@ The mount's renewal was being proved just then, and such a one gets no answer. T
 
 **What is left,** by reading. An old hello that opens a session is not refused, so it can still take one back. A new leader knows no earlier hello either, but a home sends hellos only to the leader that it knows.
 A `NotLeader` for the renewal that is dropped would cure all such cases within a round trip.
+
+**The fuzzer's clients looped on this fix.** One would forge a hello from the far future, and then greet again at the arena's own time, for ever, since each of those was refused. A real client's clock never goes back, so theirs now doesn't either. They still forge hellos of any time.
