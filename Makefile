@@ -14,7 +14,7 @@ TEST_RUNNER    := cargo-nextest@0.9.143
 TEST_TOOLS     := $(TEST_RUNNER) fsx@0.3.2 pjdfstest@0.2.2
 PREFIX         ?= /usr/local
 
-.PHONY: build demo check test test-programs test-here test-docs test-old-kernels test-upgrade planted-bugs lint test-tools install package
+.PHONY: build demo check test test-programs test-docs test-upgrade planted-bugs lint test-tools install package
 
 # Only this package, so that no test's features can reach the program.
 build:
@@ -32,23 +32,15 @@ check:
 	cargo fmt --all --check
 	cargo nextest run --locked --workspace --profile quick
 
-# Everything runs side by side, but for the tests that a starved server would fail.
 test:
-	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync lint test-here test-docs test-old-kernels
-	scripts/in-memory cargo nextest run --locked --workspace --profile alone
+	@scripts/test-in-stages
 
 test-programs:
 	@scripts/install-packages $(BUILD_PACKAGES)
 	cargo test --locked --workspace --no-run
 
-test-here: test-programs test-tools
-	scripts/in-memory cargo nextest run --locked --workspace --profile together
-
 test-docs: test-programs
 	cargo test --locked --workspace --doc
-
-test-old-kernels: test-programs test-tools
-	scripts/test-old-kernel
 
 # Built apart, so that target/release/deputy never has the bugs in it.
 planted-bugs:
