@@ -73,11 +73,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
         return Ok(());
     }
 
+    let is_first_start = cluster.servers.iter().all(|it| !layout.log(Node::Server(it.id.0)).exists());
     let mut launcher = Launcher::new(&layout, &cluster, &mounts);
     launcher.start_dead_nodes()?;
     if !args.no_wait {
         let hint = format!("Whatever runs is left running; `deputy down {}` stops it.", args.dir.display());
         wait::until_all_serve(&mut launcher, args.timeout).map_err(|error| anyhow!("{error:#}\n{hint}"))?;
+        if is_first_start {
+            wait::until_leads_settle(&cluster)?;
+        }
     }
     for node in launcher.nodes() {
         if let Node::Mount(k) = node {

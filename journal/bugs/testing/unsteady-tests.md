@@ -34,3 +34,14 @@ After dozens more changes to the cores, all 18 were found in about 800 runs, 300
 
 `subdir::only_an_existing_directory_is_mounted` hung once on Linux 6.1. The daemon had been killed, and its thread `finder` was waiting for an answer from it. The guardian should have aborted that connection.
 By reading, the signal of its parent's death can come before that shell has set its trap, and then kills it. So the daemon now waits until the trap is set.
+
+## Tests of servers, stores and operators
+
+Each ran with three times as many others as there were cores, and again while one of its processes was stopped for 0.1 to 1.5 s every few seconds.
+
+| Test | Cause | Cure |
+|---|---|---|
+| Any with a new cluster | In 1 start of 24 on busy cores, another server than the preferred one won the first election. It handed the lead over a second later, in the middle of the test | A first `deputy up` waits for that. None of 60 starts, with three shards each |
+| `an_idle_shard_pins_no_dead_files…` | Its file was freed too early. By reading: its writer submitted 400 MB a second while the shard stalled, so the idle shard had a checkpoint | The writer waits for its numbers. The longest test of that crate also takes 5 s of processor time in place of 37 |
+
+**A wrong guess.** Tests share one ext4 disk in memory, so one that writes gigabytes could stall the others' syncs. Beside three such writers the slowest sync took 0.09 to 0.17 s, with the journal or without it. That stays as it is.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use deputy_admin::Admin;
-use deputy_cluster::Store;
+use deputy_cluster::{Cluster, Store};
 use deputy_local::{Condition, Node};
 use deputy_proto::ServerId;
 use deputy_replica::{Role, Waiting};
@@ -19,6 +19,8 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// Long enough for an election, and for the servers that were just started to find each other.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// Long enough for a second attempt to transfer a lead.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
 
 /// A paused server is not waited for, so long as the shards can serve without it.
 pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Result<()> {
@@ -55,6 +57,25 @@ pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Res
         if last_word.elapsed() > PROGRESS_INTERVAL {
             eprintln!("deputy: still waiting:{}", reasons());
             last_word = Instant::now();
+        }
+        sleep(POLL_INTERVAL);
+    }
+}
+
+/// A server that starts late may lose a shard's first election, and is then given the lead a moment later. Whatever is
+/// run or measured on a new cluster should not meet that change. The cluster serves, so it is no error if none comes.
+pub(super) fn until_leads_settle(cluster: &Cluster) -> Result<()> {
+    let mut admin = Admin::new(cluster)?.with_timeout(ANSWER_TIME);
+    let start = Instant::now();
+    loop {
+        let statuses = admin.cluster_status();
+        let is_settled = |shard| {
+            let leader = statuses.leader(shard);
+            leader.is_some_and(|(server, it)| it.replica.membership.placement.first() == Some(&server))
+        };
+        let is_whole = statuses.answers().count() == statuses.servers.len();
+        if is_whole && statuses.shards().all(is_settled) || start.elapsed() > SETTLING_TIME {
+            return Ok(());
         }
         sleep(POLL_INTERVAL);
     }

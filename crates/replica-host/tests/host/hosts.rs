@@ -174,14 +174,19 @@ impl Hosts {
         self.serial - 1
     }
 
-    /// Has `shard` confirm at least `count` more numbers.
+    /// Has `shard` confirm at least `count` more numbers. Few others pile up while it stalls, so they bring on no checkpoint.
     pub(crate) fn save(&mut self, shard: usize, count: usize) {
         let confirmed = |hosts: &Hosts| hosts.wiring.confirmed[shard].lock().unwrap().len();
         let goal = confirmed(self) + count;
+        let (mut awaited, mut given_up_at) = (0, Instant::now());
         self.until("the numbers are saved", |hosts| {
-            hosts.serial += 8;
-            let numbers = hosts.serial - 8..hosts.serial;
-            hosts.handles(shard).for_each(|handle| handle.submit(numbers.clone(), 0));
+            // Only a leader takes them, and it forgets them when it loses the lead.
+            if confirmed(hosts) >= awaited || given_up_at <= Instant::now() {
+                (awaited, given_up_at) = (confirmed(hosts) + 8, Instant::now() + Duration::from_millis(500));
+                hosts.serial += 8;
+                let numbers = hosts.serial - 8..hosts.serial;
+                hosts.handles(shard).for_each(|handle| handle.submit(numbers.clone(), 0));
+            }
             confirmed(hosts) >= goal
         });
     }
