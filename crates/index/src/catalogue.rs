@@ -202,10 +202,15 @@ impl Catalogue {
         }
     }
 
-    pub(crate) fn on_checked(&mut self, pack: PackId, is_sound: bool) {
+    pub(crate) fn queued_rereads(&self) -> usize {
+        self.rereads.queued_count()
+    }
+
+    /// If clients are being sent to `pack`, returns how long its read took, and its size.
+    pub(crate) fn on_checked(&mut self, pack: PackId, is_sound: bool) -> Option<(Duration, u64)> {
         self.rereads.on_checked(pack);
-        let real_time = self.real_time;
-        self.open(pack).into_iter().for_each(|list| list.soundness.on_read(real_time, is_sound));
+        let (real_time, list) = (self.real_time, self.open(pack)?);
+        Some((list.soundness.on_read(real_time, is_sound)?, list.bytes))
     }
 
     /// The pack in use that was read through longest ago, if that is due again, and its size.
@@ -270,7 +275,7 @@ impl Catalogue {
         for (at, chunk) in (0..).zip(&list) {
             self.chunks.entry(chunk.hash.prefix()).or_insert((pack, at));
         }
-        let bytes = list.iter().map(|chunk| u64::from(chunk.len)).sum();
+        let bytes = crate::size(&list);
         let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
         let mut soundness = Soundness::default();
         self.inherited.remove(&pack).into_iter().for_each(|(at, read)| soundness.inherit(at, read));

@@ -17,6 +17,7 @@
 mod catalogue;
 mod config;
 mod copy;
+mod counts;
 mod deferrals;
 mod messages;
 mod places;
@@ -38,6 +39,7 @@ use deputy_proto::{
 use self::catalogue::Catalogue;
 pub use self::config::{Config, Times};
 pub use self::copy::{CopyOutput, IndexCopy};
+pub use self::counts::{Counts, Work};
 use self::deferrals::Deferrals;
 pub use self::messages::{Event, IndexJob, Origin, Output};
 use self::repairs::Repairs;
@@ -76,6 +78,7 @@ pub struct Index {
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
     reading: Option<Reading>,
+    counts: Counts,
     outputs: VecDeque<Output>,
 }
 
@@ -113,6 +116,7 @@ impl Index {
             next_name: PackId::shared(leader as u32, first_number).signed(),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
+            counts: Counts::default(),
         }
     }
 
@@ -158,6 +162,11 @@ impl Index {
         self.catalogue.reads(real_time)
     }
 
+    pub fn counts(&self) -> Counts {
+        let backlog = self.sightings.wanted_count() + self.catalogue.queued_rereads();
+        Counts { shared_packs: self.catalogue.pack_count() as u64, backlog: backlog as u64, ..self.counts }
+    }
+
     /// The server is short of memory.
     pub fn on_full(&mut self) {
         self.sightings.forget_if_many();
@@ -179,6 +188,8 @@ impl Index {
     }
 
     fn find(&mut self, now: Instant, (origin, asker): (Origin, PackId), hashes: &[ChunkHash]) {
+        self.counts.questions += 1;
+        self.counts.hashes += hashes.len() as u64;
         let question =
             Question { number: self.roll_calls.next_number(), origin, asker, hashes: hashes.into() };
         if self.is_reading(now) && !hashes.iter().all(|hash| self.catalogue.has(hash)) {
@@ -201,6 +212,7 @@ impl Index {
     }
 
     fn put_off(&mut self, Question { origin, asker, hashes, .. }: Question) {
+        self.counts.put_off += 1;
         self.outputs.push_back(Output::Found {
             origin,
             asker,
@@ -227,6 +239,7 @@ impl Index {
             })
         };
         let whereabouts = Vec::from_iter(hashes.iter().enumerate().map(find));
+        self.counts.told_to_wait += u64::from(whereabouts.contains(&Whereabouts::Coming));
         if has_claimed {
             self.uploaders.on_claimed(now, asker);
         }
@@ -241,7 +254,8 @@ impl Index {
     }
 
     fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
-        let Some((packs, questions)) = self.roll_calls.end(number) else { return };
+        let Some((packs, began, questions)) = self.roll_calls.end(number) else { return };
+        self.counts.roll_calls.add(now.since(began), stamps.as_ref().map(|_| 0));
         let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
         let mut unread = BTreeSet::new();
         for (pack, stamp) in packs.into_iter().zip(stamps) {
@@ -330,7 +344,6 @@ impl Index {
 
     /// Returns false if there is nothing to copy.
     fn start_copy(&mut self, now: Instant) -> bool {
-        let size = |chunks: &[Chunk]| chunks.iter().map(|chunk| u64::from(chunk.len)).sum::<u64>();
         let (mut from, mut count, mut bytes) = (Vec::new(), 0, 0);
         while from.len() < MAX_COPY_SOURCES
             && let Some((source, mut chunks)) = self.sightings.next_wanted(|more| {
@@ -365,6 +378,9 @@ impl Index {
         let Some(at) = self.jobs.iter().position(|job| job.pack == pack) else { return };
         let Job { from, began, .. } = self.jobs.swap_remove(at);
         let stamp = stamp.filter(|_| !from.is_empty());
+        if !from.is_empty() {
+            self.counts.copies.add(self.catalogue.real_time.since(began), list.as_deref().map(size));
+        }
         from.into_iter().for_each(|from| self.sightings.withdraw(from));
         self.repairs.on_shared(list.as_deref().unwrap_or_default());
         self.catalogue.on_listed(now, pack, list);
@@ -377,7 +393,9 @@ impl Index {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
-        self.catalogue.on_checked(pack, health == Health::Sound);
+        if let Some((time, bytes)) = self.catalogue.on_checked(pack, health == Health::Sound) {
+            self.counts.reads.add(time, (health != Health::Unknown).then_some(bytes));
+        }
         self.repairs.on_checked(pack, &health, |chunk| self.catalogue.has(&chunk.hash));
         if let Health::Damaged(list) = health {
             self.on_damaged(now, pack, list);
@@ -401,4 +419,8 @@ impl Index {
         let due = self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared));
         self.outputs.extend(due.map(Output::Retire));
     }
+}
+
+fn size(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.len)).sum()
 }

@@ -33,7 +33,7 @@ pub(crate) struct RollCalls {
     weight: usize,
     /// The packs that they wait for, each with the last question that does.
     awaited: BTreeMap<PackId, u64>,
-    under_way: BTreeMap<u64, Vec<PackId>>,
+    under_way: BTreeMap<u64, (Vec<PackId>, Instant)>,
     /// The last one's number, and when a crowd may have the next.
     latest: Option<(u64, Instant)>,
     askers: VecDeque<(u16, u64)>,
@@ -104,18 +104,18 @@ impl RollCalls {
         let (number, packs) = (self.next_number(), Vec::from_iter(self.awaited.keys().copied()));
         let listings = packs.chunk_by(|a, b| a.group() == b.group()).count() as u32;
         self.latest = Some((number, now + LONGEST_INTERVAL.min(CROWDED_INTERVAL * listings)));
-        self.under_way.insert(number, packs.clone());
+        self.under_way.insert(number, (packs.clone(), now));
         Some(RollCall { number, packs })
     }
 
-    /// Returns its packs, and the questions that it answers. `None` if it was an earlier leader's.
-    pub(crate) fn end(&mut self, number: u64) -> Option<(Vec<PackId>, Vec<Question>)> {
-        let packs = self.under_way.remove(&number)?;
+    /// Returns its packs, when it began, and the questions that it answers. `None` if it was an earlier leader's.
+    pub(crate) fn end(&mut self, number: u64) -> Option<(Vec<PackId>, Instant, Vec<Question>)> {
+        let (packs, began) = self.under_way.remove(&number)?;
         let before = self.questions.partition_point(|question| question.number < number);
         let questions = Vec::from_iter(self.questions.drain(..before));
         self.weight -= questions.iter().map(Question::weight).sum::<usize>();
         self.awaited.retain(|_, last| *last > number);
-        Some((packs, questions))
+        Some((packs, began, questions))
     }
 }
 

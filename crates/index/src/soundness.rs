@@ -124,15 +124,16 @@ impl Soundness {
         }
     }
 
-    pub(crate) fn on_read(&mut self, now: Instant, is_sound: bool) {
-        match self.next_read {
-            NextRead::UnderWay(read) if is_sound => {
-                probe::reached("read a shared pack again");
-                (self.last_read, self.next_read, self.awaited_since) = (Some(read), NextRead::Unasked, None);
-            }
-            NextRead::UnderWay(_) => self.next_read = NextRead::Failed { at: now },
-            _ => {}
+    /// Returns how long it took.
+    pub(crate) fn on_read(&mut self, now: Instant, is_sound: bool) -> Option<Duration> {
+        let NextRead::UnderWay(read) = self.next_read else { return None };
+        if is_sound {
+            probe::reached("read a shared pack again");
+            (self.last_read, self.next_read, self.awaited_since) = (Some(read), NextRead::Unasked, None);
+        } else {
+            self.next_read = NextRead::Failed { at: now };
         }
+        Some(read.age(now))
     }
 }
 
@@ -148,6 +149,10 @@ pub(crate) struct Rereads {
 impl Rereads {
     pub(crate) fn queue(&mut self, pack: PackId) {
         self.queued.push_back(pack);
+    }
+
+    pub(crate) fn queued_count(&self) -> usize {
+        self.queued.len()
     }
 
     /// The next to read, if there is room. `size` has none for a pack that no longer needs it.

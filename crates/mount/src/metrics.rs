@@ -5,6 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use deputy_client::WriteWait;
 use deputy_driver::Waits;
 use deputy_packs::Packs;
 use parking_lot::Mutex;
@@ -101,6 +102,7 @@ impl Jobs {
 /// The totals and the levels, each with its name and its help.
 fn series(mount: &Mount, packs: Option<&Packs>) -> [Vec<(&'static str, &'static str, u64)>; 2] {
     let (core, packs) = (mount.host().driver.counters(), packs.map(Packs::counters).unwrap_or_default());
+    let waited = |cause: WriteWait| core.write_waits[cause as usize].as_millis() as u64;
     let totals = [
         ("requests", "Requests from the kernel", mount.host().placement.requests()),
         ("changes", "Namespace changes answered", core.changes),
@@ -120,6 +122,19 @@ fn series(mount: &Mount, packs: Option<&Packs>) -> [Vec<(&'static str, &'static 
         ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
         ("loaded_bytes", "Contents read from the disk cache", packs.loaded_bytes),
         ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
+        (
+            "hashing_wait_milliseconds",
+            "Writes waited for this mount's own hashing",
+            waited(WriteWait::Hashing),
+        ),
+        ("index_wait_milliseconds", "Writes waited for the index to answer", waited(WriteWait::Index)),
+        (
+            "sharing_wait_milliseconds",
+            "Writes waited for bytes that others were storing",
+            waited(WriteWait::Sharing),
+        ),
+        ("upload_wait_milliseconds", "Writes waited for this mount's uploads", waited(WriteWait::Upload)),
+        ("shard_wait_milliseconds", "Writes waited for a shard", waited(WriteWait::Shard)),
         ("store_retries", "Attempts that found the object store away or full", packs.retries),
         ("store_repeats", "Slow calls to the object store that were made again", packs.repeats),
         ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),

@@ -6,6 +6,7 @@ use std::fmt;
 
 use deputy_admin::{Room, ServerStatus, ShardStatus};
 use deputy_replica::Role;
+use deputy_shard::IndexCounts;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
@@ -85,6 +86,23 @@ const OF_CORE: &[Metric<deputy_shard::Status>] = &[
     (Counter, "deputy_shard_forfeits", "Times that a silent session lost its read rights", |s| s.forfeits),
     (Counter, "deputy_shard_evictions", "Sessions evicted", |s| s.evictions),
     (Counter, "deputy_shard_dropped_commits", "Committed batches that did not fit the tree", |s| s.dropped_commits),
+    (Gauge, "deputy_shard_resident_packs", "Packs of small writes that it keeps", |s| s.resident_packs),
+    (Gauge, "deputy_shard_resident_bytes", "The memory that those take", |s| s.resident_bytes),
+];
+
+#[rustfmt::skip]
+const OF_INDEX: &[Metric<IndexCounts>] = &[
+    (Counter, "deputy_index_questions", "Batches that have asked where their bytes are", |c| c.questions),
+    (Counter, "deputy_index_put_off", "Questions that it could not answer", |c| c.put_off),
+    (Counter, "deputy_index_told_to_wait", "Answers that some bytes are coming", |c| c.told_to_wait),
+    (Counter, "deputy_index_roll_calls", "Times that shared packs were listed before an answer", |c| c.roll_calls.count),
+    (Counter, "deputy_index_roll_call_milliseconds", "The time that those took", |c| c.roll_calls.time.as_millis() as u64),
+    (Counter, "deputy_index_copies", "Tries to write a shared pack", |c| c.copies.count),
+    (Counter, "deputy_index_copy_milliseconds", "The time that those took", |c| c.copies.time.as_millis() as u64),
+    (Counter, "deputy_index_copied_bytes", "Written to shared packs", |c| c.copies.bytes),
+    (Counter, "deputy_index_read_bytes", "Read from shared packs, to check them", |c| c.reads.bytes),
+    (Gauge, "deputy_index_shared_packs", "Shared packs that are not retired", |c| c.shared_packs),
+    (Gauge, "deputy_index_backlog", "Uploads that wait to be copied, and shared packs that wait to be read", |c| c.backlog),
 ];
 
 fn follower_lag(shard: &ShardStatus) -> u64 {
@@ -111,6 +129,8 @@ impl Collector for Reading {
         encode_table(&mut out, OF_ROOM, server.room.iter().map(|room| (None, room)))?;
         let replicas = server.shards.iter().enumerate().map(|(shard, status)| (Some(shard), status));
         encode_table(&mut out, OF_REPLICA, replicas.clone())?;
+        let first = server.shards.first().and_then(|status| status.core.as_ref());
+        encode_table(&mut out, OF_INDEX, first.into_iter().map(|core| (None, &core.index)))?;
         // A replica that is loading has no figures yet. Zeros would look like a counter's reset.
         encode_table(
             &mut out,

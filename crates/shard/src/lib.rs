@@ -30,7 +30,7 @@ pub use deputy_liveness::Reachability;
 pub use entry::{AuditId, Mark, Repair};
 pub use leader::{Headroom, Load};
 pub use limits::Limits;
-pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};
+pub use output::{ConnId, EvictionReason, IndexCounts, IndexJob, IndexWork, Output, StoreTest};
 pub use shard::Shard;
 pub use state::{ApplyError, RestoreError, Snapshot, Survey};
 pub use status::{Leftovers, Obstacle, SessionStatus, Status};

@@ -1,6 +1,6 @@
 //! What a shard asks of its surroundings.
 
-pub use deputy_index::IndexJob;
+pub use deputy_index::{Counts as IndexCounts, IndexJob, Work as IndexWork};
 pub use deputy_liveness::StoreTest;
 use deputy_proto::{Checkup, Note, PackId, Reply, Resident, RollCall, ServerId, SessionId, ShardId};
 pub use deputy_proto::{ConnId, EvictionReason};

@@ -50,6 +50,11 @@ pub struct Status {
     /// Requests received and not yet proposed. Zero on a follower.
     pub queued_bytes: u64,
     pub shards: ShardCount,
+    /// The packs of small writes that it keeps, and their memory.
+    pub resident_packs: u64,
+    pub resident_bytes: u64,
+    /// Zero unless this replica has the index.
+    pub index: deputy_index::Counts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +118,9 @@ impl Status {
             waiting: leader.map_or(0, Leader::waiting_queries) as u64,
             open_recalls: state.recalls().len() as u64,
             queued_bytes: leader.map_or(0, Leader::queued_bytes) as u64,
+            resident_packs: state.residents().len() as u64,
+            resident_bytes: state.residents().memory_bytes() as u64,
+            index: leader.and_then(Leader::index_counts).unwrap_or_default(),
         }
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use deputy_admin::{Admin, ServerStatus};
 use deputy_cluster::Cluster;
 use deputy_proto::{ServerId, ShardId};
+use deputy_shard::{IndexCounts, IndexWork};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::fault::Fault;
 use crate::rounding::ratio;
@@ -21,6 +23,7 @@ pub(crate) struct Servers {
 pub(crate) struct Reading {
     servers: BTreeMap<ServerId, ServerStatus>,
     shards: Vec<ShardCounts>,
+    index: IndexCounts,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ struct ShardCounts {
     queries: u64,
     recalls: u64,
     evictions: u64,
+    /// At the later reading.
+    resident_packs: u64,
 }
 
 /// What the servers did between two readings. That of a server which died in between is partly unknown.
@@ -41,6 +46,8 @@ pub(crate) struct Work {
     peer_bytes: u64,
     pub(crate) store_requests: u64,
     resident_bytes: Vec<u64>,
+    /// Since its leader began.
+    index: IndexCounts,
 }
 
 #[derive(Serialize)]
@@ -58,6 +65,9 @@ pub(crate) struct ServerFigures {
     server_wire_bytes_per_change: f64,
     replication_bytes_per_change: f64,
     server_memory_mb: Vec<u64>,
+    most_resident_packs: u64,
+    /// Since its leader began.
+    index: Value,
 }
 
 impl Servers {
@@ -76,12 +86,20 @@ impl Servers {
             };
             let (changes, records, queries, recalls) =
                 (core.changes, core.records, core.queries, core.recalls);
-            Some(ShardCounts { changes, records, queries, recalls, evictions: core.evictions })
+            Some(ShardCounts {
+                changes,
+                records,
+                queries,
+                recalls,
+                evictions: core.evictions,
+                resident_packs: core.resident_packs,
+            })
         };
-        let open = statuses.leader(ShardId(0)).and_then(|(_, it)| it.core).map_or(1, |it| it.shards.open);
+        let first = statuses.leader(ShardId(0)).and_then(|(_, it)| it.core);
+        let (open, index) = (first.map_or(1, |it| it.shards.open), first.unwrap_or_default().index);
         let shards = (0..open).map(counts).collect::<Option<_>>()?;
         let servers = statuses.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
-        Some(Reading { servers: servers.collect(), shards })
+        Some(Reading { servers: servers.collect(), shards, index })
     }
 
     pub(crate) fn work_since(&self, before: Option<Reading>) -> Option<Work> {
@@ -93,6 +111,7 @@ impl Servers {
             queries: after.queries.saturating_sub(before.queries),
             recalls: after.recalls.saturating_sub(before.recalls),
             evictions: after.evictions.saturating_sub(before.evictions),
+            resident_packs: after.resident_packs,
         });
         let rise = |level: fn(&ServerStatus) -> u64| -> u64 {
             let of_server = |(id, now): (_, &ServerStatus)| {
@@ -111,6 +130,7 @@ impl Servers {
             store_requests: rise(|server| server.store_requests),
             peer_bytes: rise(|server| server.peer_traffic.sent_bytes),
             resident_bytes: after.servers.values().map(|server| server.resident_bytes).collect(),
+            index: after.index,
         })
     }
 }
@@ -168,10 +188,29 @@ impl Work {
             server_wire_bytes_per_change: per_change(self.client_bytes),
             replication_bytes_per_change: per_change(self.peer_bytes),
             server_memory_mb: self.resident_bytes.iter().map(|bytes| bytes / 1_000_000).collect(),
+            most_resident_packs: self.shards.iter().map(|shard| shard.resident_packs).max().unwrap_or(0),
+            index: index_figures(&self.index),
         }
     }
 
     fn sum(&self, count: fn(&ShardCounts) -> u64) -> u64 {
         self.shards.iter().map(count).sum()
     }
+}
+
+fn index_figures(counts: &IndexCounts) -> Value {
+    let work = |IndexWork { count, failures, bytes, time }| {
+        let mean_ms = ratio(time.as_secs_f64() * 1e3, count as f64);
+        json!({"count": count, "failures": failures, "mb": bytes / 1_000_000, "mean_ms": mean_ms})
+    };
+    json!({
+        "questions": counts.questions,
+        "hashes": counts.hashes,
+        "put_off": counts.put_off,
+        "told_to_wait": counts.told_to_wait,
+        "shared_packs": counts.shared_packs,
+        "roll_calls": work(counts.roll_calls),
+        "copies": work(counts.copies),
+        "reads": work(counts.reads),
+    })
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use deputy_client::WriteWait;
 use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
@@ -39,6 +40,14 @@ pub(crate) struct Second {
     pub(crate) committed_changes: u64,
     /// The syncs that ended in this second.
     pub(crate) syncs: Latencies,
+    /// For how long all sessions' writes have waited, by cause.
+    pub(crate) write_waits: WriteWaits,
+}
+
+pub(crate) type WriteWaits = [Duration; WriteWait::ALL.len()];
+
+pub(crate) fn add_waits(sum: &mut WriteWaits, more: WriteWaits) {
+    sum.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
 }
 
 impl Tally {
@@ -71,6 +80,7 @@ impl Tally {
             let ours = self.second(Duration::from_secs(index as u64));
             ours.committed_changes += theirs.committed_changes;
             ours.syncs.merge(&theirs.syncs);
+            add_waits(&mut ours.write_waits, theirs.write_waits);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What the core asks of its surroundings.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use deputy_proto::{Ino, Instant, LockCheck, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
@@ -8,6 +10,7 @@ use super::error::FsError;
 use super::hashing::HashJob;
 use super::loss::{Loss, Losses};
 use super::results::{Done, Stat};
+use super::write_wait::WriteWait;
 
 #[derive(Debug)]
 pub enum Event {
@@ -99,6 +102,8 @@ pub struct Counters {
     pub resident_bytes: u64,
     /// All contents that were still there when their batch was sealed.
     pub sealed_bytes: u64,
+    /// For how long any write has waited, by cause.
+    pub write_waits: [Duration; WriteWait::ALL.len()],
     /// Lost, and not yet accepted. At least 1 while there is any loss.
     pub lost_records: u64,
     pub unsaved_records: u64,

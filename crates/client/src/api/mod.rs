@@ -10,6 +10,7 @@ mod loss;
 pub mod op;
 mod pack_bytes;
 mod results;
+mod write_wait;
 
 pub use args::{
     Allocation, CallId, Handle, Limits, NewInode, Position, SetAttr, SetTime, Sought, Victim, XattrChange,
@@ -26,3 +27,4 @@ pub use results::{
     Created, Departure, Done, Found, Hindrance, Listing, LookupResult, Opened, Piece, SealedStat, Shared,
     Stat, Unnamed,
 };
+pub use write_wait::WriteWait;

@@ -10,7 +10,7 @@ use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
 
 pub(crate) use self::stage::{Announcement, Finishing, Stage, SyncPurpose, Syncing, Unasked};
 pub(crate) use self::state::{CallState, Shortage};
-use crate::api::{Call, CallId, Caller, Done};
+use crate::api::{Call, CallId, Caller, Done, WriteWait};
 use crate::runtime::{Runtime, Ticket, Wait};
 
 #[derive(Default)]
@@ -18,6 +18,10 @@ pub(crate) struct Calls {
     /// Exactly those in the runtime's wait queue. A call is in neither while it is being attempted.
     waiting: BTreeMap<Ticket, Box<PendingCall>>,
     last_ticket: Ticket,
+    /// Those that are writes, each with whether it waits for unsaved bytes to get further.
+    writes: BTreeMap<Ticket, bool>,
+    /// What the oldest of them has waited for since the last input.
+    write_wait: Option<(Instant, WriteWait)>,
 }
 
 pub(crate) struct PendingCall {
@@ -77,12 +81,27 @@ impl Calls {
             }
         }
         rt.waiters_mut().insert(call.state.ticket(), waits, call.places().cloned().collect());
+        if matches!(call.call, Call::Write { .. }) {
+            self.writes.insert(call.state.ticket(), wait == Wait::Ready);
+        }
         self.waiting.insert(call.state.ticket(), call);
+    }
+
+    /// Counts the time for which writes have waited. Call it after each input that may change what the `backlog` waits for.
+    #[inline]
+    pub(crate) fn time_writes(&mut self, rt: &mut Runtime, backlog: impl FnOnce() -> WriteWait) {
+        if let Some((since, cause)) = self.write_wait {
+            let waited = rt.now().since(since);
+            rt.counters_mut().write_waits[cause as usize] += waited;
+        }
+        let cause = |&is_for_backlog| if is_for_backlog { backlog() } else { WriteWait::Shard };
+        self.write_wait = self.writes.values().next().map(cause).map(|cause| (rt.now(), cause));
     }
 
     /// Takes a call out to attempt it. Also returns what it was waiting for.
     pub(crate) fn take(&mut self, rt: &mut Runtime, ticket: Ticket) -> (Box<PendingCall>, Vec<Wait>) {
         let call = self.waiting.remove(&ticket).expect("it is waiting");
+        self.writes.remove(&ticket);
         if call.state.is_clearing_the_way() {
             rt.waiters_mut().wake(Wait::Relocation);
         }

@@ -97,7 +97,7 @@ impl Client {
             Ok(done) => Some(Ok(done)),
             Err(OpError::Failed(error)) => Some(Err(error)),
             Err(OpError::WouldBlock(wait)) => {
-                self.calls.sleep(&mut self.base.rt, Box::new(call), wait);
+                self.sleep(Box::new(call), wait);
                 None
             }
         };

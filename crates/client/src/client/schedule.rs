@@ -37,12 +37,23 @@ impl Client {
             }
             self.recalls.end_purges(&mut self.base.rt);
             if retries_left == 0 {
-                return self.base.rt.set_timer(self.base.rt.now());
+                self.base.rt.set_timer(self.base.rt.now());
+                break;
             }
             if self.base.rt.waiters().oldest_woken().is_none() {
-                return;
+                break;
             }
         }
+        self.time_writes();
+    }
+
+    fn time_writes(&mut self) {
+        self.calls.time_writes(&mut self.base.rt, || self.base.sessions.backlog_wait());
+    }
+
+    pub(super) fn sleep(&mut self, call: Box<PendingCall>, wait: Wait) {
+        self.calls.sleep(&mut self.base.rt, call, wait);
+        self.time_writes();
     }
 
     /// For inputs that unblock no recall by themselves.

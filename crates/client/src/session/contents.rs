@@ -7,9 +7,9 @@ use std::time::Duration;
 use deputy_proto::{Instant, PackId, Request, Seq, ShardId, Whereabouts};
 
 use super::Sessions;
-use crate::api::{Event, Hashed, Piece};
+use crate::api::{Event, Hashed, Piece, WriteWait};
 use crate::runtime::{Runtime, Wait};
-use crate::stream::Upload;
+use crate::stream::{Stream, Upload};
 
 /// How often the index hears that a batch is still uploading the chunks that it has claimed.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,6 +47,12 @@ impl Sessions {
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
             self.offer(rt, pack.shard, offer);
         }
+    }
+
+    /// What the oldest unsaved bytes are waiting for.
+    pub(crate) fn backlog_wait(&self) -> WriteWait {
+        let oldest = self.streams().filter_map(Stream::oldest_upload).min_by_key(|upload| upload.began);
+        oldest.map_or(WriteWait::Shard, |upload| upload.wait)
     }
 
     fn resize_batches(&mut self) {

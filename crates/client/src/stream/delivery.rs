@@ -16,7 +16,7 @@ use super::diversion::{Diversion, Diverted};
 use super::index_view::IndexView;
 use super::lodging::Lodging;
 use super::search::{Search, Step, chunks_of};
-use crate::api::{Event, HashJob, PackBytes};
+use crate::api::{Event, HashJob, PackBytes, WriteWait};
 use crate::runtime::{Runtime, Wait};
 
 pub(crate) struct Delivery {
@@ -56,6 +56,7 @@ pub(crate) struct Upload {
     pub(crate) began: Instant,
     /// The store is to blame only for the time since this.
     pub(crate) since: Instant,
+    pub(crate) wait: WriteWait,
 }
 
 impl Upload {
@@ -107,7 +108,15 @@ impl Delivery {
             Stage::Uploading { pack, len, since, .. } => (Some(pack), len, since),
             Stage::Durable => return None,
         };
-        Some(Upload { pack, bytes, first_written_at: self.first_written_at, began: self.sealed_at, since })
+        let wait = self.search().filter(|_| pack.is_none()).map_or(WriteWait::Upload, Search::wait);
+        Some(Upload {
+            pack,
+            bytes,
+            first_written_at: self.first_written_at,
+            began: self.sealed_at,
+            since,
+            wait,
+        })
     }
 
     pub(super) fn len(&self) -> usize {

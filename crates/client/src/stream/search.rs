@@ -16,6 +16,7 @@ use deputy_proto::{
 };
 
 use super::index_view::IndexView;
+use crate::api::WriteWait;
 
 /// A question that has had no answer for this long is asked again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -245,6 +246,15 @@ impl Search {
     pub(super) fn spared_bytes(&self) -> usize {
         let coming = self.question.iter().filter(|it| it.was_answered).map(|it| it.bytes);
         (self.found_bytes + coming.sum::<u32>()) as usize
+    }
+
+    /// Its advances aside.
+    pub(super) fn wait(&self) -> WriteWait {
+        match &self.question {
+            _ if !self.is_hashed => WriteWait::Hashing,
+            Some(Question { open_since: None, was_answered: true, .. }) => WriteWait::Sharing,
+            _ => WriteWait::Index,
+        }
     }
 
     fn missing_bytes(&self) -> u32 {

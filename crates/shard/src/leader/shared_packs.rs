@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_index::{Config, CopyOutput, Event, Index, IndexCopy, Origin, Times};
+use deputy_index::{Config, CopyOutput, Counts, Event, Index, IndexCopy, Origin, Times};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Chunk, ChunkHash, ConnId, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply, Retired,
@@ -133,6 +133,10 @@ impl Leader {
             }
             (None, _) => {}
         }
+    }
+
+    pub(crate) fn index_counts(&self) -> Option<Counts> {
+        self.index.as_ref().map(Index::counts)
     }
 
     fn index_times(&self) -> Times {

@@ -11,7 +11,7 @@ use deputy_net::ClientKey;
 use deputy_proto::Instant;
 
 use crate::numbers::Numbers;
-use crate::tally::{Mishaps, Tally};
+use crate::tally::{Mishaps, Tally, WriteWaits, add_waits};
 use crate::waits::{Wait, Waited};
 
 pub(super) struct Scheduler {
@@ -56,6 +56,7 @@ struct Totals {
     blocking_round_trips: u64,
     wire_bytes: u64,
     packets: u64,
+    write_waits: WriteWaits,
 }
 
 impl Scheduler {
@@ -168,6 +169,7 @@ impl Scheduler {
         for client in (0..self.clients.len() as u32).map(ClientKey) {
             let counters = self.pool.core(client).counters();
             totals.committed_changes += counters.saved_changes;
+            add_waits(&mut totals.write_waits, counters.write_waits);
             totals.sealed_bytes += counters.sealed_bytes;
             totals.resident_bytes += counters.resident_bytes;
             totals.blocking_round_trips += counters.blocking_round_trips;
@@ -175,6 +177,10 @@ impl Scheduler {
         let (then, before) = mem::replace(&mut self.sampled, (self.pool.now().instant, totals));
         let second = self.tally.second(then.since(self.start));
         second.committed_changes += totals.committed_changes - before.committed_changes;
+        add_waits(
+            &mut second.write_waits,
+            std::array::from_fn(|at| totals.write_waits[at] - before.write_waits[at]),
+        );
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
         self.tally.sealed_bytes += totals.sealed_bytes - before.sealed_bytes;
         self.tally.resident_bytes += totals.resident_bytes - before.resident_bytes;

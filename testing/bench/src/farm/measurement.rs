@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use deputy_client::WriteWait;
 use deputy_packs::Counters;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use crate::latency::Latencies;
 use crate::report::{self, Throughput};
 use crate::rounding::ratio;
 use crate::servers::Work;
-use crate::tally::{Mishaps, Tally};
+use crate::tally::{Mishaps, Second, Tally};
 use crate::waits::Wait;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -95,6 +96,9 @@ struct Figures<'a> {
     stored_objects: Option<u64>,
     client_memory_mb_per_session: f64,
     calls_that_waited: BTreeMap<Wait, Value>,
+    /// The mean share of workers whose writes were waiting, by cause: in the whole run, and in each ten seconds.
+    percent_in_writes: Map<String, Value>,
+    percent_in_writes_by_10_s: Map<String, Value>,
     #[serde(skip_serializing_if = "Option::is_none")]
     phases: Option<Map<String, Value>>,
     store_by_second: &'a [Reading],
@@ -159,6 +163,14 @@ impl Measurement {
             stored_objects: self.store.last().map(|reading| reading.objects),
             client_memory_mb_per_session: ratio(self.resident_bytes as f64 / 1e6, self.sessions as f64),
             calls_that_waited: self.tally.waits.iter().map(|(&wait, spans)| (wait, summary(spans))).collect(),
+            percent_in_writes: by_cause(|cause| self.percent_waiting(cause, &self.tally.timeline).into()),
+            percent_in_writes_by_10_s: by_cause(|cause| {
+                self.tally
+                    .timeline
+                    .chunks(10)
+                    .map(|it| self.percent_waiting(cause, it).round() as u64)
+                    .collect()
+            }),
             phases: (!self.jobs.is_empty()).then(|| phases::figures(&self.jobs)),
             store_by_second: &self.store,
             raw: is_part.then_some(self),
@@ -166,6 +178,11 @@ impl Measurement {
         let mut mishaps = self.mishaps.clone();
         self.work.iter().for_each(|work| work.cross_check(self.tally.saved_changes, 0, &mut mishaps));
         report::print(figures, &mishaps, json)
+    }
+
+    fn percent_waiting(&self, cause: WriteWait, seconds: &[Second]) -> f64 {
+        let waited: Duration = seconds.iter().map(|second| second.write_waits[cause as usize]).sum();
+        ratio(100.0 * waited.as_secs_f64(), (self.sessions * seconds.len()) as f64)
     }
 
     fn load(path: &Path) -> anyhow::Result<Measurement> {
@@ -196,6 +213,10 @@ impl Measurement {
         self.work = self.work.take().or(other.work);
         self.mishaps.merge(other.mishaps);
     }
+}
+
+fn by_cause(figure: impl Fn(WriteWait) -> Value) -> Map<String, Value> {
+    WriteWait::ALL.into_iter().map(|cause| (format!("{cause:?}").to_lowercase(), figure(cause))).collect()
 }
 
 fn summary(spans: &Latencies) -> Value {
