@@ -27,6 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// How soon servers that an override has passed over find that out, if they reach only the store.
 const READ_INTERVAL: Duration = Duration::from_secs(10);
+/// Of all servers together. Each listing has some keys for every server.
+const COLLECTORS_READINGS_PER_SECOND: u32 = 4;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The cluster can start cold at least so many times while the store takes not even an empty object.
 const TICKETS_PER_FOUNDER: u64 = 16;
@@ -133,6 +135,8 @@ pub struct Marks<H> {
     latest: Mutex<Option<(Instant, Record)>>,
     /// Somebody waits for a later one.
     is_reading_wanted: AtomicBool,
+    /// The same for a collector, which is in no hurry.
+    is_reading_awaited: AtomicBool,
     read_failure: Failure,
     write_failure: Failure,
 }
@@ -153,6 +157,7 @@ impl<H: Host> Marks<H> {
             tickets,
             latest,
             is_reading_wanted,
+            is_reading_awaited: false.into(),
             read_failure,
             write_failure,
         }
@@ -186,7 +191,7 @@ impl<H: Host> Marks<H> {
     pub fn read_since(&self, time: Instant, shard: ShardId) -> Option<Mark> {
         let latest = self.latest.lock().unwrap();
         let mark = latest.as_ref().filter(|(began, _)| *began >= time).map(|(_, stored)| stored.of(shard));
-        self.is_reading_wanted.fetch_or(mark.is_none(), Relaxed);
+        self.is_reading_awaited.fetch_or(mark.is_none(), Relaxed);
         mark
     }
 
@@ -202,8 +207,11 @@ impl<H: Host> Marks<H> {
 
     fn is_extra_reading_due(&self) -> bool {
         let latest = self.latest.lock().unwrap();
-        self.is_reading_wanted.load(Relaxed)
-            && latest.as_ref().is_none_or(|it| self.host.now().since(it.0) >= WRITE_INTERVAL)
+        let is_older = |age| latest.as_ref().is_none_or(|it| self.host.now().since(it.0) >= age);
+        let servers = latest.as_ref().map_or(0, |(_, stored)| stored.founders.len() as u32);
+        self.is_reading_wanted.load(Relaxed) && is_older(WRITE_INTERVAL)
+            || self.is_reading_awaited.load(Relaxed)
+                && is_older(WRITE_INTERVAL * servers.div_ceil(COLLECTORS_READINGS_PER_SECOND).max(1))
     }
 
     async fn read(&self) -> Result<Reading<H>, H::Error> {
@@ -217,6 +225,7 @@ impl<H: Host> Marks<H> {
         let mut latest = self.latest.lock().unwrap();
         *latest = Some((began, reading.stored.clone()));
         self.is_reading_wanted.store(false, Relaxed);
+        self.is_reading_awaited.store(false, Relaxed);
         Ok(reading)
     }
 

@@ -1,6 +1,6 @@
 //! The frames of a connection that carries sessions.
 
-use deputy_proto::{Reply, Request, ShardId, Stamp};
+use deputy_proto::{Echo, Reply, Request, ShardId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Roster;
@@ -31,4 +31,6 @@ pub enum StoreNews {
     Endorsed,
     /// The store's address has lately led to another bucket.
     Doubted,
+    /// In place of a `Stamp`, from a server with many clients. They may look for either.
+    Echoed(Stamp, Echo),
 }

@@ -302,6 +302,7 @@ impl Packs {
     pub fn hear(&self, news: StoreNews) {
         match news {
             StoreNews::Stamp(stamp) => self.store.expect_stamp(Some(stamp)),
+            StoreNews::Echoed(stamp, echo) => self.store.expect_echo(stamp, echo),
             StoreNews::Endorsed => self.store.require_endorsements(),
             StoreNews::Doubted => self.store.objects.doubt_address(),
         }

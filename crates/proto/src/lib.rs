@@ -81,7 +81,7 @@ pub use sharing::{
     CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, IndexNote, MAX_CHUNK_BYTES, MAX_CHUNKS,
     PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
 };
-pub use stamp::{Site, Stamp, TokenVerdict};
+pub use stamp::{Echo, Site, Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use volume::Volume;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PackId;
+use crate::{PackId, ShardId};
 
 /// Something that a server has lately done to the store, and that the store goes on showing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,6 +11,13 @@ pub enum Stamp {
     Marks(PackId),
     /// So many tickets have been spent. A cold start does that before any shard serves.
     Spent(u64),
+}
+
+/// A small object among the packs of `shard`, which a server has written after a [`Stamp`]. A store that has it is no older than that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    pub shard: ShardId,
+    pub nonce: u64,
 }
 
 /// What a server says of a token: an empty object by which a mount proves that its writes reach the servers' store.

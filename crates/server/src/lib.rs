@@ -30,6 +30,7 @@ mod errand;
 mod expiry;
 mod formats;
 mod growth;
+mod herald;
 mod history;
 mod jobs;
 mod mailboxes;

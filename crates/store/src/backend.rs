@@ -7,6 +7,7 @@
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
 //! <cluster>/<shard>/<session>-<batch>a<n> an advance
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
+//! <cluster>/<shard>/0-<n>.tries/<rank>    a test of the store, or an echo of a stamp
 //! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs

@@ -114,7 +114,11 @@ impl NewKey {
 
     /// That of a [token](crate::tokens), which is a nonce.
     pub fn token(token: u64) -> NewKey {
-        NewKey(Key { pack: SCRATCH, id: TryId::FIRST.successor(token) })
+        NewKey::with_nonce(SCRATCH, token)
+    }
+
+    pub(crate) fn with_nonce(pack: PackId, nonce: u64) -> NewKey {
+        NewKey(Key { pack, id: TryId::FIRST.successor(nonce) })
     }
 
     pub fn key(&self) -> Key {

@@ -10,6 +10,7 @@ mod beacons;
 mod blocks;
 mod bucket;
 mod directory;
+mod echo;
 pub mod endorsements;
 pub mod fetch;
 pub mod format;
@@ -37,6 +38,7 @@ pub mod whole;
 
 pub use beacons::Beacon;
 pub use blocks::BlockSet;
+pub use echo::Echoes;
 pub use key::{Key, TryId};
 pub use listing::{Listing, Stored, TempFile};
 pub use marks::{MarksName, MarksObject, MarksWriter};

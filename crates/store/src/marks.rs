@@ -36,6 +36,8 @@ const DELETION_PATIENCE: Duration = Duration::from_secs(5);
 /// An object outlives its successor's write by about this. A slower listing may miss them both.
 const QUICK_LISTING: Duration = Duration::from_secs(1);
 const MAX_LISTINGS: usize = 3;
+/// A process has about so many routine objects.
+const FEW_KEYS: usize = 2;
 /// More than can fail between two readings.
 const MAX_FAILED_WRITES: usize = 64;
 /// Above this, a batch's number has the bits that say what kind of pack it names.
@@ -130,6 +132,12 @@ impl Objects {
 
     /// Whether some marks come after those called `earlier`, and were written in the knowledge of those.
     pub(crate) async fn has_successor_of(&self, earlier: MarksName) -> Result<bool, StoreError> {
+        // Nearly always the same process has written them, and then a listing of a few keys will do.
+        let routine = self.objects_beginning(MARKS, &format!("0{}-", earlier.random), FEW_KEYS).await?;
+        let mut routine = routine.into_iter().filter_map(|key| MarksName::of(key.pack));
+        if routine.any(|it| it.is_routine && it.random == earlier.random && it.outdoes(earlier)) {
+            return Ok(true);
+        }
         for _ in 0..MAX_LISTINGS {
             let names =
                 self.list(MARKS).await?.objects.into_iter().filter_map(|(key, _)| MarksName::of(key.pack));

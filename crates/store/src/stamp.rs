@@ -31,9 +31,11 @@ impl Objects {
         }
     }
 
-    /// One request, after a write to a bucket, in place of one for the marker. Each server has another stamp each second, so
-    /// no key is read at every upload.
+    /// One request, after a write to a bucket, in place of one for the marker.
     pub(crate) async fn look_for_stamp(&self, bucket: &Bucket) -> StampLook {
+        if let Some(look) = self.look_for_echo(bucket).await {
+            return look;
+        }
         let Some(key) = self.stamp_key().filter(|&it| *self.expected.missed.lock() != Some(it)) else {
             return StampLook::NotMade;
         };
@@ -81,7 +83,7 @@ impl Objects {
 impl Store {
     /// From now on a store without this counts as away.
     pub fn expect_stamp(&self, stamp: Option<Stamp>) {
-        *self.objects.expected.stamp.lock() = stamp;
+        self.expect(stamp, None);
     }
 
     /// Whether it has each of these. Blocks.

@@ -217,6 +217,8 @@ pub(crate) struct ExpectedStamp {
     pub stamp: Mutex<Option<Stamp>>,
     /// When the latest look began, if it found the stamp.
     pub found_at: Mutex<Option<Instant>>,
+    /// That of the stamp, unless a look has missed it.
+    pub(crate) echo: Mutex<Option<Key>>,
     /// The last whose own object a write has missed.
     pub(crate) missed: Mutex<Option<Key>>,
 }
@@ -280,7 +282,12 @@ impl Objects {
         self.wait_until_listed(key, Duration::MAX).await.map(|()| location)
     }
 
-    async fn write(&self, new: NewKey, parts: Vec<Bytes>, read_back: ReadBack) -> io::Result<Location> {
+    pub(crate) async fn write(
+        &self,
+        new: NewKey,
+        parts: Vec<Bytes>,
+        read_back: ReadBack,
+    ) -> io::Result<Location> {
         let key = new.key();
         let check_stamp =
             |max_age| async move { self.check_stamp(max_age).await.map_err(|it| io::Error::other(&*it.why)) };

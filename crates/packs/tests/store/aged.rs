@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use deputy_packs::Packs;
-use deputy_proto::{ServerId, Stamp};
-use deputy_store::{Key, MarksWriter, Store};
+use deputy_proto::{Echo, ServerId, Stamp};
+use deputy_store::key::NewKey;
+use deputy_store::{Echoes, Key, MarksWriter, Store};
 use parking_lot::Mutex;
 
 use crate::gateway::{behind, reply};
@@ -48,6 +49,49 @@ fn an_upload_looks_for_the_latest_marks_and_only_without_those_for_the_marker() 
     }
     (0..2).for_each(|_| _ = server.write_routine("unheard".into()).unwrap());
     assert!((5..7).all(|batch| asks_for_marker(batch).contains(&true)));
+}
+
+/// A slow store gets no echo in time.
+fn echoed(site: &Site) -> (Stamp, Echo) {
+    let (server, (announce, announced)) = (site.store(), std::sync::mpsc::channel());
+    let stamp = started(server.clone(), 0).write("marks".into()).unwrap();
+    server.expect_stamp(Some(stamp));
+    let echoes = Echoes::start(&server, 4, move |stamp, echo| _ = announce.send((stamp, echo)));
+    loop {
+        echoes.follow(stamp);
+        if let (stamp, Some(echo)) = announced.recv().unwrap() {
+            return (stamp, echo);
+        }
+    }
+}
+
+#[test]
+fn an_upload_that_finds_the_echo_of_the_stamp_asks_for_nothing_among_the_marks() {
+    let site = Site::garage();
+    let ((stamp, echo), (store, requests)) = (echoed(&site), watched(&site));
+    let client = Packs::new(store.clone(), 0);
+    // A look that is slow, as on a starved machine, is followed by one for the stamp.
+    let is_spread = |batch| {
+        store.expect_echo(stamp, echo);
+        wait(start_upload(&client, pack(batch), 10));
+        let requests = requests();
+        requests.len() == 3 && !requests.iter().any(|it| it.contains("marks") || it.contains("deputy-store"))
+    };
+    assert!((1..100).any(is_spread));
+}
+
+#[test]
+fn an_upload_without_the_echo_counts_only_if_the_stamp_is_there() {
+    let site = Site::garage();
+    let (stamp, echo) = echoed(&site);
+    let (store, gone) = (site.store(), Echo { nonce: !echo.nonce, ..echo });
+    let mut batches = 1..;
+    let mut upload = |stamp, echo| {
+        store.expect_echo(stamp, echo);
+        let key = NewKey::first(pack(batches.next().unwrap()));
+        store.runtime().block_on(store.objects.upload(key, vec!["bytes".into()])).is_ok()
+    };
+    assert_eq!([upload(stamp, gone), upload(Stamp::Spent(u64::MAX), gone)], [true, false]);
 }
 
 /// Some requests go to a bucket that has neither marks nor marker.

@@ -125,7 +125,7 @@ impl Worker {
 
     /// Later stamps are left to its home, or a mount would get each from every server.
     pub(super) fn is_for_guests(news: StoreNews) -> bool {
-        !matches!(news, StoreNews::Stamp(_))
+        !matches!(news, StoreNews::Stamp(_) | StoreNews::Echoed(..))
     }
 
     pub(super) fn send_to_guest(&mut self, slot: usize, (trunk, mount): (usize, ConnId), message: ToClient) {
