@@ -288,9 +288,7 @@ impl Packs {
         }
         let mut state = self.inner.state.lock();
         if state.keeps_all {
-            pieces_of(pack, offset, parts)
-                .iter()
-                .for_each(|(id, at, bytes)| state.cache.add_piece(*id, *at, bytes));
+            state.keep_in_memory(pack, offset, parts);
         }
     }
 
@@ -349,6 +347,12 @@ struct State {
 }
 
 impl State {
+    fn keep_in_memory(&mut self, pack: PackId, offset: u32, parts: Vec<Bytes>) {
+        pieces_of(pack, offset, parts)
+            .iter()
+            .for_each(|(id, at, bytes)| self.cache.add_piece(*id, *at, bytes));
+    }
+
     fn note_try(&mut self, pack: PackId) {
         self.uploading.entry(pack).and_modify(|it| it.tried_at = Some(Instant::now()));
     }
@@ -419,7 +423,9 @@ impl Inner {
         };
         let (key, segments) = (stored.key, stored.into_segments(&self.objects));
         let mut state = self.state.lock();
-        if era == state.past_eras {
+        if era == state.past_eras && state.keeps_all {
+            state.keep_in_memory(pack, 0, parts.iter().cloned().collect());
+        } else if era == state.past_eras {
             segments
                 .into_iter()
                 .for_each(|(id, segment)| self.remember(&mut state, id, Arc::new(segment), 0));

@@ -25,6 +25,10 @@ impl Parts {
         self.len() == 0
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Bytes> {
+        self.parts.iter().map(|(_, part)| part)
+    }
+
     pub fn reader(&self) -> impl Buf + Send {
         Reader { parts: &self.parts, at: 0, len: self.len() }
     }
