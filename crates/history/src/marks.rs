@@ -317,7 +317,7 @@ impl<H: Host> Marks<H> {
         if lacking(&self.tickets.lock().unwrap()).is_none() {
             return Ok(());
         }
-        // Other servers add them too.
+        // An earlier leader may have added some, and any server may have spent some.
         let tickets = self.host.tickets().await?;
         *self.tickets.lock().unwrap() = tickets.clone();
         let Some(next) = lacking(&tickets) else { return Ok(()) };
@@ -501,8 +501,10 @@ impl<H: Host> Marks<H> {
         let stored = self.stored.lock().await.clone();
         let mut new = stored.clone();
         new.add(known.into_iter().filter_map(|(shard, status)| Some((shard, status.mark?))));
-        // First, since a store that takes no mark may still take a ticket.
-        if *stock_at <= self.host.now() && new.shards.values().any(Mark::has_served) {
+        // First, since a store that takes no mark may still take a ticket. If all servers added them, each number would be
+        // there many times over, and every reading lists them all.
+        let keeps_stock = replicas.first().is_some_and(|it| it.role == Role::Leader);
+        if keeps_stock && *stock_at <= self.host.now() && new.shards.values().any(Mark::has_served) {
             let added =
                 self.add_ticket(&new).await.inspect_err(|error| debug!(%error, "cannot write a ticket"));
             *stock_at = self.host.now() + added.map_or(READ_INTERVAL, |()| Duration::ZERO);
