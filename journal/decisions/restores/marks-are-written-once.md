@@ -18,4 +18,6 @@ The sign costs a server one listing in each process, and one write ever.
 
 **What else changed.** A store may keep writes and confirm none, so a reading deletes all such tries but the last. A ticket that lands after its number was spent used to take the count back; now only the highest run of numbers counts.
 
+**Only the first shard's leader adds tickets.** When every server did, 16 of them wrote each number seven times, and [readings of the marks timed out](../../measurements/the-farm-through-failures.md#small-trees-first-fe4b623d).
+
 **Cost.** One write and one deletion a second for each server, in place of two writes. The copies, and the rules for late writes to them, are gone.
