@@ -43,5 +43,7 @@ Each ran with three times as many others as there were cores, and again while on
 |---|---|---|
 | Any with a new cluster | In 1 start of 24 on busy cores, another server than the preferred one won the first election. It handed the lead over a second later, in the middle of the test | A first `deputy up` waits for that. None of 60 starts, with three shards each |
 | `an_idle_shard_pins_no_dead_files…` | Its file was freed too early. By reading: its writer submitted 400 MB a second while the shard stalled, so the idle shard had a checkpoint | The writer waits for its numbers. The longest test of that crate also takes 5 s of processor time in place of 37 |
+| `two_processes_run_one_farm`, with a stop of 1.1 s | The first process read the servers' counters 0.5 s before the start. It was late, so the other's first changes were in that reading, and seemed to be lost | It reads them 3 s before |
+| `a_sole_replica_on_overlayfs…`, by reading | A job had ten seconds to start and save | It has the usual three minutes. The servers that it must not wait for stay down until then |
 
 **A wrong guess.** Tests share one ext4 disk in memory, so one that writes gigabytes could stall the others' syncs. Beside three such writers the slowest sync took 0.09 to 0.17 s, with the journal or without it. That stays as it is.

@@ -253,12 +253,16 @@ fn a_leader_that_can_only_read_the_store_makes_way_for_one_that_can_relay() {
     });
 }
 
-/// Whether a new job saves a file in ten seconds. It must do so after `heal`.
-pub(crate) fn does_a_new_job_save_before(cluster: &TestCluster, heal: impl FnOnce()) -> bool {
+/// Whether a new job saves a file within `patience`. It must do so after `heal`.
+pub(crate) fn does_a_new_job_save_before(
+    cluster: &TestCluster,
+    patience: Duration,
+    heal: impl FnOnce(),
+) -> bool {
     let (mut job, (done, ended)) = (Command::new(DEPUTY), channel());
     job.arg("run").arg(cluster.mount(0)).args(["--", "sh", "-c", "echo saved >new && sync new"]);
     thread::spawn(move || done.send(job.status().unwrap().success()));
-    let early = ended.recv_timeout(Duration::from_secs(10)).ok();
+    let early = ended.recv_timeout(patience).ok();
     heal();
     assert!(early.unwrap_or_else(|| ended.recv().unwrap()));
     early.is_some()
@@ -271,5 +275,6 @@ fn a_new_mount_saves_to_a_directory_that_only_the_servers_have_lost() {
     bash(&cluster.mount(0), "echo saved >early; sync -f .");
     let cut = Cover::new(route.0.clone(), "ro");
     bash(&cluster.mount(0), "echo saved >old; sync -f .");
-    assert!(does_a_new_job_save_before(&cluster, || drop(cut)), "known issue: no server can find its token");
+    let has_saved = does_a_new_job_save_before(&cluster, Duration::from_secs(10), || drop(cut));
+    assert!(has_saved, "known issue: no server can find its token");
 }

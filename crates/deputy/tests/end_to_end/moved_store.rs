@@ -10,7 +10,7 @@ use deputy_local::Node::{Mount, Server};
 
 use crate::backups::{accept_the_store, await_new_stamps, await_the_news_that_the_store_has_gone_back};
 use crate::harness::{
-    Cover, DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, succeed, syncfs, under_load,
+    Cover, DEPUTY, NO_TIMEOUTS, PATIENCE, TestCluster, bash, eventually, succeed, syncfs, under_load,
 };
 
 fn with_another_disk() -> (TestCluster, Cover) {
@@ -166,7 +166,8 @@ fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_ta
         cluster.kill(&cluster.servers());
         cluster.start(Server(0), crate::backups::server(cluster, 0, "cluster.toml", "server-"));
         bash(&cluster.mount(0), "touch empty; sync -f .");
-        let has_saved = crate::behind_the_store::does_a_new_job_save_before(cluster, || cluster.revive());
+        let has_saved =
+            crate::behind_the_store::does_a_new_job_save_before(cluster, PATIENCE, || cluster.revive());
         assert!(has_saved, "it has waited for another server");
     });
 }

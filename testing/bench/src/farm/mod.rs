@@ -218,7 +218,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 
 /// The instant of `start_at`. Returns a little before it, to leave time for reading the servers' counters.
 fn wait_for_start(start_at: Option<Duration>) -> anyhow::Result<Option<Instant>> {
-    const LEAD: Duration = Duration::from_millis(500);
+    const LEAD: Duration = Duration::from_secs(3);
     let Some(start_at) = start_at else { return Ok(None) };
     let now = now();
     let wall = Duration::from_nanos(now.wall.0.cast_unsigned());
