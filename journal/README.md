@@ -621,6 +621,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [The oracle refused a load of a store that a write then covered](bugs/testing/oracle-forgets-a-covered-store.md)
 - [Two test suites could choose the same port](bugs/testing/suites-share-ports.md)
 - [A test killed a server that had yet to answer](bugs/testing/test-killed-a-server-before-its-answer.md)
+- [A test of mapped pages stopped itself](bugs/testing/test-locks-its-own-address-space.md)
 - [Tests copied directories that servers were changing](bugs/testing/tests-copied-live-directories.md)
 - [Tests stalled each other's disk](bugs/testing/tests-stall-each-others-disk.md)
 - [Tests took a create to be lost with its write](bugs/testing/tests-took-a-create-to-be-lost-with-its-write.md)

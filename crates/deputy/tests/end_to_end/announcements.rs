@@ -15,7 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::ioctl_fionread;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, eventually, syncfs};
+use crate::harness::{Cover, NO_TIMEOUTS, PATIENCE, TestCluster, eventually, syncfs};
 use crate::locks::{at_end, grown_elsewhere};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -169,5 +169,5 @@ fn a_write_is_not_announced_to_a_mount_that_only_appends_or_has_closed_the_file(
     let _cover = Cover::new(cluster.layout.root().join("store"), "ro");
     let (done, written) = mpsc::channel();
     thread::spawn(move || done.send(writer.write_all(b"x").map(|()| writer)));
-    written.recv_timeout(Duration::from_secs(30)).unwrap().unwrap();
+    written.recv_timeout(PATIENCE).unwrap().unwrap();
 }

@@ -1,13 +1,13 @@
 //! A mount answers by itself under its rights, and fails loudly when they are taken from it.
 
 use std::fs::{self, File};
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, accept_loss, bash, eventually, fsync, list, syncfs};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, fsync, list, slowdown, syncfs};
 use crate::tree::Tree;
 
 #[test]
@@ -65,9 +65,12 @@ fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
     syncfs(&job).unwrap();
 
     cluster.pause(&cluster.servers());
-    fs::write(job.join("during"), "during").unwrap();
-    sleep(2 * cluster.description().reconnect_window);
-    cluster.resume(&cluster.servers());
+    thread::scope(|scope| {
+        // If the lease has run out by now, this waits for the servers.
+        scope.spawn(|| fs::write(job.join("during"), "during").unwrap());
+        sleep(2 * cluster.description().reconnect_window);
+        cluster.resume(&cluster.servers());
+    });
 
     assert_eq!(fs::read_to_string(cluster.mount(1).join("job/during")).unwrap(), "during");
     syncfs(&job).unwrap();
@@ -76,10 +79,15 @@ fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
 /// Servers that wake may find a flowing stream's create in their sockets. Both outcomes are right; a mix is not.
 #[test]
 fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly() {
-    let cluster = TestCluster::up("--mounts 2");
-    for (name, seconds_to_send, is_flowing) in
-        [("hasty", 0, false), ("leisurely", 1, false), ("busy", 1, true)]
-    {
+    // The creates need the lease to last.
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 15s");
+    // A stream that flows sends its batch at the next renewal.
+    let renewal = cluster.description().recall_timeout / 5;
+    for (name, time_to_send, is_flowing) in [
+        ("hasty", Duration::ZERO, false),
+        ("leisurely", Duration::from_secs(1), false),
+        ("busy", renewal, true),
+    ] {
         let (ours, theirs) = (cluster.mount(0).join(name), cluster.mount(1).join(name));
         fs::create_dir(&ours).unwrap();
         syncfs(&ours).unwrap();
@@ -91,7 +99,7 @@ fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly()
 
         cluster.pause(&cluster.servers());
         File::create(ours.join("file")).unwrap();
-        sleep(Duration::from_secs(seconds_to_send));
+        sleep(time_to_send);
         cluster.pause(&[Node::Mount(0)]);
         cluster.resume(&cluster.servers());
         let seen = list(&theirs);
@@ -109,7 +117,8 @@ fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly()
 fn a_whole_job_waits_for_only_a_handful_of_round_trips() {
     let cluster = TestCluster::up("");
     let mount = cluster.mount(0);
-    Tree::new("job", 10_000).unpack_in(&mount);
+    // Each file takes dozens of the kernel's requests, and an emulated machine answers only about a thousand a second.
+    Tree::new("job", if slowdown().is_some() { 1000 } else { 10_000 }).unpack_in(&mount);
     syncfs(&mount).unwrap();
     bash(&mount, "for n in {1..1000}; do [[ ! -e job/missing$n ]]; done; rm -r job; sync -f .");
     let waits = cluster.metric(Node::Mount(0), "deputy_mount_blocking_round_trips_total");

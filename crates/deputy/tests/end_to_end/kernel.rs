@@ -22,6 +22,7 @@ use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, su
 use crate::open_files::Mapping;
 use crate::permissions::as_user;
 use crate::posix::open_cluster;
+use crate::read_buffers::has_thread_in;
 
 pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
     Errno::from_io_error(&result.err()?)
@@ -344,7 +345,7 @@ fn a_file_that_is_renamed_over_a_name_as_that_is_removed_shows_its_link_count() 
         scope.spawn(|| {
             victim.write_all_at(Mapping::new(&source, ProtFlags::READ).unwrap().bytes(), 0).unwrap()
         });
-        eventually("the write waits", || is_waiting(this, "folio") || is_waiting(this, "page"));
+        eventually("the write waits", || has_thread_in(this, &["fuse_direct_io", "filemap_fault"]));
         let unlink = scope.spawn(|| fs::remove_file(here.join("d/victim")).unwrap());
         eventually("unlink waits", || is_waiting(this, "unlink") || is_waiting(this, "rwsem"));
         fs::rename(there.join("spare"), there.join("d/victim")).unwrap();

@@ -163,64 +163,72 @@ fn a_store_over_a_write_stands_while_an_earlier_page_is_slow_to_be_dropped() {
     syncfs(&cluster.mount(0)).unwrap();
 }
 
-/// The page's write-back is slow to come.
-#[test]
-fn a_store_to_the_last_page_of_a_write_under_way_is_no_loss() {
+/// A program, as what it does first and what it does at its turn.
+type Turn = (&'static str, &'static str);
+const WRITE: Turn = ("", "os.pwrite(file, bytes([1] * 8), 0)");
+const MAP_AND_STORE: Turn = ("", "mmap.mmap(file, 8192)[0] = 2");
+const STORE: Turn = ("pages = mmap.mmap(file, 8192)", "pages[100] = 3");
+
+/// For each order, its programs use one page in turn while the servers are stopped, and no page is read ahead or written back.
+///
+/// None is a thread of the test's. `mmap` waits for such a page with its address space locked, which would stop the test too.
+fn assert_nothing_is_lost_in(orders: &[&[Turn]]) {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
-    let file = open_both_ways(&cluster.mount(0).join("f"));
-    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
-    let (mut limit, (written, has_written)) = (control(&cluster.mount(0), "max_background"), mpsc::channel());
-    bash(&cluster.mount(1), "chmod 600 f");
-    mapping.lock_first_page();
-    cluster.pause(&cluster.servers());
-    limit.write_all(b"0").unwrap();
-    thread::scope(|scope| {
-        scope.spawn(|| written.send(file.write_all_at(&[1; 8], 0).is_ok()));
-        thread::sleep(Duration::from_millis(200));
-        scope.spawn(|| Mapping::new(&file, ProtFlags::WRITE).unwrap().store(0, 2));
-        thread::sleep(Duration::from_millis(200));
+    let mut limit = control(&cluster.mount(0), "max_background");
+    for (round, order) in orders.iter().enumerate() {
+        bash(&cluster.mount(0), &format!("head -c 8192 /dev/zero >{round}; echo >{round}.other; sync -f ."));
+        let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
+        let mut programs = Vec::from_iter(order.iter().map(|(first, then)| start_python(&here, first, then)));
+        let mapping = Mapping::new(&open_both_ways(&here), ProtFlags::READ | ProtFlags::WRITE).unwrap();
+        mapping.lock_first_page();
+        // This takes the right to write, so the write has to wait for the servers.
+        fs::read(&there).unwrap();
+        cluster.pause(&cluster.servers());
+        limit.write_all(b"0").unwrap();
+        programs.iter_mut().for_each(let_go_until_it_waits);
         cluster.resume(&cluster.servers());
-        // Only a write that returns too soon gets that far.
-        let _ = has_written.recv_timeout(Duration::from_secs(3));
+        // Only a write that returns too soon ends meanwhile.
+        thread::sleep(Duration::from_secs(1) * slowdown().unwrap_or(1));
         limit.write_all(b"1024").unwrap();
-        read_ahead(&cluster.mount(0).join("other"));
-    });
-    mapping.sync().unwrap();
-    assert_eq!(fs::read(cluster.mount(1).join("f")).unwrap()[1..8], [1; 7]);
+        read_ahead(&here.with_extension("other"));
+
+        assert!(programs.iter_mut().all(|it| it.wait().unwrap().success()), "round {round}");
+        mapping.sync().unwrap();
+        syncfs(&cluster.mount(0)).unwrap();
+        let (bytes, stored) = (fs::read(there).unwrap(), if order.contains(&STORE) { 3 } else { 0 });
+        assert_eq!((&bytes[1..8], bytes[100]), (&[1; 7][..], stored), "round {round}");
+        succeed(&mut loss(&cluster.mount(0)));
+    }
 }
 
-/// Its lock is with a third thread, whose store waits for that page's write-back.
+#[test]
+fn a_store_to_the_last_page_of_a_write_under_way_is_no_loss() {
+    assert_nothing_is_lost_in(&[&[WRITE, MAP_AND_STORE], &[MAP_AND_STORE, WRITE]]);
+}
+
+/// Its lock is with whichever of the other two programs first waits for it to be filled or written back.
 #[test]
 fn a_store_beside_a_write_is_no_loss_while_another_thread_has_their_page_locked() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
-    let path = cluster.mount(0).join("f");
-    let mut storer = start_python(&path, "pages = mmap.mmap(file, 8192)", "pages[100] = 3");
-    let file = open_both_ways(&path);
-    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
-    let (mut limit, (written, has_written)) = (control(&cluster.mount(0), "max_background"), mpsc::channel());
-    bash(&cluster.mount(1), "chmod 600 f");
-    mapping.lock_first_page();
-    cluster.pause(&cluster.servers());
-    limit.write_all(b"0").unwrap();
-    thread::scope(|scope| {
-        scope.spawn(|| written.send(file.write_all_at(&[1; 8], 0).is_ok()));
-        thread::sleep(Duration::from_millis(200));
-        scope.spawn(|| Mapping::new(&file, ProtFlags::WRITE).unwrap().store(0, 2));
-        drop(storer.stdin.take());
-        thread::sleep(Duration::from_millis(200));
-        cluster.resume(&cluster.servers());
-        // Only a write that returns too soon gets that far.
-        let _ = has_written.recv_timeout(Duration::from_secs(1) * slowdown().unwrap_or(1));
-        limit.write_all(b"1024").unwrap();
-        read_ahead(&cluster.mount(0).join("other"));
+    assert_nothing_is_lost_in(&[
+        &[WRITE, MAP_AND_STORE, STORE],
+        &[WRITE, STORE, MAP_AND_STORE],
+        &[STORE, WRITE, MAP_AND_STORE],
+        &[STORE, MAP_AND_STORE, WRITE],
+        &[MAP_AND_STORE, WRITE, STORE],
+        &[MAP_AND_STORE, STORE, WRITE],
+    ]);
+}
+
+/// Closes its input, and returns once it waits for a mount or a page, or has ended.
+fn let_go_until_it_waits(child: &mut Child) {
+    drop(child.stdin.take());
+    await_wait_or_end(child);
+}
+
+fn await_wait_or_end(child: &mut Child) {
+    eventually("it waits or has ended", || {
+        is_in(child, "fuse") || is_in(child, "filemap_fault") || child.try_wait().unwrap().is_some()
     });
-    storer.wait().unwrap();
-    syncfs(&cluster.mount(0)).unwrap();
-    let bytes = fs::read(cluster.mount(1).join("f")).unwrap();
-    assert_eq!((&bytes[1..8], bytes[100]), (&[1; 7][..], 3));
-    succeed(&mut loss(&cluster.mount(0)));
 }
 
 /// Whether it sleeps in a function of the kernel's that has `name` in its own.
@@ -375,8 +383,9 @@ fn stop_and_kill(cluster: &TestCluster, writer: &mut Child) {
     // No program can be started now, since it would close the file.
     drop(writer.stdin.take());
     eventually("it waits for the mount", || is_in(writer, "fuse"));
+    // That wakes it, unless no signal can end its wait.
     writer.kill().unwrap();
-    thread::sleep(Duration::from_millis(300));
+    await_wait_or_end(writer);
 }
 
 /// The dying writer is held up in closing another file, so the page is still dirty when a second mapping faults on it.
@@ -403,8 +412,7 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     mapping.lock_first_page();
     mapping.store(0, 1);
     stop_and_kill(&cluster, &mut writer);
-    drop(reader.stdin.take());
-    thread::sleep(Duration::from_millis(300));
+    let_go_until_it_waits(&mut reader);
     cluster.resume(&[Node::Mount(0)]);
     assert!(reader.wait().unwrap().success());
     writer.wait().unwrap();

@@ -21,6 +21,7 @@ use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, su
 use crate::jobs::{Job, job};
 use crate::kernel::{errno, is_waiting};
 use crate::open_files::{Mapping, open_both_ways};
+use crate::read_buffers::has_thread_in;
 
 /// A path that leads to what is open, wherever that is now.
 fn through(open: &File) -> PathBuf {
@@ -98,7 +99,7 @@ fn a_program_inside_a_moved_directory_follows_it_once_the_new_name_is_used() {
 
 #[test]
 fn moved_directories_are_found_while_a_rename_is_stuck() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let here = cluster.mount(0);
     bash(&here, "mkdir -p old/{outer,inner,self} new");
     let open = ["outer", "inner", "self"].map(|name| File::open(here.join("old").join(name)).unwrap());
@@ -112,7 +113,7 @@ fn moved_directories_are_found_while_a_rename_is_stuck() {
 /// The kernel does not start such a call over, as it does others, if it can't follow the move.
 #[test]
 fn mkdir_finds_a_moved_directory_while_the_old_parent_is_locked() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let here = cluster.mount(0);
     bash(&here, "mkdir -p old/moved new; touch old/held");
     let _open = File::open(here.join("old/moved")).unwrap();
@@ -129,7 +130,7 @@ fn mkdir_finds_a_moved_directory_while_the_old_parent_is_locked() {
 
 #[test]
 fn moved_directories_are_found_while_their_old_parent_is_locked() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let here = cluster.mount(0);
     bash(&here, "mkdir -p old/{outer,inner,self} new; touch old/held");
     let open = ["outer", "inner", "self"].map(|name| File::open(here.join("old").join(name)).unwrap());
@@ -259,7 +260,7 @@ fn with_the_victim_exchanged(call: impl FnOnce(&Path) -> io::Result<()> + Send) 
             let mut mapping = Mapping::new(&buffer, ProtFlags::READ | ProtFlags::WRITE).unwrap();
             RawDir::new(&victim, mapping.buffer()).next().map(drop)
         });
-        eventually("the listing waits", || is_waiting(this, "folio") || is_waiting(this, "page"));
+        eventually("the listing waits", || has_thread_in(this, &["iterate_dir", "filemap_fault"]));
         let call = scope.spawn(|| call(&here.join("d")));
         eventually("the call waits", || ["rmdir", "rename", "rwsem"].iter().any(|at| is_waiting(this, at)));
         // Not by a child process, which would wait for the paused mount as it closed its copy of `buffer`.

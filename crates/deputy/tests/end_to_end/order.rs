@@ -22,7 +22,7 @@ struct Job {
 
 impl Job {
     fn new() -> Job {
-        let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 4 --recall-timeout 3s");
+        let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 4 --recall-timeout 10s");
         let [home, away] = directories_on_two_shards(&cluster);
         let (ours, theirs) = (cluster.mount(0).join(&home), cluster.mount(1).join(&home));
         let shard_of = |path: &str| Ino(inode(&ours.join(path))).origin();

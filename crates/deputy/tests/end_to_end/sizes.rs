@@ -7,13 +7,15 @@ use std::fs::{File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::{self, sleep};
+use std::sync::mpsc;
+use std::thread::{self, Scope, sleep};
 use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::fs::{SeekFrom, seek};
+use rustix::thread::gettid;
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, under_load};
+use crate::harness::{NO_TIMEOUTS, TestCluster, eventually, under_load};
 
 const OLD: [u8; 200] = [b'o'; _];
 /// What the other mount leaves in the file.
@@ -30,7 +32,7 @@ struct Shared {
 
 impl Shared {
     fn new() -> Shared {
-        let cluster = TestCluster::up("--mounts 2");
+        let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
         let open = |k| {
             let mut options = File::options();
             options.read(true).write(true).create(true).open(cluster.mount(k).join("file")).unwrap()
@@ -49,10 +51,8 @@ impl Shared {
     fn together<T: Send>(&self, first: impl FnOnce() -> T + Send, second: impl FnOnce() -> T + Send) {
         self.cluster.pause(&[Node::Mount(1)]);
         thread::scope(|scope| {
-            scope.spawn(first);
-            sleep(Duration::from_millis(10));
-            scope.spawn(second);
-            sleep(Duration::from_millis(10));
+            start_until_it_waits(scope, first);
+            start_until_it_waits(scope, second);
             self.cluster.resume(&[Node::Mount(1)]);
         });
     }
@@ -69,6 +69,19 @@ impl Shared {
             }
         }
     }
+}
+
+/// Returns once `call` waits for a mount, or has ended.
+fn start_until_it_waits<'a, T: Send + 'a>(scope: &'a Scope<'a, '_>, call: impl FnOnce() -> T + Send + 'a) {
+    let (tell, told) = mpsc::channel();
+    let caller = scope.spawn(move || {
+        tell.send(gettid()).unwrap();
+        call()
+    });
+    let stack = format!("/proc/self/task/{}/stack", told.recv().unwrap());
+    eventually("the call waits or has ended", || {
+        caller.is_finished() || std::fs::read_to_string(&stack).is_ok_and(|it| it.contains("fuse_"))
+    });
 }
 
 fn rewrite(file: &File, contents: &[u8]) {

@@ -110,7 +110,8 @@ fn append_around_another_mounts(is_hidden: bool, meanwhile: fn(&File)) -> (usize
     let count = thread::scope(|scope| {
         let append = scope.spawn(|| pwritev2(&log, &pieces, 0, ReadWriteFlags::APPEND).unwrap());
         eventually("the first part is written", || rival.metadata().unwrap().len() == 256);
-        thread::sleep(Duration::from_millis(500));
+        let waits = || has_thread_in("self", &["fuse_direct_io", "filemap_fault", "folio_wait"]);
+        eventually("the second part waits for its bytes", waits);
         meanwhile(&log);
         // A thread that waits for a page may be filing a reply, so this returns only after the append has gone on.
         scope.spawn(|| (&rival).write_all(b"B;").unwrap());
