@@ -156,9 +156,16 @@ impl Catalogue {
     }
 
     /// The store has just confirmed `pack`, whose copy `began` then. Roll calls from this `number` on will find it.
-    pub(crate) fn on_written(&mut self, pack: PackId, began: Instant, number: u64, stamp: PackStamp) {
+    /// The stamp was seen as if by a roll call with the number beside it.
+    pub(crate) fn on_written(
+        &mut self,
+        pack: PackId,
+        began: Instant,
+        number: u64,
+        (seen, stamp): (u64, PackStamp),
+    ) {
         if let Some(list) = self.open(pack) {
-            (list.written_at, list.soundness) = (number, Soundness::of_written(began, number, stamp));
+            (list.written_at, list.soundness) = (number, Soundness::of_written(began, seen, stamp));
         }
     }
 
@@ -200,6 +207,10 @@ impl Catalogue {
             (list.scrubbed_at, list.has_been_used_since) = (now, false);
             list.soundness.on_reading(real_time);
         }
+    }
+
+    pub(crate) fn rereads_under_way(&self) -> usize {
+        self.rereads.under_way_count()
     }
 
     pub(crate) fn queued_rereads(&self) -> usize {

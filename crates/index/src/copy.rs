@@ -5,18 +5,20 @@
 //! pack has passed a roll call since the question came, and has lately been read. So the copy decides nothing that bears on safety,
 //! and the index's work follows the new chunks and the packs, not the files.
 //!
-//! The copy also keeps the times of the index's reads of packs, and hands them to its next leader.
+//! The copy also keeps the times of the index's reads of packs, and hands them to its next leader. And it runs the index's errands.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, ChunkHash, ConnId, IndexNote, Instant, Note, PackId, Reply, SoundRead, Whereabouts,
+    Checkup, Chunk, ChunkHash, ConnId, Errand, IndexNote, Instant, Note, PackId, PackStamp, Reply, SoundRead,
+    Whereabouts,
 };
 
+use crate::IndexJob;
 use crate::places::{Place, Places};
-use crate::roll_calls::{MAX_HASHES, QUESTION_WEIGHT};
+use crate::roll_calls::{LEADER_SHIFT, MAX_HASHES, QUESTION_WEIGHT};
 
 /// No client waits longer for an answer.
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -25,6 +27,8 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(500);
 const DETOURS_FOR: Duration = Duration::from_secs(30);
 /// While its clients find chunks, it asks this often when the index has last read each pack.
 const READS_INTERVAL: Duration = Duration::from_secs(30);
+/// Each holds a pack in the server's memory.
+const MAX_ERRANDS: usize = 16;
 
 /// Call [`poll_output`](IndexCopy::poll_output) until it returns `None`, after each other call.
 pub struct IndexCopy {
@@ -39,6 +43,9 @@ pub struct IndexCopy {
     reads: (Instant, Vec<SoundRead>),
     /// The number of the last request for those, and its time.
     reads_asked: Option<(u64, Instant)>,
+    /// The number of each that is under way, by the shared pack that it writes or reads.
+    errands: BTreeMap<PackId, u64>,
+    last_errand: u64,
     heard_at: Instant,
     detours_until: Instant,
     outputs: VecDeque<CopyOutput>,
@@ -49,6 +56,10 @@ pub enum CopyOutput {
     Reply(ConnId, Reply),
     /// To the index.
     Note(Note),
+    /// Its end goes to [`IndexCopy::on_copied`].
+    Job(IndexJob),
+    /// Its end goes to [`IndexCopy::on_checked`].
+    Check(Checkup),
 }
 
 /// One that has been passed on.
@@ -69,11 +80,13 @@ impl IndexCopy {
         IndexCopy {
             places,
             questions,
-            last_number: leader << 40,
+            last_number: leader << LEADER_SHIFT,
             weight,
             offerers,
             reads: Default::default(),
             reads_asked: None,
+            errands: BTreeMap::new(),
+            last_errand: 0,
             heard_at,
             detours_until,
             outputs,
@@ -116,6 +129,33 @@ impl IndexCopy {
     pub fn on_reads(&mut self, number: u64, reads: Vec<SoundRead>) {
         if let Some((_, asked_at)) = self.reads_asked.filter(|&(asked, _)| asked == number) {
             self.reads = (asked_at, reads);
+        }
+    }
+
+    /// One that it drops is soon overdue.
+    pub fn on_errand(&mut self, leader: u64, number: u64, errand: Errand) {
+        let is_new = leader == self.last_number >> LEADER_SHIFT && number > self.last_errand;
+        let (Errand::Copy { to: pack, .. } | Errand::Read { pack, .. }) = errand;
+        if !is_new || self.errands.len() >= MAX_ERRANDS || self.errands.contains_key(&pack) {
+            return;
+        }
+        self.last_errand = number;
+        self.errands.insert(pack, number);
+        self.outputs.push_back(match errand {
+            Errand::Copy { from, to } => CopyOutput::Job(IndexJob::Copy { from, to }),
+            Errand::Read { pack, list } => CopyOutput::Check(Checkup { pack, list, spares: Vec::new() }),
+        });
+    }
+
+    pub fn on_copied(&mut self, now: Instant, to: PackId, pack: Option<(Vec<Chunk>, PackStamp)>) {
+        if let Some(number) = self.errands.remove(&to) {
+            self.send(now, IndexNote::Copied { number, pack });
+        }
+    }
+
+    pub fn on_checked(&mut self, now: Instant, pack: PackId, is_sound: bool) {
+        if let Some(number) = self.errands.remove(&pack) {
+            self.send(now, IndexNote::Read { number, is_sound });
         }
     }
 
@@ -238,5 +278,21 @@ impl Question {
     fn note(&self, number: u64) -> IndexNote {
         let hashes = self.samples.iter().map(|it| it.hash).chain(self.misses().copied()).collect();
         IndexNote::Find { number, asker: self.asker, samples: self.samples.len() as u32, hashes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_errand_is_run_once_and_only_by_the_leader_that_it_is_for() {
+        let (mut copy, to) = (IndexCopy::new(5), PackId::in_lane(1, 0, 0));
+        let is_run = |(leader, number)| {
+            copy.on_errand(leader, number, Errand::Copy { from: Vec::new(), to });
+            copy.on_copied(Instant::default(), to, None);
+            std::iter::from_fn(|| copy.poll_output()).any(|it| matches!(it, CopyOutput::Job(_)))
+        };
+        assert_eq!([(4, 7), (6, 7), (5, 7), (5, 7), (5, 6)].map(is_run), [false, false, true, false, false]);
     }
 }

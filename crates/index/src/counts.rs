@@ -17,6 +17,9 @@ pub struct Counts {
     pub copies: Work,
     /// Of shared packs, to check them.
     pub reads: Work,
+    /// Copies and reads that were left to other servers, and those of them that this one had to make after all.
+    pub errands: u64,
+    pub failed_errands: u64,
     pub shared_packs: u64,
     /// Offers that wait to be copied, and packs that wait to be read.
     pub backlog: u64,

@@ -13,12 +13,15 @@
 //!
 //! Damage to a shared pack would spread to every new file with those bytes. So `roll_calls` has it listed before each answer,
 //! `soundness` has it read through unless that was lately done, and `repairs` has it mended.
+//!
+//! A busy index leaves the copying and reading to other servers, as `errands`.
 
 mod catalogue;
 mod config;
 mod copy;
 mod counts;
 mod deferrals;
+mod errands;
 mod messages;
 mod places;
 mod repairs;
@@ -32,8 +35,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, Health, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, SoundRead, Stock,
-    Whereabouts,
+    Checkup, Chunk, ChunkHash, Health, IndexNote, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, SoundRead,
+    Stock, Whereabouts,
 };
 
 use self::catalogue::Catalogue;
@@ -41,15 +44,16 @@ pub use self::config::{Config, Times};
 pub use self::copy::{CopyOutput, IndexCopy};
 pub use self::counts::{Counts, Work};
 use self::deferrals::Deferrals;
+use self::errands::{Errand, Errands};
 pub use self::messages::{Event, IndexJob, Origin, Output};
 use self::repairs::Repairs;
-use self::roll_calls::{Question, RollCalls};
+use self::roll_calls::{LEADER_SHIFT, Question, RollCalls};
 use self::sightings::Sightings;
 use self::uploaders::Uploaders;
 
 /// Most are a new leader's reads of lists, which all uploads wait for.
 const MAX_JOBS: usize = 128;
-/// Each holds a pack in the server's memory.
+/// Each holds a pack in some server's memory.
 const MAX_COPIES: usize = 16;
 /// While a copy is under way, the next begins this much later, and takes all offers that fit. That makes for fewer packs.
 const COPY_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,7 +62,9 @@ const GATHERING_PER_PACK: Duration = Duration::from_millis(1);
 const MAX_GATHERING: Duration = Duration::from_millis(500);
 const MAX_COPY_BYTES: u64 = 8 << 20;
 const MAX_COPY_SOURCES: usize = 32;
-/// All numbers of a leader's packs have as many digits, so a prefix of a name selects a thousand.
+/// A listing shows one lane, so a few packs keep to the first. There is another for each so many.
+const PACKS_PER_LANE: usize = 32;
+/// All numbers of a leader's packs have as many digits, so a prefix of a name selects a group.
 const FIRST_NUMBER: u64 = 1_000_000_000;
 /// A new leader that has not read all lists by then goes on with what it has. It may be unable to reach the store.
 const MAX_READING: Duration = Duration::from_secs(10);
@@ -72,6 +78,7 @@ pub struct Index {
     deferrals: Deferrals,
     repairs: Repairs,
     jobs: Vec<Job>,
+    errands: Errands,
     copied_at: Instant,
     /// By the real clock.
     started_at: Instant,
@@ -85,8 +92,8 @@ pub struct Index {
 /// One that is under way.
 struct Job {
     pack: PackId,
-    /// The private packs that are being copied to it.
-    from: Vec<PackId>,
+    /// What is being copied to it.
+    from: Vec<(PackId, Vec<Chunk>)>,
     /// By the real clock.
     began: Instant,
 }
@@ -101,7 +108,8 @@ impl Index {
     /// For the shard's `leader`th leader. It numbers its packs from `base` on, which must differ widely between two histories
     /// that both have such a leader.
     pub fn new(Times { serving: now, real }: Times, leader: u64, base: u64, config: Config) -> Index {
-        let first_number = FIRST_NUMBER + base.next_multiple_of(1000);
+        let first_number =
+            FIRST_NUMBER + (base / u64::from(PackId::LANES)).next_multiple_of(PackId::GROUP_NUMBERS);
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
         Index {
             sightings: Sightings::default(),
@@ -111,9 +119,10 @@ impl Index {
             deferrals: Deferrals::default(),
             repairs: Repairs::default(),
             jobs: Vec::new(),
+            errands: Errands::default(),
             copied_at: now,
             started_at: real,
-            next_name: PackId::shared(leader as u32, first_number).signed(),
+            next_name: PackId::in_lane(leader as u32, first_number, 0),
             outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
             counts: Counts::default(),
@@ -122,6 +131,9 @@ impl Index {
 
     pub fn handle(&mut self, Times { serving: now, real }: Times, event: Event<'_>) {
         self.catalogue.real_time = real;
+        while let Some(errand) = self.errands.overdue(real) {
+            self.redo(now, errand);
+        }
         match event {
             Event::Find { origin, asker, hashes } => self.find(now, (origin, asker), hashes),
             Event::Offer { pack, chunks } => {
@@ -130,10 +142,22 @@ impl Index {
             }
             Event::Suspect(pack) => self.repairs.suspect(pack),
             Event::StillUploading { batch, bytes } => self.uploaders.on_heard(now, batch, bytes),
-            Event::Listed { pack, list, stamp } => self.on_listed(now, pack, list, stamp),
+            Event::Listed { pack, list, stamp } => self.on_listed(now, pack, list, stamp, None),
             Event::SharedPacks(packs) => self.on_shared_packs(now, packs),
             Event::Checked { pack, health } => self.on_checked(now, pack, health),
             Event::Called { number, stamps } => self.on_called(now, number, stamps),
+            Event::Copied { number, pack } => match (self.errands.end(real, number, pack.is_some()), pack) {
+                (Some(errand), Some((list, stamp))) if errand.is_copy => {
+                    self.on_listed(now, errand.pack, Some(list), Some(stamp), Some(number))
+                }
+                (errand, _) => errand.into_iter().for_each(|errand| self.redo(now, errand)),
+            },
+            Event::Read { number, is_sound } => match self.errands.end(real, number, is_sound) {
+                Some(errand) if is_sound && !errand.is_copy => {
+                    self.on_checked(now, errand.pack, Health::Sound)
+                }
+                errand => errand.into_iter().for_each(|errand| self.redo(now, errand)),
+            },
             Event::Timed { number } => self.uploaders.on_tested(now, number),
             Event::Inherited { leader, reads } if leader == self.next_name.session.0.into() => {
                 self.catalogue.inherit(self.started_at, reads)
@@ -188,6 +212,9 @@ impl Index {
     }
 
     fn find(&mut self, now: Instant, (origin, asker): (Origin, PackId), hashes: &[ChunkHash]) {
+        if let Origin::Copy { shard, number, .. } = origin {
+            self.errands.on_asked(self.catalogue.real_time, shard, number >> LEADER_SHIFT);
+        }
         self.counts.questions += 1;
         self.counts.hashes += hashes.len() as u64;
         let question =
@@ -254,8 +281,8 @@ impl Index {
     }
 
     fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
-        let Some((packs, began, questions)) = self.roll_calls.end(number) else { return };
-        self.counts.roll_calls.add(now.since(began), stamps.as_ref().map(|_| 0));
+        let Some((packs, time, questions)) = self.roll_calls.end(now, number) else { return };
+        self.counts.roll_calls.add(time, stamps.as_ref().map(|_| 0));
         let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
         let mut unread = BTreeSet::new();
         for (pack, stamp) in packs.into_iter().zip(stamps) {
@@ -326,11 +353,53 @@ impl Index {
 
     fn start_checkups(&mut self, now: Instant) {
         while let Some(pack) = self.catalogue.next_reread() {
-            self.check(now, pack, None);
+            let errand = |this: &Index| deputy_proto::Errand::Read { pack, list: this.catalogue.list(pack) };
+            if self.send_errand(pack, false, errand) {
+                self.catalogue.on_checking(now, pack);
+            } else {
+                self.check(now, pack, None);
+            }
         }
         if let Some((pack, known)) = self.repairs.start_checkup(now, || self.catalogue.due_scrub(now)) {
             self.check(now, pack, known);
         }
+    }
+
+    /// For a job that has just been counted as under way. Returns false if this server is to do it.
+    fn send_errand(
+        &mut self,
+        pack: PackId,
+        is_copy: bool,
+        errand: impl FnOnce(&Index) -> deputy_proto::Errand,
+    ) -> bool {
+        let own = (self.jobs.len() + self.catalogue.rereads_under_way()).saturating_sub(self.errands.len());
+        if own <= 1 && !self.roll_calls.is_crowded() {
+            return false;
+        }
+        let number = self.roll_calls.next_number();
+        let Some((shard, leader)) = self.errands.start(self.catalogue.real_time, number, pack, is_copy)
+        else {
+            return false;
+        };
+        probe::reached("left work on a shared pack to another server");
+        self.counts.errands += 1;
+        self.outputs
+            .push_back(Output::Errand(shard, IndexNote::Errand { leader, number, errand: errand(self) }));
+        true
+    }
+
+    /// Has this server do what another has not.
+    fn redo(&mut self, now: Instant, Errand { pack, is_copy, .. }: Errand) {
+        probe::reached("did the work on a shared pack that another server had not");
+        self.counts.failed_errands += 1;
+        if !is_copy {
+            return self.check(now, pack, None);
+        }
+        let Some(at) = self.jobs.iter().position(|job| job.pack == pack) else { return };
+        let Job { from, .. } = self.jobs.swap_remove(at);
+        self.catalogue.on_listed(now, pack, None);
+        let to = self.add_copy(now, from.clone());
+        self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
     }
 
     /// Its list is `known` if it has been found damaged.
@@ -361,31 +430,50 @@ impl Index {
         if from.is_empty() {
             return false;
         }
-        let to = self.next_name;
-        (self.next_name.batch, self.copied_at) = (to.batch.next(), now);
-        self.catalogue.expect(now, to);
-        self.jobs.push(Job {
-            pack: to,
-            from: from.iter().map(|&(source, _)| source).collect(),
-            began: self.catalogue.real_time,
-        });
-        self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
+        let to = self.add_copy(now, from.clone());
+        if !self.send_errand(to, true, |_| deputy_proto::Errand::Copy { from: from.clone(), to }) {
+            self.outputs.push_back(Output::Job(IndexJob::Copy { from, to }));
+        }
         true
     }
 
-    /// A job has ended, with the shared pack's list or in failure. It may have been an earlier leader's.
-    fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
+    /// Returns the name of its pack.
+    fn add_copy(&mut self, now: Instant, from: Vec<(PackId, Vec<Chunk>)>) -> PackId {
+        let (to, number) = (self.next_name, self.next_name.number() + 1);
+        let lanes = (1 + self.catalogue.pack_count() / PACKS_PER_LANE).min(PackId::LANES.into());
+        self.next_name = PackId::in_lane(to.session.0, number, (number % lanes as u64) as u8);
+        self.copied_at = now;
+        self.catalogue.expect(now, to);
+        self.jobs.push(Job { pack: to, from, began: self.catalogue.real_time });
+        to
+    }
+
+    /// A job has ended, with the shared pack's list or in failure. It may have been an earlier leader's, or the `errand` with that number.
+    fn on_listed(
+        &mut self,
+        now: Instant,
+        pack: PackId,
+        list: Option<Vec<Chunk>>,
+        stamp: Option<PackStamp>,
+        errand: Option<u64>,
+    ) {
         let Some(at) = self.jobs.iter().position(|job| job.pack == pack) else { return };
         let Job { from, began, .. } = self.jobs.swap_remove(at);
-        let stamp = stamp.filter(|_| !from.is_empty());
+        let (stamp, time) = (stamp.filter(|_| !from.is_empty()), self.catalogue.real_time.since(began));
         if !from.is_empty() {
-            self.counts.copies.add(self.catalogue.real_time.since(began), list.as_deref().map(size));
+            self.counts.copies.add(time, list.as_deref().map(size));
+            if list.is_some() {
+                self.errands.note_time(time);
+                self.outputs.push_back(Output::Confirmed(pack));
+            }
         }
-        from.into_iter().for_each(|from| self.sightings.withdraw(from));
+        from.into_iter().for_each(|(from, _)| self.sightings.withdraw(from));
         self.repairs.on_shared(list.as_deref().unwrap_or_default());
         self.catalogue.on_listed(now, pack, list);
         if let Some(stamp) = stamp {
-            self.catalogue.on_written(pack, began, self.roll_calls.next_number(), stamp);
+            // Another server may have seen the stamp a while ago, but not before it was asked.
+            let number = self.roll_calls.next_number();
+            self.catalogue.on_written(pack, began, number, (errand.unwrap_or(number), stamp));
         }
     }
 
@@ -395,6 +483,9 @@ impl Index {
         }
         if let Some((time, bytes)) = self.catalogue.on_checked(pack, health == Health::Sound) {
             self.counts.reads.add(time, (health != Health::Unknown).then_some(bytes));
+            if health == Health::Sound {
+                self.errands.note_time(time);
+            }
         }
         self.repairs.on_checked(pack, &health, |chunk| self.catalogue.has(&chunk.hash));
         if let Health::Damaged(list) = health {

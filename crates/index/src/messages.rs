@@ -1,8 +1,8 @@
 //! What the index is told, and what it asks for.
 
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Health, PackId, PackStamp, Retired, RollCall, ShardId, SoundRead,
-    Stock, Whereabouts,
+    Checkup, Chunk, ChunkHash, ConnId, Health, IndexNote, PackId, PackStamp, Retired, RollCall, ShardId,
+    SoundRead, Stock, Whereabouts,
 };
 
 /// Where a question has come from, and its answer goes.
@@ -43,6 +43,10 @@ pub enum Event<'a> {
     Timed { number: u64 },
     /// A copy has answered the [`deputy_proto::IndexNote::Started`] of this `leader`.
     Inherited { leader: u64, reads: &'a [SoundRead] },
+    /// Another server has ended the errand with this `number`. It has the list and the stamp of the `pack` that it was to write, unless it failed.
+    Copied { number: u64, pack: Option<(Vec<Chunk>, PackStamp)> },
+    /// The same, for a pack that it was to read.
+    Read { number: u64, is_sound: bool },
     /// Time has passed.
     Tick,
     /// All shared packs that a collector has found in the store. Without this none is ever retired.
@@ -61,6 +65,10 @@ pub enum Output {
         little_used: Vec<PackId>,
     },
     Job(IndexJob),
+    /// For the copy on this shard.
+    Errand(ShardId, IndexNote),
+    /// Log that the store has confirmed this shared pack.
+    Confirmed(PackId),
     ListSharedPacks,
     Check(Checkup),
     RollCall(RollCall),

@@ -16,14 +16,19 @@ use crate::Origin;
 /// They overlap, and the first to end answers all before it. So one that is slow holds nobody up.
 const MAX_UNDER_WAY: usize = 16;
 /// While so many clients are among the askers of the latest questions, the next roll call begins this much later for each
-/// listing that the last one took, up to a limit.
+/// listing that the last one took in one lane, or for so many packs, up to a limit.
 const CROWDED_INTERVAL: Duration = Duration::from_millis(100);
+const PACKS_PER_INTERVAL: usize = 250;
 const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
+/// While all roll calls are slow, the store has too many. A crowd's then overlap only by half, for up to this long.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 const CROWD: usize = 8;
 const LATEST_QUESTIONS: usize = 32;
 /// In all questions that wait, each of which counts for a few more. Past this, clients are told to ask again.
 pub(crate) const MAX_HASHES: usize = 1 << 20;
 pub(crate) const QUESTION_WEIGHT: usize = 8;
+/// The numbers that a leader gives out, for an index or for a copy, have its own number above so many bits.
+pub(crate) const LEADER_SHIFT: u32 = 40;
 
 pub(crate) struct RollCalls {
     /// It numbers questions, roll calls and whatever else must be put in order with those.
@@ -37,6 +42,8 @@ pub(crate) struct RollCalls {
     /// The last one's number, and when a crowd may have the next.
     latest: Option<(u64, Instant)>,
     askers: VecDeque<(u16, u64)>,
+    /// How long the last few took.
+    times: [Duration; 3],
 }
 
 pub(crate) struct Question {
@@ -64,13 +71,14 @@ impl RollCalls {
     pub(crate) fn new(leader: u64) -> RollCalls {
         let (questions, awaited, under_way, askers) = Default::default();
         RollCalls {
-            last_number: leader << 40,
+            last_number: leader << LEADER_SHIFT,
             questions,
             weight: 0,
             awaited,
             under_way,
             latest: None,
             askers,
+            times: Default::default(),
         }
     }
 
@@ -102,20 +110,28 @@ impl RollCalls {
             return None;
         }
         let (number, packs) = (self.next_number(), Vec::from_iter(self.awaited.keys().copied()));
-        let listings = packs.chunk_by(|a, b| a.group() == b.group()).count() as u32;
-        self.latest = Some((number, now + LONGEST_INTERVAL.min(CROWDED_INTERVAL * listings)));
+        let listings = packs.chunk_by(|a, b| a.group() == b.group()).count();
+        let interval = CROWDED_INTERVAL * listings.max(packs.len().div_ceil(PACKS_PER_INTERVAL)) as u32;
+        let rest = self.times.into_iter().min().unwrap_or_default() / 2;
+        self.latest = Some((number, now + LONGEST_INTERVAL.min(interval).max(LONGEST_REST.min(rest))));
         self.under_way.insert(number, (packs.clone(), now));
         Some(RollCall { number, packs })
     }
 
-    /// Returns its packs, when it began, and the questions that it answers. `None` if it was an earlier leader's.
-    pub(crate) fn end(&mut self, number: u64) -> Option<(Vec<PackId>, Instant, Vec<Question>)> {
+    /// Returns its packs, how long it took, and the questions that it answers. `None` if it was an earlier leader's.
+    pub(crate) fn end(
+        &mut self,
+        now: Instant,
+        number: u64,
+    ) -> Option<(Vec<PackId>, Duration, Vec<Question>)> {
         let (packs, began) = self.under_way.remove(&number)?;
+        self.times.rotate_right(1);
+        self.times[0] = now.since(began);
         let before = self.questions.partition_point(|question| question.number < number);
         let questions = Vec::from_iter(self.questions.drain(..before));
         self.weight -= questions.iter().map(Question::weight).sum::<usize>();
         self.awaited.retain(|_, last| *last > number);
-        Some((packs, began, questions))
+        Some((packs, self.times[0], questions))
     }
 }
 
@@ -134,8 +150,9 @@ mod tests {
                         Question { number: calls.next_number(), origin, asker: packs[0], hashes: Vec::new() };
                     calls.hold(question, packs.clone());
                 }
-                if let Some(call) = calls.start(Instant::default() + Duration::from_millis(millis)) {
-                    listings += calls.end(call.number).unwrap().0.len();
+                let now = Instant::default() + Duration::from_millis(millis);
+                if let Some(call) = calls.start(now) {
+                    listings += calls.end(now, call.number).unwrap().0.len();
                 }
             }
             assert_eq!(listings, 40);

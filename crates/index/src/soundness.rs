@@ -12,14 +12,16 @@ use deputy_proto::{Instant, PackId, PackStamp, SHARING_WINDOW, SoundRead, Wherea
 
 /// From the start of a read. The rest of the window is for a result that is an earlier leader's: no read takes over a minute.
 const TRUSTED_FOR: Duration = SHARING_WINDOW.saturating_sub(Duration::from_secs(60));
-const REREAD_AFTER: Duration = Duration::from_secs(120);
+/// A question has it read again once the next might come too late: if twice the longest pause between questions would leave less than this.
+const TIME_TO_READ: Duration = Duration::from_secs(25);
+const EARLIEST_REREAD: Duration = Duration::from_secs(120);
 /// For so long writers are told to wait for a read. Then they upload.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// After a read that the store has not answered.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// Each holds its pack in the server's memory.
+/// Each holds its pack in some server's memory.
 const MAX_REREADS: usize = 16;
-const MAX_REREAD_BYTES: u64 = 32 << 20;
+const MAX_REREAD_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Soundness {
@@ -30,6 +32,9 @@ pub(crate) struct Soundness {
     next_read: NextRead,
     /// Since when writers have been told to wait.
     awaited_since: Option<Instant>,
+    asked_at: Option<Instant>,
+    /// Between two questions, since the last read.
+    longest_pause: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +98,10 @@ impl Soundness {
         let Some((_, stamp)) = self.listed.filter(|&(number, _)| number > question) else {
             return Some(Whereabouts::Coming);
         };
+        let pause = self.asked_at.replace(now).map(|at| now.since(at));
+        let pause = pause.or(self.last_read.map(|it| it.age(now))).unwrap_or_default();
+        self.longest_pause = self.longest_pause.max(pause);
+        let due_after = (TRUSTED_FOR - TIME_TO_READ).saturating_sub(self.longest_pause.saturating_mul(2));
         let read = self.last_read.filter(|it| it.stamp == stamp || probe::planted(Bug::IgnoreRollCall));
         let is_read_within =
             |limit| read.is_some_and(|it| it.age(now) < limit || probe::planted(Bug::TrustOldRead));
@@ -101,7 +110,7 @@ impl Soundness {
             NextRead::Queued | NextRead::UnderWay(_) => false,
             NextRead::Failed { at } => now.since(at) >= RETRY_AFTER,
         };
-        if may_queue && !is_read_within(REREAD_AFTER) {
+        if may_queue && !is_read_within(due_after.max(EARLIEST_REREAD)) {
             self.next_read = NextRead::Queued;
             queue();
         }
@@ -130,6 +139,7 @@ impl Soundness {
         if is_sound {
             probe::reached("read a shared pack again");
             (self.last_read, self.next_read, self.awaited_since) = (Some(read), NextRead::Unasked, None);
+            self.longest_pause = Duration::ZERO;
         } else {
             self.next_read = NextRead::Failed { at: now };
         }
@@ -149,6 +159,10 @@ pub(crate) struct Rereads {
 impl Rereads {
     pub(crate) fn queue(&mut self, pack: PackId) {
         self.queued.push_back(pack);
+    }
+
+    pub(crate) fn under_way_count(&self) -> usize {
+        self.under_way.len()
     }
 
     pub(crate) fn queued_count(&self) -> usize {

@@ -151,15 +151,47 @@ impl PackId {
     /// The name of an era takes the 60 below.
     const ADVANCE_SHIFT: u32 = 60;
     pub const MAX_ADVANCES: u8 = 1 << (62 - Self::ADVANCE_SHIFT);
+    const IN_LANE: u64 = 1 << 61;
+    pub const LANE_PREFIXES: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    pub const LANES: u8 = Self::LANE_PREFIXES.len() as u8;
+    /// So many numbers of packs in lanes make a [group](PackId::group).
+    pub const GROUP_NUMBERS: u64 = 10_000;
 
     /// A pack that the `leader`th leader of the index's shard has had a server write.
     pub fn shared(leader: u32, number: u64) -> PackId {
         PackId { shard: Self::SHARED, session: SessionId(leader), batch: Seq(number) }
     }
 
-    /// The thousand shared packs that one listing shows together.
+    /// Since format 10 each shared pack is in a *lane*. Each lane has a prefix of its own in the store, so that a service which is divided
+    /// by prefixes spreads them over its nodes.
+    pub fn in_lane(leader: u32, number: u64, lane: u8) -> PackId {
+        PackId::shared(leader, Self::IN_LANE | (number * u64::from(Self::LANES) + u64::from(lane))).signed()
+    }
+
+    pub fn lane(self) -> Option<u8> {
+        (self.is_signed() && self.session.0 > 0 && self.whole().batch.0 & Self::IN_LANE != 0)
+            .then_some((self.batch.0 % u64::from(Self::LANES)) as u8)
+    }
+
+    /// The one in its name.
+    pub fn number(self) -> u64 {
+        let batch = self.whole().batch.0;
+        if self.lane().is_some() { (batch & !Self::IN_LANE) / u64::from(Self::LANES) } else { batch }
+    }
+
+    /// The shared packs that one listing of each lane shows together.
     pub fn group(self) -> (SessionId, u64) {
-        (self.session, self.whole().batch.0 / 1000)
+        (self.session, self.number() / if self.lane().is_some() { Self::GROUP_NUMBERS } else { 1000 })
+    }
+
+    /// What the names in its lane begin with.
+    pub fn prefix(self) -> &'static str {
+        self.lane().map_or("", |lane| Self::LANE_PREFIXES[usize::from(lane)])
+    }
+
+    /// In its shard's directory of the store.
+    pub fn name(self) -> String {
+        format!("{}{}-{}{}", self.prefix(), self.session, self.number(), self.suffix())
     }
 
     pub fn is_shared(self) -> bool {
@@ -233,7 +265,7 @@ impl PackId {
 impl fmt::Display for PackId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let dir: &dyn fmt::Display = if self.is_shared() { &"shared" } else { &self.shard };
-        write!(f, "{dir}/{}-{}{}", self.session, self.whole().batch, self.suffix())
+        write!(f, "{dir}/{}", self.name())
     }
 }
 

@@ -78,8 +78,8 @@ pub use right::{
     MAX_RELOCATED_ENTRIES, Recall, RecallKind, Span,
 };
 pub use sharing::{
-    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, IndexNote, MAX_CHUNK_BYTES, MAX_CHUNKS,
-    PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
+    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Errand, Health, INDEX_SHARD, IndexNote, MAX_CHUNK_BYTES,
+    MAX_CHUNKS, PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
 };
 pub use stamp::{Echo, Site, Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};

@@ -95,6 +95,21 @@ pub enum IndexNote {
     AskReads { number: u64 },
     /// Answers either of those, whose `number` it has. The asker counts each age back from when it asked, so no delay makes a read look younger.
     Reads { number: u64, reads: Vec<SoundRead> },
+    /// Work in the store for the server of a shard's `leader`th leader, and no other. Numbers rise, and it takes each once at most.
+    Errand { leader: u64, number: u64, errand: Errand },
+    /// An [`Errand::Copy`] has ended, with the list and the stamp of the new pack unless it failed.
+    Copied { number: u64, pack: Option<(Vec<Chunk>, PackStamp)> },
+    /// An [`Errand::Read`] has ended.
+    Read { number: u64, is_sound: bool },
+}
+
+/// What the index has another server do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Errand {
+    /// Write the shared pack `to`, with those chunks `from` each private pack that really have their hashes.
+    Copy { from: Vec<(PackId, Vec<Chunk>)>, to: PackId },
+    /// Read a shared pack through, which was written with this `list`.
+    Read { pack: PackId, list: Vec<Chunk> },
 }
 
 impl IndexNote {
@@ -103,9 +118,18 @@ impl IndexNote {
         match self {
             IndexNote::Find { hashes, .. } => size_of_val(&hashes[..]),
             IndexNote::Found { whereabouts, .. } => size_of_val(&whereabouts[..]),
-            IndexNote::Offer { chunks, .. } => size_of_val(&chunks[..]),
+            IndexNote::Offer { chunks, .. }
+            | IndexNote::Errand { errand: Errand::Read { list: chunks, .. }, .. }
+            | IndexNote::Copied { pack: Some((chunks, _)), .. } => size_of_val(&chunks[..]),
+            IndexNote::Errand { errand: Errand::Copy { from, .. }, .. } => {
+                from.iter().map(|(_, chunks)| size_of_val(&chunks[..])).sum()
+            }
             IndexNote::Reads { reads, .. } => size_of_val(&reads[..]),
-            IndexNote::StillUploading { .. } | IndexNote::Started { .. } | IndexNote::AskReads { .. } => 0,
+            IndexNote::StillUploading { .. }
+            | IndexNote::Started { .. }
+            | IndexNote::AskReads { .. }
+            | IndexNote::Copied { .. }
+            | IndexNote::Read { .. } => 0,
         }
     }
 }

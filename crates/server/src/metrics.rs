@@ -101,6 +101,8 @@ const OF_INDEX: &[Metric<IndexCounts>] = &[
     (Counter, "deputy_index_copy_milliseconds", "The time that those took", |c| c.copies.time.as_millis() as u64),
     (Counter, "deputy_index_copied_bytes", "Written to shared packs", |c| c.copies.bytes),
     (Counter, "deputy_index_read_bytes", "Read from shared packs, to check them", |c| c.reads.bytes),
+    (Counter, "deputy_index_errands", "Copies and reads that were left to other servers", |c| c.errands),
+    (Counter, "deputy_index_failed_errands", "Those that failed or were late", |c| c.failed_errands),
     (Gauge, "deputy_index_shared_packs", "Shared packs that are not retired", |c| c.shared_packs),
     (Gauge, "deputy_index_backlog", "Uploads that wait to be copied, and shared packs that wait to be read", |c| c.backlog),
 ];

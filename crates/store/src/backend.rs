@@ -8,7 +8,7 @@
 //! <cluster>/<shard>/<session>-<batch>a<n> an advance
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
 //! <cluster>/<shard>/0-<n>.tries/<rank>    a test of the store, or an echo of a stamp
-//! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
+//! <cluster>/shared/<l><leader>-<number>   a shared pack, whose lane is the letter l from format 10 on; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those
@@ -118,25 +118,35 @@ pub(crate) fn pack_name(pack: PackId) -> String {
     if pack.shard == MARKS && pack.is_resident() {
         return format!("0{}-{}", pack.session, pack.whole().batch);
     }
-    format!("{}-{}{}", pack.session, pack.whole().batch, pack.suffix())
+    pack.name()
 }
 
 pub(crate) fn pack_named(shard: ShardId, name: &str) -> Option<PackId> {
-    let (session, batch) = name.split_once('-')?;
+    let lane = lane_of(shard, name);
+    let (session, batch) = name[usize::from(lane.is_some())..].split_once('-')?;
     let (session, batch) = (session.parse().ok()?, batch.split(['a', 'r', 's']).next()?.parse().ok()?);
-    let pack = PackId { shard, session: SessionId(session), batch: Seq(batch) };
+    let pack = match lane {
+        Some(lane) => PackId::in_lane(session, batch % (u64::MAX / u64::from(PackId::LANES)), lane),
+        None => PackId { shard, session: SessionId(session), batch: Seq(batch) },
+    };
     [pack].into_iter().chain(pack.siblings()).find(|&pack| pack_name(pack) == name)
+}
+
+/// That of the object with this `name` in a shard's directory.
+pub(crate) fn lane_of(shard: ShardId, name: &str) -> Option<u8> {
+    let lane = PackId::LANE_PREFIXES.iter().position(|it| shard == PackId::SHARED && name.starts_with(it))?;
+    Some(lane as u8)
 }
 
 pub(crate) fn missing_marker(cluster: impl Display) -> String {
     format!("{cluster}/{MARKER} is missing: the store is not mounted, or is not this cluster's")
 }
 
-/// What the name of a shared pack has in common with those of the thousand around it.
+/// What the name of a shared pack has in common with those of its group and lane.
 pub(crate) fn group_name(pack: PackId) -> String {
-    match pack.group() {
-        (session, 0) => format!("{session}-"),
-        (session, thousands) => format!("{session}-{thousands}"),
+    match (pack.prefix(), pack.group()) {
+        (lane, (session, 0)) => format!("{lane}{session}-"),
+        (lane, (session, group)) => format!("{lane}{session}-{group}"),
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::backend::{
     DISCARD_PATIENCE, Declined, LASTING_MARKS_AFTER, LISTING_INTERVAL, MARKER, MARKER_TEXT, MARKS,
-    MAX_LISTING_LAG, MaybeDamage, SCRATCH, Slice, dir_name, group_name, missing_marker, pack_name,
+    MAX_LISTING_LAG, MaybeDamage, SCRATCH, Slice, dir_name, group_name, lane_of, missing_marker, pack_name,
     pack_named, stamp,
 };
 use crate::http::{BrokenOff, causes};
@@ -266,7 +266,11 @@ impl Bucket {
 
     pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing> {
         self.probe().await?;
-        self.list_start(shard, usize::MAX).await
+        if shard == PackId::SHARED {
+            self.list_shared(None).await
+        } else {
+            self.list_start(shard, usize::MAX).await
+        }
     }
 
     /// The first `count` of a shard's objects.
@@ -307,12 +311,40 @@ impl Bucket {
 
     /// The shared packs without the censuses, whose names come first.
     pub(crate) async fn list_shared_packs(&self) -> Result<Listing> {
-        let (dir, mut listing) = (self.shard_path(PackId::SHARED), Listing::default());
-        let mut objects = self.service.list_with_offset(Some(&dir), &dir.clone().join("1"));
-        while let Some(object) = objects.try_next().await? {
-            self.note(PackId::SHARED, &object, &mut listing);
-        }
+        let listing = self.list_shared(Some("1")).await?;
         self.probe().await.map(|()| listing)
+    }
+
+    /// All lanes side by side, and those objects in none whose names come `after` that.
+    async fn list_shared(&self, after: Option<&str>) -> Result<Listing> {
+        let dir = format!("{}/", self.shard_path(PackId::SHARED));
+        let list = async |prefix: &str, after: Option<&str>| {
+            let (prefix, mut found) = (format!("{dir}{prefix}"), Vec::new());
+            let lane = |key: &str| lane_of(PackId::SHARED, key.strip_prefix(&dir)?);
+            let mut options =
+                PaginatedListOptions { offset: after.map(|it| format!("{dir}{it}")), ..Default::default() };
+            loop {
+                let page = self.service.list_paginated(Some(&prefix), options).await?;
+                for object in page.result.objects {
+                    if lane(object.location.as_ref()) != lane(&prefix) {
+                        return Result::Ok(found);
+                    }
+                    found.push(object);
+                }
+                if page.page_token.is_none() {
+                    return Ok(found);
+                }
+                options = PaginatedListOptions { page_token: page.page_token, ..Default::default() };
+            }
+        };
+        let lanes = future::try_join_all(PackId::LANE_PREFIXES.map(|prefix| list(prefix, None)));
+        let ((others, lanes), mut listing) =
+            (future::try_join(list("", after), lanes).await?, Listing::default());
+        others
+            .iter()
+            .chain(lanes.iter().flatten())
+            .for_each(|it| self.note(PackId::SHARED, it, &mut listing));
+        Ok(listing)
     }
 
     /// The first `count` of a shard's objects whose names begin with `start`, or as many as one answer has.
@@ -351,9 +383,11 @@ impl Bucket {
         listing.objects.extend(Key::named(shard, name).map(|key| (key, object.size)));
     }
 
-    /// One listing for each thousand of neighbours, all at once.
+    /// One listing for each group in each lane, all at once.
     pub(crate) async fn stamps(&self, packs: &[PackId]) -> Result<Vec<Option<PackStamp>>> {
-        let groups = packs.chunk_by(|a, b| a.group() == b.group());
+        let mut by_lane = packs.to_vec();
+        by_lane.sort_by_key(|pack| pack.lane());
+        let groups = by_lane.chunk_by(|a, b| (a.lane(), a.group()) == (b.lane(), b.group()));
         let found = future::try_join_all(groups.map(|it| self.stamps_around(it))).await?;
         let found = BTreeMap::from_iter(found.into_iter().flatten());
         // Any pack shows that the store is this cluster's.
@@ -363,13 +397,13 @@ impl Bucket {
         Ok(packs.iter().map(|pack| found.get(pack).copied()).collect())
     }
 
-    /// Lists from the first of these `packs`, which are of one group, to the last. A service's work grows with each key that it is asked for.
+    /// Lists from the first of these `packs`, which are of one group and lane, to the last. A service's work grows with each key that it is asked for.
     async fn stamps_around(&self, packs: &[PackId]) -> Result<Vec<(PackId, PackStamp)>> {
         let dir = self.shard_path(PackId::SHARED);
         let mut keys = Vec::from_iter(packs.iter().map(|&pack| format!("{dir}/{}", pack_name(pack))));
         keys.sort_unstable();
         let (first, last) = (&keys[0], &keys[keys.len() - 1]);
-        let span = packs[0].batch.0.abs_diff(packs[packs.len() - 1].batch.0) as usize;
+        let span = packs[0].number().abs_diff(packs[packs.len() - 1].number()) as usize;
         // Without its last digit the first key sorts before itself, and before nine other packs at most.
         let mut options = PaginatedListOptions {
             offset: Some(first[..first.len() - 1].into()),
@@ -399,16 +433,17 @@ impl Bucket {
     }
 
     /// One object that cannot be deleted does not stop the others from being deleted.
-    pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<()> {
+    pub(crate) async fn delete(&self, shard: ShardId, mut names: Vec<String>) -> Result<()> {
         // Marks, tokens and failed tries wait for no collector.
         if shard == MARKS && names.len() <= KEYS_PER_DELETION || names.len() == 1 {
             return self.delete_at_once(shard, &names).await;
         }
+        names.sort_by_key(|name| lane_of(shard, name));
         let rest = &Mutex::new(&names[..]);
         let delete_some = async || {
             let _turn = self.deletion_turns.acquire().await;
             let count = self.keys_per_deletion.load(Ordering::Relaxed);
-            let names = take_some(&mut rest.lock(), count)?;
+            let names = take_some(shard, &mut rest.lock(), count)?;
             let (began, result) = (Instant::now(), self.delete_at_once(shard, names).await);
             let next = fitting_keys(count, names.len(), began.elapsed());
             self.keys_per_deletion.store(next, Ordering::Relaxed);
@@ -457,8 +492,11 @@ impl Bucket {
     }
 }
 
-fn take_some<'a>(names: &mut &'a [String], count: usize) -> Option<&'a [String]> {
-    names.split_off(..count.min(names.len())).filter(|it| !it.is_empty())
+/// The keys of one request have one prefix.
+fn take_some<'a>(shard: ShardId, names: &mut &'a [String], count: usize) -> Option<&'a [String]> {
+    let lane = lane_of(shard, names.first()?);
+    let count = names.iter().take(count).take_while(|name| lane_of(shard, name) == lane).count();
+    names.split_off(..count).filter(|it| !it.is_empty())
 }
 
 /// How many keys the next deletion may have, if this one was `allowed` so many, `had` so many, and `took` so long.

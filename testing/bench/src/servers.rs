@@ -208,6 +208,8 @@ fn index_figures(counts: &IndexCounts) -> Value {
         "hashes": counts.hashes,
         "put_off": counts.put_off,
         "told_to_wait": counts.told_to_wait,
+        "errands": counts.errands,
+        "failed_errands": counts.failed_errands,
         "shared_packs": counts.shared_packs,
         "roll_calls": work(counts.roll_calls),
         "copies": work(counts.copies),

@@ -41,6 +41,7 @@ impl Sessions {
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
         let upload = self[pack.shard].stream().uploads().find(|upload| upload.pack == Some(pack));
         if let Some(Upload { since, bytes, .. }) = upload {
+            self.index.on_uploaded(rt.now().since(since));
             self.pace.on_uploaded(rt.now(), since, bytes);
             self.resize_batches();
         }

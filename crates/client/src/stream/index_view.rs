@@ -19,12 +19,20 @@ pub(crate) struct IndexView {
     /// Since when it has given no answer that was of use.
     silent_since: Option<Instant>,
     asked_at: Instant,
+    /// How long this client's latest upload took.
+    upload_time: Option<Duration>,
 }
 
 impl IndexView {
     pub(crate) fn new(config: &Config) -> IndexView {
-        let (budget_bytes, silent_since, asked_at) = Default::default();
-        IndexView { max_resident_bytes: config.max_resident_bytes, budget_bytes, silent_since, asked_at }
+        let (budget_bytes, silent_since, asked_at, upload_time) = Default::default();
+        IndexView {
+            max_resident_bytes: config.max_resident_bytes,
+            budget_bytes,
+            silent_since,
+            asked_at,
+            upload_time,
+        }
     }
 
     pub(super) fn silent_since(&self) -> Option<Instant> {
@@ -39,6 +47,14 @@ impl IndexView {
 
     pub(crate) fn on_useful_answer(&mut self) {
         self.silent_since = None;
+    }
+
+    pub(crate) fn on_uploaded(&mut self, took: Duration) {
+        self.upload_time = Some(took);
+    }
+
+    pub(super) fn upload_time(&self) -> Option<Duration> {
+        self.upload_time
     }
 
     /// Whether a batch with so many bytes may be saved without the store.

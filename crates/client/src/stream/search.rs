@@ -4,8 +4,8 @@
 //! else is uploading, for as long as it says so: a slow store makes a batch wait, and not upload. Chunks that the batch has
 //! claimed go to the store meanwhile, as an *advance*. So nobody waits for a batch that is waiting itself.
 //!
-//! The rest is uploaded after all if the index stays silent, if a sync waits and the client can afford that, or if a
-//! reader has waited long enough. A small batch needs no store to be saved, so it waits little, and makes no advance.
+//! The rest is uploaded after all if the index stays silent, if a sync waits and the client can afford that, if a
+//! reader has waited long enough, or if it is little and would have been uploaded long ago. A small batch needs no store to be saved, so it waits little, and makes no advance.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,6 +26,9 @@ const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const LAST_CHANCE: u32 = 40;
 /// How long a small batch waits for chunks that are coming.
 const MAX_SMALL_WAIT: Duration = Duration::from_secs(2);
+/// So does a large one that lacks no more than this share of its bytes, and for so many times as long as an upload takes.
+const LITTLE_SHARE: u32 = 16;
+const UPLOAD_TIMES: u32 = 8;
 /// How long a reader is kept waiting if few bytes are missing, beyond the budget, and how long in any case.
 const BRIEF_READER_WAIT: Duration = Duration::from_millis(250);
 const MAX_READER_WAIT: Duration = Duration::from_secs(1);
@@ -271,6 +274,10 @@ impl Search {
         let times = [
             (has_answers && is_pressed && excess <= TRIFLING_BYTES).then_some(now),
             (has_answers && !self.is_large()).then_some(self.began + MAX_SMALL_WAIT),
+            (index
+                .upload_time()
+                .filter(|_| has_answers && self.missing_bytes() <= self.bytes / LITTLE_SHARE))
+            .map(|time| self.began + MAX_SMALL_WAIT.max(UPLOAD_TIMES * time)),
             self.reader_since.map(|since| since + for_reader),
         ];
         times.into_iter().flatten().min()
@@ -425,6 +432,20 @@ mod tests {
             let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
             search.on_found(ms(1), vec![shared, Whereabouts::Coming, Whereabouts::Coming], index);
             assert_eq!((keep_waiting(search, index), search.chunks()[0].1), (end, shared));
+        }
+    }
+
+    #[test]
+    fn a_large_batch_that_lacks_little_waits_eight_times_as_long_as_an_upload_takes() {
+        for (coming, upload_ms, end) in [(1, 10, Some(ms(2000))), (1, 1000, Some(ms(8000))), (2, 10, None)] {
+            let (index, mut search) = (&mut IndexView::new(&config()), Search::new(ms(0), OWN, 16 * MIB));
+            index.on_uploaded(Duration::from_millis(upload_ms));
+            let chunk = |at| Chunk { hash: hash(at), offset: u32::from(at) * MIB, len: MIB };
+            search.on_hashed((0..16).map(chunk).collect());
+            let mut answers = vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }; 16];
+            answers[..coming].fill(Whereabouts::Coming);
+            search.on_found(ms(1), answers, index);
+            assert_eq!(keep_waiting(&mut search, index), end);
         }
     }
 

@@ -20,6 +20,7 @@ crate::on_each_store!(
     a_census_of_a_history_that_was_given_up_deletes_nothing,
     a_compacted_pack_lists_nothing_to_share,
     a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_outage,
+    packs_in_any_lane_or_none_are_listed_once_and_deleted,
     a_damaged_pack_is_mended_only_when_all_of_it_can_be,
 );
 
@@ -199,6 +200,27 @@ fn a_roll_call_tells_unchanged_packs_from_replaced_and_lost_ones_and_from_an_out
     assert_eq!(stamps[1..], [None, written[2]]);
     site.take_away();
     assert_eq!(call_roll(), None);
+}
+
+fn packs_in_any_lane_or_none_are_listed_once_and_deleted(site: Site) {
+    site.write(pack(1), MIB);
+    let in_lanes =
+        [(9_999, 7), (10_000, 0), (10_001, 7), (10_002, 0)].map(|it| PackId::in_lane(1, it.0, it.1));
+    let packs = Vec::from_iter([shared()].into_iter().chain(in_lanes));
+    let written = packs.iter().map(|&to| Some(share_as(&site, to, &[chunk(0, 9000)]).unwrap().1));
+    let (written, store) = (Vec::from_iter(written), site.store());
+    let (runtime, objects) = (store.runtime(), &store.objects);
+    assert_eq!(runtime.block_on(objects.stamps(packs.clone())).unwrap(), written);
+    let keys = Vec::from_iter(packs.into_iter().map(deputy_store::Key::first));
+    for listing in
+        [runtime.block_on(objects.list(PackId::SHARED)), runtime.block_on(objects.list_shared_packs())]
+    {
+        let mut listed = Vec::from_iter(listing.unwrap().objects.into_iter().map(|(key, _)| key));
+        listed.sort();
+        assert_eq!(listed, keys);
+    }
+    runtime.block_on(objects.delete_keys(&keys)).unwrap();
+    assert!(runtime.block_on(objects.list(PackId::SHARED)).unwrap().is_empty());
 }
 
 fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {

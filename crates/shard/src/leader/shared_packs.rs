@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use deputy_index::{Config, CopyOutput, Counts, Event, Index, IndexCopy, Origin, Times};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, ChunkHash, ConnId, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply, Retired,
-    ShardId, Stock, Whereabouts,
+    Chunk, ChunkHash, ConnId, Health, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply,
+    Retired, ShardId, Stock, Whereabouts,
 };
 
 use super::Leader;
@@ -84,6 +84,13 @@ impl Leader {
             IndexNote::Found { number, whereabouts, little_used } => {
                 self.tell_copy(out, |copy, now| copy.on_found(now, number, &whereabouts, &little_used))
             }
+            IndexNote::Errand { leader, number, errand } => {
+                self.tell_copy(out, |copy, _| copy.on_errand(leader, number, errand))
+            }
+            IndexNote::Copied { number, pack } => self.tell_index(Event::Copied { number, pack }, state, out),
+            IndexNote::Read { number, is_sound } => {
+                self.tell_index(Event::Read { number, is_sound }, state, out)
+            }
             IndexNote::Started { leader } => self.tell_copy(out, |copy, now| copy.on_started(now, leader)),
             IndexNote::AskReads { number } => {
                 let Some(index) = &self.index else { return };
@@ -108,6 +115,8 @@ impl Leader {
         out.extend(std::iter::from_fn(|| copy.poll_output()).map(|output| match output {
             CopyOutput::Reply(conn, reply) => Output::Reply { conn, reply },
             CopyOutput::Note(note) => Output::Note { to: INDEX_SHARD, note },
+            CopyOutput::Job(job) => Output::Index(job),
+            CopyOutput::Check(checkup) => Output::Check(checkup),
         }));
     }
 
@@ -115,21 +124,25 @@ impl Leader {
         let times = self.index_times();
         match (&mut self.index, event) {
             (Some(index), mut event) => {
-                if let Event::Listed { pack, list: Some(list), .. } = &mut event {
-                    if index.is_writing(*pack) {
-                        self.intake.push(Command::Shared(*pack));
-                    } else if !state.confirmed_packs().contains(*pack)
-                        && !probe::planted(Bug::ShareUnconfirmedPack)
-                    {
-                        probe::reached("passed over a shared pack that was never confirmed");
-                        list.clear();
-                    }
+                if let Event::Listed { pack, list: Some(list), .. } = &mut event
+                    && !index.is_writing(*pack)
+                    && !state.confirmed_packs().contains(*pack)
+                    && !probe::planted(Bug::ShareUnconfirmedPack)
+                {
+                    probe::reached("passed over a shared pack that was never confirmed");
+                    list.clear();
                 }
                 index.handle(times, event);
                 self.obey_index(state, out);
             }
             (None, Event::Find { origin, asker, hashes }) => {
                 out.push_back(answer(origin, asker, vec![Whereabouts::Unread; hashes.len()], Vec::new()))
+            }
+            (None, Event::Listed { pack, list, stamp }) => {
+                self.tell_copy(out, |copy, now| copy.on_copied(now, pack, list.zip(stamp)))
+            }
+            (None, Event::Checked { pack, health }) => {
+                self.tell_copy(out, |copy, now| copy.on_checked(now, pack, health == Health::Sound))
             }
             (None, _) => {}
         }
@@ -151,6 +164,10 @@ impl Leader {
                     out.push_back(answer(origin, asker, whereabouts, little_used))
                 }
                 Wish::Job(job) => out.push_back(Output::Index(job)),
+                Wish::Errand(to, note) => {
+                    out.push_back(Output::Note { to, note: Note::Index { note, takes_detour: false } })
+                }
+                Wish::Confirmed(pack) => self.intake.push(Command::Shared(pack)),
                 Wish::ListSharedPacks => out.push_back(Output::ListSharedPacks),
                 Wish::Check(checkup) => out.push_back(Output::Check(checkup)),
                 Wish::RollCall(call) => out.push_back(Output::RollCall(call)),

@@ -158,3 +158,42 @@ fn questions_take_a_detour_while_the_direct_link_to_the_index_loses_them() {
     }
     worker.world.audit();
 }
+
+/// So many sessions ask that the index counts as crowded. Returns how many packs were stored for bytes that two jobs then wrote.
+fn share_for_a_crowd(harm: impl FnOnce(&mut World)) -> usize {
+    let mut worker = Worker::with_known_tree(secs(180));
+    for _ in 0..8 {
+        worker.client = worker.world.add_client();
+        assert_eq!(worker.unpack(), 0);
+    }
+    harm(&mut worker.world);
+    let uploaded = worker.world.uploaded_bytes();
+    for name in ["first", "second"] {
+        let path = format!("{}/{name}", worker.dir);
+        must(&mut worker.world, worker.client, async move |fs| {
+            fs.put(&path, vec![99; TREE_BYTES]).await.and(fs.syncfs().await)
+        });
+    }
+    assert_eq!(worker.world.uploaded_bytes() - uploaded, TREE_BYTES);
+    let (path, packs) = (format!("{}/second", worker.dir), worker.world.shared_packs().len());
+    assert!(
+        must(&mut worker.world, worker.reader, async move |fs| fs.cat(&path).await) == vec![99; TREE_BYTES]
+    );
+    worker.world.heal();
+    worker.world.audit();
+    packs - 1
+}
+
+#[test]
+fn a_crowded_index_has_another_server_copy_and_does_so_itself_if_it_hears_nothing() {
+    let was_redone = || {
+        let reached = probe::take_reached();
+        assert!(reached.contains_key("left work on a shared pack to another server"));
+        reached.contains_key("did the work on a shared pack that another server had not")
+    };
+    assert_eq!((share_for_a_crowd(|_| ()), was_redone()), (1, false));
+    let order = |note: &Note| matches!(note, Note::Index { note: IndexNote::Errand { .. }, .. });
+    assert_eq!((share_for_a_crowd(|world| world.lose_notes(order)), was_redone()), (1, true));
+    let result = |note: &Note| matches!(note, Note::Index { note: IndexNote::Copied { .. }, .. });
+    assert_eq!((share_for_a_crowd(|world| world.lose_notes(result)), was_redone()), (2, true));
+}
