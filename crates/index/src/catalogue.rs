@@ -209,6 +209,12 @@ impl Catalogue {
         }
     }
 
+    /// Another server begins to read `pack`.
+    pub(crate) fn on_errand(&mut self, now: Instant, pack: PackId) {
+        self.rereads.on_errand(pack);
+        self.on_checking(now, pack);
+    }
+
     pub(crate) fn rereads_under_way(&self) -> usize {
         self.rereads.under_way_count()
     }

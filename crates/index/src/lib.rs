@@ -355,7 +355,7 @@ impl Index {
         while let Some(pack) = self.catalogue.next_reread() {
             let errand = |this: &Index| deputy_proto::Errand::Read { pack, list: this.catalogue.list(pack) };
             if self.send_errand(pack, false, errand) {
-                self.catalogue.on_checking(now, pack);
+                self.catalogue.on_errand(now, pack);
             } else {
                 self.check(now, pack, None);
             }

@@ -4,7 +4,7 @@
 //! of it, and only while roll calls show the stamp that it had then. A question has it read again well before that time is up.
 //! So packs in steady use keep nobody waiting, and what is read depends on those packs, not on how many ask.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
@@ -19,9 +19,11 @@ const EARLIEST_REREAD: Duration = Duration::from_secs(120);
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// After a read that the store has not answered.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// Each holds its pack in some server's memory.
+/// Each holds its pack in the server's memory.
 const MAX_REREADS: usize = 16;
-const MAX_REREAD_BYTES: u64 = 64 << 20;
+const MAX_REREAD_BYTES: u64 = 32 << 20;
+/// Those that other servers make don't count there, but here.
+const MAX_ERRANDS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Soundness {
@@ -154,6 +156,7 @@ pub(crate) struct Rereads {
     queued: VecDeque<PackId>,
     /// With their sizes.
     under_way: BTreeMap<PackId, u64>,
+    errands: BTreeSet<PackId>,
 }
 
 impl Rereads {
@@ -162,7 +165,7 @@ impl Rereads {
     }
 
     pub(crate) fn under_way_count(&self) -> usize {
-        self.under_way.len()
+        self.under_way.len() + self.errands.len()
     }
 
     pub(crate) fn queued_count(&self) -> usize {
@@ -172,6 +175,7 @@ impl Rereads {
     /// The next to read, if there is room. `size` has none for a pack that no longer needs it.
     pub(crate) fn start(&mut self, size: impl Fn(PackId) -> Option<u64>) -> Option<PackId> {
         while !self.queued.is_empty()
+            && self.errands.len() < MAX_ERRANDS
             && self.under_way.len() < MAX_REREADS
             && self.under_way.values().sum::<u64>() < MAX_REREAD_BYTES
         {
@@ -184,7 +188,14 @@ impl Rereads {
         None
     }
 
+    /// Another server makes the read that has just been started.
+    pub(crate) fn on_errand(&mut self, pack: PackId) {
+        self.under_way.remove(&pack);
+        self.errands.insert(pack);
+    }
+
     pub(crate) fn on_checked(&mut self, pack: PackId) {
+        self.errands.remove(&pack);
         self.under_way.remove(&pack);
     }
 }

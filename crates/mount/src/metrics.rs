@@ -99,7 +99,7 @@ impl Jobs {
     }
 }
 
-/// The totals and the levels, each with its name and its help.
+/// The totals and the levels, each with its name and its help. Times are counted in milliseconds.
 fn series(mount: &Mount, packs: Option<&Packs>) -> [Vec<(&'static str, &'static str, u64)>; 2] {
     let (core, packs) = (mount.host().driver.counters(), packs.map(Packs::counters).unwrap_or_default());
     let waited = |cause: WriteWait| core.write_waits[cause as usize].as_millis() as u64;
@@ -122,19 +122,15 @@ fn series(mount: &Mount, packs: Option<&Packs>) -> [Vec<(&'static str, &'static 
         ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
         ("loaded_bytes", "Contents read from the disk cache", packs.loaded_bytes),
         ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
+        ("hashing_wait_seconds", "Writes waited for this mount's own hashing", waited(WriteWait::Hashing)),
+        ("index_wait_seconds", "Writes waited for the index to answer", waited(WriteWait::Index)),
         (
-            "hashing_wait_milliseconds",
-            "Writes waited for this mount's own hashing",
-            waited(WriteWait::Hashing),
-        ),
-        ("index_wait_milliseconds", "Writes waited for the index to answer", waited(WriteWait::Index)),
-        (
-            "sharing_wait_milliseconds",
+            "sharing_wait_seconds",
             "Writes waited for bytes that others were storing",
             waited(WriteWait::Sharing),
         ),
-        ("upload_wait_milliseconds", "Writes waited for this mount's uploads", waited(WriteWait::Upload)),
-        ("shard_wait_milliseconds", "Writes waited for a shard", waited(WriteWait::Shard)),
+        ("upload_wait_seconds", "Writes waited for this mount's uploads", waited(WriteWait::Upload)),
+        ("shard_wait_seconds", "Writes waited for a shard", waited(WriteWait::Shard)),
         ("store_retries", "Attempts that found the object store away or full", packs.retries),
         ("store_repeats", "Slow calls to the object store that were made again", packs.repeats),
         ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),
@@ -183,7 +179,12 @@ impl Collector for Page {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let ([totals, levels], jobs) = (series(self.mount, Some(&self.packs)), self.jobs.sum());
         for (name, help, own) in totals {
-            emit(&mut encoder, name, help, &ConstCounter::new(own + jobs.totals.get(name).unwrap_or(&0)))?;
+            let total = own + jobs.totals.get(name).unwrap_or(&0);
+            if name.ends_with("_seconds") {
+                emit(&mut encoder, name, help, &ConstCounter::new(total as f64 / 1e3))?;
+            } else {
+                emit(&mut encoder, name, help, &ConstCounter::new(total))?;
+            }
         }
         for (name, help, own) in levels {
             emit(&mut encoder, name, help, &ConstGauge::new(own + jobs.levels.get(name).unwrap_or(&0)))?;

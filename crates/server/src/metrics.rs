@@ -12,11 +12,13 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use self::Kind::{Counter, Gauge};
+use self::Kind::{Counter, Gauge, Seconds};
 
 #[derive(Clone, Copy)]
 enum Kind {
     Counter,
+    /// A counter that is read in milliseconds.
+    Seconds,
     Gauge,
 }
 
@@ -96,9 +98,9 @@ const OF_INDEX: &[Metric<IndexCounts>] = &[
     (Counter, "deputy_index_put_off", "Questions that it could not answer", |c| c.put_off),
     (Counter, "deputy_index_told_to_wait", "Answers that some bytes are coming", |c| c.told_to_wait),
     (Counter, "deputy_index_roll_calls", "Times that shared packs were listed before an answer", |c| c.roll_calls.count),
-    (Counter, "deputy_index_roll_call_milliseconds", "The time that those took", |c| c.roll_calls.time.as_millis() as u64),
+    (Seconds, "deputy_index_roll_call_seconds", "The time that those took", |c| c.roll_calls.time.as_millis() as u64),
     (Counter, "deputy_index_copies", "Tries to write a shared pack", |c| c.copies.count),
-    (Counter, "deputy_index_copy_milliseconds", "The time that those took", |c| c.copies.time.as_millis() as u64),
+    (Seconds, "deputy_index_copy_seconds", "The time that those took", |c| c.copies.time.as_millis() as u64),
     (Counter, "deputy_index_copied_bytes", "Written to shared packs", |c| c.copies.bytes),
     (Counter, "deputy_index_read_bytes", "Read from shared packs, to check them", |c| c.reads.bytes),
     (Counter, "deputy_index_errands", "Copies and reads that were left to other servers", |c| c.errands),
@@ -150,7 +152,7 @@ fn encode_table<'a, T: 'a>(
 ) -> fmt::Result {
     for &(kind, name, help, read) in table {
         let metric_type = match kind {
-            Counter => MetricType::Counter,
+            Counter | Seconds => MetricType::Counter,
             Gauge => MetricType::Gauge,
         };
         let mut family = out.encode_descriptor(name, help, None, metric_type)?;
@@ -159,6 +161,7 @@ fn encode_table<'a, T: 'a>(
             let mut series = family.encode_family(&labels)?;
             match kind {
                 Counter => series.encode_counter::<NoLabelSet, _, u64>(&read(source), None)?,
+                Seconds => series.encode_counter::<NoLabelSet, _, u64>(&(read(source) as f64 / 1e3), None)?,
                 Gauge => series.encode_gauge(&read(source))?,
             }
         }
