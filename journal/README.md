@@ -340,6 +340,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [After `mount -o remount,ro`](bugs/kernel/read-only-remount.md)
 - [A user could overwrite a file that it might only read](bugs/kernel/reader-overwrites-a-file.md)
 - [Merely reading a program kept other mounts from writing it](bugs/kernel/reading-a-program-refuses-writers.md)
+- [Readings of `/proc/locks` piled up, a thread each](bugs/kernel/readings-of-the-lock-table-pile-up.md)
 - [The owning group got in while an ACL was taken away](bugs/kernel/removed-acl-lets-the-group-in.md)
 - [A valid rename of a directory gave `ENOENT`](bugs/kernel/removed-ancestor-fails-a-rename.md)
 - [A directory that its own mount had removed gave `ESTALE`](bugs/kernel/removed-directory-gives-estale.md)
@@ -627,4 +628,5 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Tests took a create to be lost with its write](bugs/testing/tests-took-a-create-to-be-lost-with-its-write.md)
 - [The test of sudden distance fails now and then on a starved machine](bugs/testing/the-check-fails-on-a-starved-machine.md)
 - [The test of unpacking failed one run in thirteen](bugs/testing/unpacking-test-counted-a-temporary-file.md)
+- [Tests of jobs and mounts that could fail by chance](bugs/testing/unsteady-tests-of-jobs-and-mounts.md)
 - [Tests that failed now and then, or took long](bugs/testing/unsteady-tests.md)

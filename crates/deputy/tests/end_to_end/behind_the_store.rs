@@ -35,7 +35,7 @@ fn start_loader(path: &Path) -> std::process::Child {
 }
 
 /// A copy of each descriptor that the process has of `/dev/fuse`.
-fn devices_of(pid: i32) -> Vec<OwnedFd> {
+pub(crate) fn devices_of(pid: i32) -> Vec<OwnedFd> {
     let process = pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
     let all = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
     let devices = all.filter(|it| fs::read_link(it.path()).is_ok_and(|to| to == Path::new("/dev/fuse")));

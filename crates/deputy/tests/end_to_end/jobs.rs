@@ -6,12 +6,13 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_local::{Condition, Node};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 
+use crate::behind_the_store::devices_of;
 use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
 use crate::syncfs::{await_child, is_running};
@@ -21,6 +22,13 @@ pub(crate) const LOST: Option<i32> = Some(125);
 /// The arguments that run `script` as a job in `dir`. Each of its commands must succeed, and `$0` is the program.
 pub(crate) fn job_arguments<'a>(command: &'a mut Command, dir: &Path, script: &str) -> &'a mut Command {
     command.arg("run").arg(dir).args(["--", "bash", "-euo", "pipefail", "-c", script, DEPUTY])
+}
+
+/// What its command leaves running has all the time that it needs after SIGTERM.
+fn patient_job(dir: &Path, script: &str) -> Command {
+    let mut command = Command::new(DEPUTY);
+    command.args(["run", "--grace=1h"]).args(job(dir, script).get_args().skip(1));
+    command
 }
 
 pub(crate) fn job(dir: &Path, script: &str) -> Command {
@@ -93,6 +101,16 @@ fn daemon_of(supervisor: Pid) -> Pid {
     await_child(supervisor, |child| {
         fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains("\0job-mount\0"))
     })
+}
+
+/// Returns a test of whether all have ended. Their ids may be other processes' by then.
+fn watch(processes: &[Pid]) -> impl Fn() -> bool + use<> {
+    let handles = Vec::from_iter(processes.iter().map(|&it| pidfd_open(it, PidfdFlags::empty()).unwrap()));
+    move || {
+        handles
+            .iter()
+            .all(|it| poll(&mut [PollFd::new(it, PollFlags::IN)], Some(&Default::default())) == Ok(1))
+    }
 }
 
 pub(crate) fn evict_job(cluster: &TestCluster, dir: &Path) {
@@ -244,10 +262,10 @@ fn a_job_neither_shares_nor_clears_the_loss_of_the_machines_mount() {
 fn the_death_of_a_jobs_daemon_ends_the_job_with_failure() {
     let cluster = cluster_with("mkdir job");
     let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), &format!("{STUBBORN}; wait")));
-    let processes = job.processes();
+    let have_ended = watch(&job.processes());
     kill_process(job.daemon(), Signal::KILL).unwrap();
     assert_eq!(job.end().0, LOST);
-    assert!(!processes.into_iter().any(is_running));
+    assert!(have_ended());
 }
 
 /// The test's copy of `/dev/fuse` stands for a thread of the daemon that waits for an answer from its own mount. No signal
@@ -260,13 +278,7 @@ fn a_job_that_is_killed_with_its_cgroup_has_its_connection_ended() {
     member.args(["-ec", r#"echo 0 >$GROUP/cgroup.procs; exec "$0" "$@""#, DEPUTY]).env("GROUP", &group.0);
     let mut job = Job::start(job_arguments(&mut member, &cluster.mount(0), "echo; read"));
     job.line();
-    let daemon = job.daemon();
-    let number = bash(
-        "/".as_ref(),
-        &format!("find /proc/{daemon}/fd -ignore_readdir_race -lname /dev/fuse -printf '%f\\n' | tail -1"),
-    );
-    let process = pidfd_open(daemon, PidfdFlags::empty()).unwrap();
-    let device = pidfd_getfd(process, number.trim().parse().unwrap(), PidfdGetfdFlags::empty()).unwrap();
+    let device = devices_of(job.daemon().as_raw_pid()).pop().unwrap();
     let has_ended =
         || poll(&mut [PollFd::new(&device, PollFlags::empty())], Some(&Default::default())) == Ok(1);
     assert!(!has_ended());
@@ -385,17 +397,27 @@ fn the_death_of_a_jobs_supervisor_ends_a_stopped_job_inside_it() {
 }
 
 #[test]
-fn processes_that_outlive_the_command_are_ended_and_what_they_wrote_is_saved() {
+fn processes_that_outlive_the_command_are_killed_after_their_grace_and_what_they_wrote_is_saved() {
     let cluster = cluster_with("mkdir job");
-    let script = format!(
-        "(trap 'echo last words >farewell; exit' TERM; touch ready; while :; do sleep 0.1 || :; done) &
-         until [[ -e ready ]]; do sleep 0.1; done; {STUBBORN}"
-    );
+    let script = format!("exec 3>out; echo data >&3; {STUBBORN}; read");
     let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), &script));
-    let processes = job.processes();
+    let (have_ended, began) = (watch(&job.processes()), Instant::now());
+    job.go_on();
     let (status, said) = job.end();
     assert!(status == Some(0) && said.contains("outlived the command"), "{status:?}: {said}");
-    assert!(!processes.into_iter().any(is_running));
+    assert!(have_ended() && began.elapsed() >= Duration::from_secs(2));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+/// The last words take longer than the usual grace.
+#[test]
+fn what_a_process_that_outlives_the_command_writes_at_sigterm_is_saved() {
+    let cluster = cluster_with("mkdir job");
+    let script = "
+        (trap 'sleep 3; echo last words >farewell; exit' TERM; : >ready; while :; do sleep 0.1 || :; done) &
+        until [[ -e ready ]]; do sleep 0.1; done";
+    let (status, said) = Job::start(&mut patient_job(&cluster.mount(0).join("job"), script)).end();
+    assert!(status == Some(0) && said.contains("outlived the command"), "{status:?}: {said}");
     assert_eq!(fs::read_to_string(cluster.mount(1).join("job/farewell")).unwrap(), "last words\n");
 }
 
@@ -460,7 +482,8 @@ fn a_job_that_is_started_with_all_signals_blocked_ends_with_its_command() {
 
 /// Starts its arguments on a terminal, and presses Ctrl-C. Prints all that appears, and the status.
 const TERMINAL: &str = r#"
-import os, pty, sys
+import os, pty, signal, sys
+signal.signal(signal.SIGINT, signal.SIG_DFL)
 child, terminal = pty.fork()
 if not child: os.execv(sys.argv[1], sys.argv[1:])
 lines = os.fdopen(terminal)
@@ -915,7 +938,7 @@ fn the_outer_job_fails_if_it_ends_an_inner_job_together_with_its_pid_namespace()
     assert!(status == LOST && said.contains("still running inside this one"), "{status:?}: {said}");
 }
 
-/// The supervisor is stopped meanwhile, so that the inner job has all the time that it needs.
+/// The supervisor is stopped meanwhile, so that it does not see the inner job end.
 #[test]
 fn the_outer_job_succeeds_if_an_inner_job_in_a_pid_namespace_outlives_its_command_and_saves() {
     let cluster = cluster_with("true");
@@ -925,7 +948,7 @@ fn the_outer_job_succeeds_if_an_inner_job_in_a_pid_namespace_outlives_its_comman
         coproc unshare -fp --mount-proc "$0" run ../inner -- sh -c 'echo data >out; echo; until [ -e {sign:?} ]; do sleep .1; done'
         read <&${{COPROC[0]}}"#
     );
-    let mut outer = Job::start(&mut job(&cluster.mount(0).join("job"), &script));
+    let mut outer = Job::start(&mut patient_job(&cluster.mount(0).join("job"), &script));
     let mut first = String::new();
     BufReader::new(outer.supervisor.stderr.as_mut().unwrap()).read_line(&mut first).unwrap();
     assert!(first.contains("outlived the command"), "{first}");

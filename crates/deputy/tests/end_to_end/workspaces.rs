@@ -48,8 +48,11 @@ fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
 fn processes_of_job_in(dir: &std::path::Path) -> [Pid; 2] {
     let words = format!("\0{}\0deputy:", dir.display());
     let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
-    let daemon =
-        all.find(|it| fs::read_to_string(it.join("cmdline")).is_ok_and(|it| it.contains(&words))).unwrap();
+    // A stranger's command line can't be read while that waits for a paused mount.
+    let has = |process: &std::path::Path, file, text: &str| {
+        fs::read_to_string(process.join(file)).is_ok_and(|it| it.contains(text))
+    };
+    let daemon = all.find(|it| has(it, "comm", "deputy-jobmount") && has(it, "cmdline", &words)).unwrap();
     let status = fs::read_to_string(daemon.join("status")).unwrap();
     let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap().trim().parse().unwrap();
     ["PPid:", "Pid:"].map(|name| Pid::from_raw(field(name)).unwrap())
@@ -168,13 +171,18 @@ fn a_job_whose_processes_are_all_killed_has_lost_work_and_can_be_replaced_by_for
             "deputy job exec mnt0/job -- sh -c 'touch f; sync -f .; for n in $(seq 50); do ls -l . f; done'",
         );
         let processes = processes_of_job(&cluster);
+        let ends = || cluster.log(Node::Mount(0)).matches("a job has ended").count();
+        let earlier_ends = ends();
         crate::harness::stop(&processes);
         processes.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
         eventually("they are dead", || !processes.into_iter().any(is_running));
         if hears_all() {
+            // What is being looked at just then stays.
+            eventually("the cache has been dropped", || ends() > earlier_ends);
             let dir = cluster.mount(0).join("job");
-            let is_listed = || fs::read_dir(&dir).is_ok_and(|mut it| it.any(|it| it.is_ok()));
-            eventually("nothing is shown from the cache", || !dir.join("f").exists() && !is_listed());
+            assert!(
+                !dir.join("f").exists() && !fs::read_dir(&dir).is_ok_and(|mut it| it.any(|it| it.is_ok()))
+            );
         }
         assert_eq!(on_the_worker(&cluster, next), said);
     }

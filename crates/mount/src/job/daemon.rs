@@ -245,16 +245,19 @@ impl Daemon {
 }
 
 fn kill_job(devices: [DeviceNumber; 2], name: &str) -> io::Result<()> {
-    let deadline = Instant::now() + TIME_TO_DIE;
+    let mut first_kill = None::<Instant>;
     loop {
+        // A look at all of a busy machine's processes can itself take that long.
+        let is_last_look = first_kill.is_some_and(|it| it.elapsed() >= TIME_TO_DIE);
         let left = processes::with_mount(devices, name)?;
         processes::signal(&left.processes, Signal::KILL);
         processes::signal(&left.inner_daemons, Signal::CONT);
         if left.processes.is_empty() {
             return Ok(());
-        } else if Instant::now() >= deadline {
+        } else if is_last_look {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        first_kill.get_or_insert_with(Instant::now);
         thread::sleep(LOOK_INTERVAL);
     }
 }

@@ -41,6 +41,7 @@ mod workspace;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 
@@ -60,6 +61,9 @@ use crate::workspaces::Verdict;
 pub struct RunArgs {
     #[command(flatten)]
     options: JobOptions,
+    /// How long what COMMAND leaves running has between SIGTERM and SIGKILL [default: 2s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
     /// The program and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -113,23 +117,24 @@ fn status(outcome: Result<u8>) -> ExitCode {
     }))
 }
 
-fn run_as_keeper(RunArgs { options, command }: RunArgs, logging: &[&str]) -> Result<u8> {
+fn run_as_keeper(RunArgs { options, grace, command }: RunArgs, logging: &[&str]) -> Result<u8> {
     let inherited = inherited::descriptors()?;
     let plan = Plan::for_root(options)?;
     let launch = Launch::for_root(&command, plan.user.clone(), &plan.mount, &inherited)?;
     let mut workspace = plan.open(&inherited, false, logging)?;
-    let status = workspace.run(launch)?;
+    let status = workspace.run(launch, grace)?;
     conclude(status, workspace.finish(status != 0))
 }
 
-fn run_as_step(RunArgs { options, command }: RunArgs) -> Result<u8> {
+fn run_as_step(RunArgs { options, grace, command }: RunArgs) -> Result<u8> {
     let (inherited, dir) = (inherited::descriptors()?, options.dir.clone());
     let keeper = keeper::start(options, true, &[])?;
     let step = Whereabouts::of(dir.as_ref()).and_then(|it| Step::join(&it, &command, &inherited));
-    let (mut step, status) = match step.with_context(|| dir.display().to_string()).and_then(Step::run) {
-        Ok(begun) => begun,
-        Err(error) => return finish::ask(&keeper, true).map_err(Into::into).and(Err(error)),
-    };
+    let (mut step, status) =
+        match step.with_context(|| dir.display().to_string()).and_then(|it| it.run(grace)) {
+            Ok(begun) => begun,
+            Err(error) => return finish::ask(&keeper, true).map_err(Into::into).and(Err(error)),
+        };
     let status = step.end().map_or_else(|error| (say(format_args!("{error:#}")), FAILURE).1, |()| status);
     conclude(
         status,

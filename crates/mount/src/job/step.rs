@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use nix::unistd::{ForkResult, fork};
@@ -56,7 +57,7 @@ pub(super) fn exec(dir: &Path, words: &[OsString]) -> Result<u8> {
     let step = Whereabouts::of(dir).and_then(|it| Step::join(&it, words, &inherited));
     let step = step.with_context(|| dir.display().to_string())?;
     step.supervisor.heed_front(&back)?;
-    let (mut step, status) = step.run()?;
+    let (mut step, status) = step.run(None)?;
     if !step.supervisor.must_end() && step.supervisor.has_processes()? {
         step.supervisor.hang_up();
         let status =
@@ -137,7 +138,8 @@ impl Step {
     }
 
     /// Returns when the command has ended, or must end, with its status.
-    pub(super) fn run(mut self) -> Result<(Step, u8)> {
+    pub(super) fn run(mut self, grace: Option<Duration>) -> Result<(Step, u8)> {
+        self.supervisor.set_grace(grace);
         let (launch, name, dir, path) = self.start.take().expect("a step runs once");
         let status = self.supervisor.run(launch.into_command(name, dir, &path))?;
         Ok((self, status))

@@ -33,9 +33,12 @@ pub const FAILURE: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
 const FORWARDED: [i32; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
-/// How long the processes that outlive the command have between SIGTERM and SIGKILL. A signal that finds no command
-/// leaves twice as long to finish in, since it may be the very one that has ended the command.
+/// How long the processes that outlive the command have between SIGTERM and SIGKILL, unless the job says otherwise.
 const GRACE: Duration = Duration::from_secs(2);
+/// A signal that finds no command leaves the grace and this to finish in, since it may be the very one that has ended the command.
+const TIME_TO_FINISH: Duration = Duration::from_secs(2);
+/// How long a daemon that has ended may take to be reaped.
+const TIME_TO_REAP: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// A save that takes this long is mentioned.
 const SLOW_SAVE: Duration = Duration::from_secs(10);
@@ -89,6 +92,7 @@ pub(super) struct Supervisor {
     terminal: Option<Terminal>,
     relay: Option<JoinHandle<()>>,
     status: Option<u8>,
+    grace: Duration,
     /// When a signal asked for the end, and no command was left to take it.
     interruption: Option<Instant>,
     is_work_done: bool,
@@ -135,6 +139,7 @@ impl Supervisor {
             terminal: None,
             relay: None,
             status: None,
+            grace: GRACE,
             interruption: None,
             is_work_done: false,
             speaker: None,
@@ -175,6 +180,10 @@ impl Supervisor {
         let (messages, sender) = (link::receive(front)?, self.sender.clone());
         let wait = move || (messages.for_each(|()| {}), sender.send(Event::FrontHasDied).ok());
         Ok(thread::Builder::new().name("front".into()).spawn(wait).map(drop)?)
+    }
+
+    pub(super) fn set_grace(&mut self, grace: Option<Duration>) {
+        self.grace = grace.unwrap_or(GRACE);
     }
 
     pub(super) fn outlive_front(&mut self) {
@@ -276,7 +285,7 @@ impl Supervisor {
             self.handle_event(Some(LOOK_INTERVAL));
         }
         // It can't be reaped while one of its threads waits for the disk of the cache, which may have stalled.
-        self.wait_until(Some(Instant::now() + GRACE), is_over);
+        self.wait_until(Some(Instant::now() + TIME_TO_REAP), is_over);
         let is_heard = |it: &Supervisor| it.last_save.is_some() || it.has_heard_all || it.is_interrupted();
         self.wait_until(Some(Instant::now() + LAST_NEWS), is_heard);
         self.last_save == Some(true)
@@ -301,7 +310,7 @@ impl Supervisor {
     }
 
     fn is_interrupted(&self) -> bool {
-        self.interruption.is_some_and(|it| it.elapsed() >= 2 * GRACE)
+        self.interruption.is_some_and(|it| it.elapsed() >= self.grace.saturating_add(TIME_TO_FINISH))
     }
 
     /// Notes the inner daemons at once, since the next signal may end them with their PID namespace.
@@ -331,12 +340,12 @@ impl Supervisor {
             processes::signal(&left.processes, Signal::CONT);
         }
         processes::signal(&left.inner_daemons, Signal::CONT);
-        let deadline = Instant::now() + GRACE;
+        let began = Instant::now();
         while left.processes.len() + left.inner_daemons.len() > 0 && !self.is_interrupted() {
             if self.is_doomed() {
                 left.processes.append(&mut left.inner_daemons);
             }
-            if self.must_kill() || Instant::now() >= deadline {
+            if self.must_kill() || began.elapsed() >= self.grace {
                 processes::signal(&left.processes, Signal::KILL);
             }
             self.handle_event(Some(LOOK_INTERVAL));

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -282,7 +283,8 @@ pub(super) struct Workspace {
 
 impl Workspace {
     /// Returns when the command has ended, or must end, with its status.
-    pub(super) fn run(&mut self, launch: Launch) -> Result<u8> {
+    pub(super) fn run(&mut self, launch: Launch, grace: Option<Duration>) -> Result<u8> {
+        self.supervisor.set_grace(grace);
         self.supervisor.run(launch.into_command(
             self.name,
             self.workplace.dir().try_clone_to_owned()?,

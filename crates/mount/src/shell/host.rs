@@ -32,7 +32,7 @@ use super::overdue::Overdue;
 use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
-use super::tasks::{Pool, run};
+use super::tasks::{Pool, SharedWork, run};
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
 
@@ -67,6 +67,8 @@ pub(crate) struct Linux {
     pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
     pub(super) pool: Arc<Pool>,
+    /// Each reading of the kernel's table holds up all locks on the machine, and waits for every other reading.
+    leased_files: Arc<SharedWork<FxHashSet<Ino>>>,
     file_clock: FileClock,
     pub(super) overdue: Overdue,
     channel: OnceLock<Arc<Channel>>,
@@ -119,6 +121,7 @@ impl Linux {
             reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,
+            leased_files: Arc::default(),
             file_clock: FileClock::new()?,
             overdue: Overdue::default(),
             channel: OnceLock::new(),
@@ -217,7 +220,9 @@ impl Linux {
             let mount = self.own_calls().device_number();
             let leased = match self.mappable_files.may_have_lease(&nodes) {
                 // If that can't be told, an `open` does less harm than a drop.
-                true => self.pool.unblock(move || leased_files(mount)).await.unwrap_or_default(),
+                true => {
+                    self.leased_files.ask(&self.pool, move || leased_files(mount).unwrap_or_default()).await
+                }
                 false => FxHashSet::default(),
             };
             let mut left_out = FxHashSet::default();

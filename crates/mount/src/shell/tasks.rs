@@ -49,9 +49,13 @@ impl Pool {
 
     pub(super) async fn unblock<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.state.lock().queue.push_back(Box::new(move || drop(sender.send(work()))));
-        self.has_work.notify_one();
+        self.add_work(move || drop(sender.send(work())));
         receiver.await.expect("all work is done")
+    }
+
+    fn add_work(&self, work: impl FnOnce() + Send + 'static) {
+        self.state.lock().queue.push_back(Box::new(work));
+        self.has_work.notify_one();
     }
 
     fn add_thread(self: &Arc<Pool>, state: &mut State) -> io::Result<()> {
@@ -81,5 +85,75 @@ impl Pool {
                 return;
             }
         }
+    }
+}
+
+/// Work that blocks, and whose result serves all who have asked before it began. It takes one thread, however many ask or give up.
+#[derive(Default)]
+pub(super) struct SharedWork<T> {
+    /// Those who wait for the next turn. `None` unless a thread is at work.
+    waiting: Mutex<Option<Vec<oneshot::Sender<T>>>>,
+}
+
+impl<T: Clone + Send + 'static> SharedWork<T> {
+    /// Every caller must give the same `work`.
+    pub(super) async fn ask(self: &Arc<Self>, pool: &Pool, work: impl Fn() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut waiting = self.waiting.lock();
+            if waiting.is_none() {
+                let shared = Arc::clone(self);
+                pool.add_work(move || shared.serve(work));
+            }
+            waiting.get_or_insert_default().push(sender);
+        }
+        receiver.await.expect("all work is done")
+    }
+
+    fn serve(&self, work: impl Fn() -> T) {
+        while let Some(askers) = self.next_turn() {
+            let result = work();
+            askers.into_iter().for_each(|it| _ = it.send(result.clone()));
+        }
+    }
+
+    fn next_turn(&self) -> Option<Vec<oneshot::Sender<T>>> {
+        let mut waiting = self.waiting.lock();
+        let askers = waiting.take().filter(|it| !it.is_empty())?;
+        *waiting = Some(Vec::new());
+        Some(askers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn all_who_ask_during_shared_work_get_the_next_result_though_some_give_up() {
+        let (pool, shared) = (Pool::start().unwrap(), Arc::<SharedWork<u32>>::default());
+        let ((begun, has_begun), (give, given), (answer, answers)) =
+            (mpsc::channel(), mpsc::channel(), mpsc::channel());
+        let given = Arc::new(Mutex::new(given));
+        let ask = || {
+            let (pool, shared, given) = (Arc::clone(&pool), Arc::clone(&shared), Arc::clone(&given));
+            let (begun, answer) = (begun.clone(), answer.clone());
+            let work = move || begun.send(()).map(|()| given.lock().recv().unwrap()).unwrap();
+            async move { answer.send(shared.ask(&pool, work).await).unwrap() }
+        };
+        run(ask());
+        has_begun.recv().unwrap();
+        for _ in 0..100 {
+            assert_eq!(ask().now_or_never(), None);
+            run(ask());
+        }
+        (1..=3).for_each(|result| give.send(result).unwrap());
+        assert_eq!(Vec::from_iter(answers.iter().take(101)), [vec![1], vec![2; 100]].concat());
+        run(ask());
+        assert_eq!((answers.recv(), has_begun.try_iter().count()), (Ok(3), 2));
     }
 }

@@ -142,6 +142,9 @@ impl Workspaces {
             Record::of(worker, dir).remove_if_abandoned();
         }
         any.inspect(PublicMount::empty_if_dead);
+        if must_stay {
+            tracing::warn!(dir, "a job has ended, and awaits `deputy job finish`");
+        }
         // The removal of a directory takes its public mounts along.
         self.watched.lock().retain(|_, it| {
             let it = it.lock();
