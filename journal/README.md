@@ -124,6 +124,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [The farm through failures](decisions/rights/failures-under-load.md)
 - [What is fought over](decisions/rights/fights.md)
 - [A home server for each mount](decisions/rights/home-servers.md)
+- [Leaving a home that is silent or slow](decisions/rights/leaving-a-home.md)
 - [Locks that one mount uses are its own](decisions/rights/locks.md)
 - [After a loss, a mount is read-only](decisions/rights/loss.md)
 - [What is lost from a mapping stops only its file's users](decisions/rights/losses-of-some-users.md)

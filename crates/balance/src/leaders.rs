@@ -14,6 +14,10 @@ const CHANGES_PER_QUERY: u64 = 20;
 const BUSY_SERVER_FACTOR: u64 = 2;
 /// For how many rounds in a row a server must be slow, or the busiest by enough.
 const SLOW_ROUNDS: u32 = 5;
+/// A round counts as so many if the server lags, since the homes have watched it for over a second by then.
+const ROUNDS_PER_LAG: u32 = 3;
+/// Lag counts only while fewer than one in so many servers are passed over. It may come of load, which would follow the leads.
+const SERVERS_PER_LAGGARD: usize = 4;
 const UNEVEN_ROUNDS: u32 = 15;
 /// A shard that has moved moves no more for so many, unless its leader is slow. A server that was slow is given no leader
 /// for as long, and twice as long each time again: with no work it may look well.
@@ -23,6 +27,7 @@ const MAX_DOUBLINGS: u32 = 7;
 #[derive(Default)]
 pub(crate) struct Leaders {
     round: u64,
+    pub(crate) lagging: Vec<ServerId>,
     servers: BTreeMap<ServerId, Record>,
     /// Until which round.
     resting: BTreeMap<ShardId, u64>,
@@ -65,16 +70,19 @@ impl Leaders {
             let others = view.running.iter().filter(|(other, _)| **other != server);
             let mut speeds = Vec::from_iter(others.map(|(_, other)| other.speed));
             speeds.sort_unstable();
-            let is_slow = all_work >= view.config.busy_queries
-                && speeds
-                    .get(speeds.len().saturating_sub(1) / 2)
-                    .is_some_and(|median| report.speed < median / 2);
+            let is_starved = speeds
+                .get(speeds.len().saturating_sub(1) / 2)
+                .is_some_and(|median| report.speed < median / 2);
+            let rounds = match all_work >= view.config.busy_queries {
+                true if self.lags(server, view) => ROUNDS_PER_LAG,
+                is_busy => u32::from(is_busy && is_starved),
+            };
             // An earlier balancer may have found it slow.
             let is_preferred = view.shards.iter().any(|it| it.members.placement.first() == Some(&server));
             let passed_over_until = if is_preferred { 0 } else { REST_ROUNDS };
             let record =
                 self.servers.entry(server).or_insert(Record { passed_over_until, ..Record::default() });
-            record.slow_rounds = if is_slow { record.slow_rounds.saturating_add(1) } else { 0 };
+            record.slow_rounds = if rounds > 0 { record.slow_rounds.saturating_add(rounds) } else { 0 };
             if record.slow_rounds >= SLOW_ROUNDS {
                 record.times_slow +=
                     u32::from(record.times_slow == 0 || record.passed_over_until <= self.round);
@@ -82,6 +90,14 @@ impl Leaders {
                     self.round + (REST_ROUNDS << (record.times_slow - 1).min(MAX_DOUBLINGS));
             }
         }
+    }
+
+    fn lags(&self, server: ServerId, view: &View) -> bool {
+        let is_passed_over = |&(&other, it): &(&ServerId, &Record)| {
+            other != server && it.times_slow > 0 && it.passed_over_until > self.round
+        };
+        let most = view.running.len().div_ceil(SERVERS_PER_LAGGARD);
+        self.lagging.contains(&server) && self.servers.iter().filter(is_passed_over).count() < most
     }
 
     fn leave_slow_servers<'a>(&self, view: &View<'a>, work: &mut Work) -> Vec<(&'a ShardReport, ServerId)> {

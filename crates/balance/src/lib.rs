@@ -73,6 +73,11 @@ impl Balancer {
         self.config.shards = shards;
     }
 
+    /// The servers whose answers take far longer than the others', by what most homes find.
+    pub fn set_lagging(&mut self, servers: Vec<ServerId>) {
+        self.leaders.lagging = servers;
+    }
+
     pub fn on_report(&mut self, from: ServerId, report: Report) {
         if let Some(heard) = self.servers.get_mut(&from) {
             if heard.report.as_ref().is_some_and(|last| last.roster != report.roster) {

@@ -1,4 +1,4 @@
-//! Who leads each shard, as far as servers have said. It is only a hint: a server that does not lead turns requests away.
+//! Who leads each shard and who is slow, as far as servers have said. It is only a hint: a server that does not lead turns requests away.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,15 @@ const FIGURES_TICKS: u32 = 2;
 /// A server from which no bulletin has come for so long is *unheard*. Its terms outrank no other's, since a restore can lower terms.
 const UNHEARD_TICKS: u32 = 3 * REPEAT_TICKS;
 
-/// All the shards that its sender leads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bulletin(BTreeMap<ShardId, Lead>);
+pub struct Bulletin {
+    /// All the shards that its sender leads.
+    leads: BTreeMap<ShardId, Lead>,
+    finds_slow: Opinion,
+}
+
+/// The servers that one home finds slow. `None` if it has too few trunks to compare.
+pub(crate) type Opinion = Option<Vec<ServerId>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
@@ -29,6 +35,7 @@ pub(crate) struct Bulletins {
     unsent: (u32, bool),
     /// The ticks since each server's last.
     ages: BTreeMap<ServerId, u32>,
+    opinions: BTreeMap<ServerId, Vec<ServerId>>,
     /// By shard, each with its term.
     leaders: Vec<Option<(ServerId, u64)>>,
     /// By shard. The last figure outlasts its leader.
@@ -55,15 +62,27 @@ impl Bulletins {
     /// Returns this server's bulletin, if that is to leave now.
     pub(crate) fn set_own(&mut self, shard: ShardId, lead: Option<Lead>) -> Option<Bulletin> {
         let former = match lead {
-            Some(lead) => self.own.0.insert(shard, lead),
-            None => self.own.0.remove(&shard),
+            Some(lead) => self.own.leads.insert(shard, lead),
+            None => self.own.leads.remove(&shard),
         };
         self.unsent.1 |= former != lead;
         (former.map(|it| it.term) != lead.map(|it| it.term)).then(|| self.take_own())
     }
 
-    /// The same.
-    pub(crate) fn tick(&mut self) -> Option<Bulletin> {
+    /// Those that most of the other homes find slow, and at least two.
+    pub(crate) fn slow_servers(&self) -> Vec<ServerId> {
+        let voters = || self.opinions.iter().filter(|(voter, _)| self.is_heard(**voter));
+        let mut votes = BTreeMap::<ServerId, usize>::new();
+        voters().flat_map(|(_, slow)| slow).for_each(|&server| *votes.entry(server).or_default() += 1);
+        let others = |server| voters().filter(|(voter, _)| **voter != server).count();
+        votes.retain(|&server, votes| *votes >= 2 && 2 * *votes > others(server));
+        votes.into_keys().collect()
+    }
+
+    /// Returns this server's bulletin, if that is to leave now.
+    pub(crate) fn tick(&mut self, opinion: Opinion) -> Option<Bulletin> {
+        self.unsent.1 |= self.own.finds_slow != opinion;
+        self.own.finds_slow = opinion;
         self.ages.values_mut().for_each(|age| *age = age.saturating_add(1));
         self.unsent.0 += 1;
         (self.unsent.0 >= if self.unsent.1 { FIGURES_TICKS } else { REPEAT_TICKS }).then(|| self.take_own())
@@ -74,8 +93,12 @@ impl Bulletins {
         self.own.clone()
     }
 
-    pub(crate) fn on_bulletin(&mut self, from: ServerId, Bulletin(leads): &Bulletin) {
+    pub(crate) fn on_bulletin(&mut self, from: ServerId, Bulletin { leads, finds_slow }: &Bulletin) {
         self.ages.insert(from, 0);
+        match finds_slow {
+            Some(slow) => self.opinions.insert(from, slow.clone()),
+            None => self.opinions.remove(&from),
+        };
         for (shard, leader) in (0..).map(ShardId).zip(&mut self.leaders) {
             leader.take_if(|(server, _)| *server == from && !leads.contains_key(&shard));
         }
@@ -97,7 +120,8 @@ impl Bulletins {
 impl Bulletin {
     pub(crate) fn of(leads: &[(u16, u64)]) -> Bulletin {
         let space = Space { used: Default::default(), room_bytes: 0 };
-        Bulletin(leads.iter().map(|&(shard, term)| (ShardId(shard), Lead { term, space })).collect())
+        let leads = leads.iter().map(|&(shard, term)| (ShardId(shard), Lead { term, space })).collect();
+        Bulletin { leads, finds_slow: None }
     }
 }
 
@@ -108,10 +132,24 @@ mod tests {
     const SHARD: ShardId = ShardId(0);
 
     #[test]
+    fn a_server_is_slow_only_while_most_of_the_others_that_are_heard_say_so() {
+        let (mut bulletins, slow) = (Bulletins::default(), ServerId(9));
+        let mut hear = |ticks, voter, finds_slow: &[ServerId]| {
+            (0..ticks).for_each(|_| drop(bulletins.tick(None)));
+            let bulletin = Bulletin { finds_slow: Some(finds_slow.into()), ..Bulletin::default() };
+            bulletins.on_bulletin(ServerId(voter), &bulletin);
+            bulletins.slow_servers() == [slow]
+        };
+        assert_eq!([hear(0, 1, &[slow]), hear(0, 2, &[slow]), hear(0, 3, &[])], [false, true, true]);
+        assert_eq!([hear(0, 9, &[]), hear(0, 4, &[]), hear(0, 5, &[slow])], [true, false, true]);
+        assert!(!hear(UNHEARD_TICKS, 1, &[slow]));
+    }
+
+    #[test]
     fn a_lower_term_counts_only_once_the_higher_is_unheard_or_withdrawn() {
         let mut bulletins = Bulletins::default();
         let mut hear = |ticks, server, leads: &[_]| {
-            (0..ticks).for_each(|_| drop(bulletins.tick()));
+            (0..ticks).for_each(|_| drop(bulletins.tick(None)));
             bulletins.on_bulletin(ServerId(server), &Bulletin::of(leads));
             bulletins.leader(SHARD).map(|it| it.0)
         };

@@ -10,8 +10,8 @@ use crate::trunk::ReplyKind;
 
 /// A beat is late after so many ticks, and that is reported again after as many.
 const LATE_TICKS: u32 = 4;
-/// A mount has left a silent home by then, or has most of a patience left in which to do so.
-const EXCUSED_TICKS: u32 = 3 * LATE_TICKS;
+/// A silent home excuses its mounts for so long. That and two patiences fit in a recall timeout, and one patience is enough to leave it.
+const EXCUSED_TICKS: u32 = LATE_TICKS;
 
 /// `T` is the server's own name for a guest.
 pub struct Guests<T> {
@@ -77,8 +77,8 @@ impl<T: Copy + Ord> Guests<T> {
     pub fn tick(&mut self) -> Vec<T> {
         self.ticks_since_beat = self.ticks_since_beat.saturating_add(1);
         self.ticks_since_frame = self.ticks_since_frame.saturating_add(1);
-        let is_due =
-            self.ticks_since_beat.is_multiple_of(LATE_TICKS) && self.ticks_since_frame <= EXCUSED_TICKS;
+        let is_due = self.ticks_since_frame == EXCUSED_TICKS
+            || self.ticks_since_frame < EXCUSED_TICKS && self.ticks_since_beat.is_multiple_of(LATE_TICKS);
         if is_due { self.all() } else { Vec::new() }
     }
 }
@@ -101,8 +101,9 @@ mod tests {
     #[test]
     fn a_silent_home_excuses_its_mounts_for_a_while_and_a_slow_one_for_as_long_as_it_is_heard() {
         assert_eq!(reports(|tick| tick % 2 == 1, |_| true), []);
-        assert_eq!(reports(|_| false, |_| false), [4, 8, 12]);
-        assert_eq!(reports(|tick| tick == 22, |_| true), [4, 8, 12, 22]);
+        assert_eq!(reports(|_| false, |_| false), [4]);
+        assert_eq!(reports(|tick| tick == 22, |_| true), [4, 22]);
+        assert_eq!(reports(|tick| tick <= 6, |_| false), [4, 8, 9]);
         assert_eq!(reports(|_| true, |_| false), [4, 8, 12, 16, 20, 24]);
     }
 }

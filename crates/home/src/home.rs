@@ -12,6 +12,7 @@ use deputy_proto::{
 };
 
 use crate::bulletins::{Bulletin, Bulletins, Lead};
+use crate::delays::Delays;
 use crate::mount::{Message, Mount, Route};
 use crate::trunk::{ReplyKind, ToHome, ToLeader};
 
@@ -29,6 +30,12 @@ const DETOUR_TICKS: (u32, u32) = (20, 320);
 const FEW_SUSPECTS: usize = 2;
 /// A mount whose ping may be behind its own long requests hears this often that its home is there.
 const UPLOAD_PAUSE: Duration = Duration::from_millis(200);
+/// A slow home tells each mount to leave once in so many ticks, and a share of them at each.
+const DISMISSAL_TICKS: u64 = 10;
+/// It wants none back for so many more, since it may only look well for want of work.
+const RECOVERY_TICKS: u64 = 600;
+/// At most one in so many servers counts as slow in that time. The cause may be load, which would follow the mounts.
+const SERVERS_PER_SLOW: usize = 8;
 
 #[derive(Debug, PartialEq)]
 pub enum Output {
@@ -56,6 +63,10 @@ pub struct Home {
     id: ServerId,
     servers: Vec<ServerId>,
     bulletins: Bulletins,
+    delays: Delays,
+    ticks: u64,
+    /// The servers that have lately been found slow, each with the tick until which it wants no mounts.
+    slow_until: BTreeMap<ServerId, u64>,
     /// It makes no trunks before its first mount.
     has_had_mounts: bool,
     trunks: BTreeMap<ServerId, Trunk>,
@@ -75,6 +86,8 @@ struct Trunk {
     silent_ticks: u32,
     /// The same, but `None` while one is under way.
     rest_ticks: Option<u32>,
+    /// When the one under way was sent, unless it is the first, which waits for the handshake.
+    beat_sent: Option<Instant>,
     is_clogged: bool,
 }
 
@@ -88,7 +101,21 @@ struct Target {
 impl Home {
     pub fn new(id: ServerId, servers: Vec<ServerId>) -> Home {
         let (bulletins, trunks, targets, mounts, renewals_due, outputs) = Default::default();
-        Home { id, servers, bulletins, has_had_mounts: false, trunks, targets, mounts, renewals_due, outputs }
+        let (delays, ticks, slow_until, has_had_mounts) = Default::default();
+        Home {
+            id,
+            servers,
+            bulletins,
+            delays,
+            ticks,
+            slow_until,
+            has_had_mounts,
+            trunks,
+            targets,
+            mounts,
+            renewals_due,
+            outputs,
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -108,6 +135,12 @@ impl Home {
         self.bulletins.spaces().into()
     }
 
+    /// Those that most homes find slow.
+    pub fn slow_servers(&self) -> Vec<ServerId> {
+        let latest = self.slow_until.iter().filter(|(_, until)| **until == self.ticks + RECOVERY_TICKS);
+        latest.map(|(&server, _)| server).collect()
+    }
+
     /// Call when this server begins or ceases to lead `shard`, and now and then while it does.
     pub fn set_lead(&mut self, shard: ShardId, lead: Option<Lead>) {
         self.bulletins.set_own(shard, lead).into_iter().for_each(|own| self.publish(own));
@@ -125,13 +158,25 @@ impl Home {
     }
 
     /// Call every [`TICK`](crate::TICK), and then send what has been waiting in the trunks.
-    pub fn tick(&mut self) {
-        self.bulletins.tick().into_iter().for_each(|own| self.publish(own));
+    pub fn tick(&mut self, now: Instant) {
+        self.ticks += 1;
+        self.bulletins.tick(self.delays.opinion(self.id)).into_iter().for_each(|own| self.publish(own));
+        self.slow_until.retain(|_, until| *until > self.ticks);
+        for server in self.bulletins.slow_servers() {
+            let has_room = self.slow_until.len() < self.servers.len().div_ceil(SERVERS_PER_SLOW);
+            if has_room || self.slow_until.contains_key(&server) {
+                self.slow_until.insert(server, self.ticks + RECOVERY_TICKS);
+            }
+        }
+        if self.slow_servers().contains(&self.id) {
+            self.dismiss_some();
+        }
         self.dial_leaders();
         for (&server, trunk) in &mut self.trunks {
             trunk.silent_ticks = trunk.silent_ticks.saturating_add(1);
             trunk.rest_ticks.iter_mut().for_each(|ticks| *ticks += 1);
             if trunk.rest_ticks.take_if(|ticks| *ticks >= BEAT_TICKS).is_some() {
+                trunk.beat_sent = Some(now);
                 self.outputs.push_back(urgent(server, ToLeader::Beat));
             }
         }
@@ -186,9 +231,10 @@ impl Home {
         let route = target.filter(|_| mount.routes.contains_key(&shard));
         let server = match request {
             Some(Request::Leave | Request::LookFor { .. }) => None,
-            Some(Request::Ping) => {
+            Some(Request::PingHome { sent }) => {
                 let reaches_leader = target.is_some_and(|server| self.reaches(server));
-                self.say(id, shard, Reply::AtHome { reaches_leader });
+                let is_slow = self.slow_until.contains_key(&self.id);
+                self.say(id, shard, Reply::AtHome { sent: Some(sent), reaches_leader, is_slow });
                 None
             }
             Some(Request::Hello { sent, .. }) => {
@@ -214,13 +260,21 @@ impl Home {
     pub fn on_receiving(&mut self, now: Instant, id: ConnId) {
         let since = self.mounts.get_mut(&id).map(|mount| *mount.uploading_since.get_or_insert(now));
         if since.is_some_and(|since| now.since(since) >= UPLOAD_PAUSE) {
-            self.say(id, ShardId(0), Reply::AtHome { reaches_leader: false });
+            self.say(id, ShardId(0), Reply::AtHome { sent: None, reaches_leader: false, is_slow: false });
         }
     }
 
     pub fn on_route_news(&mut self, id: ConnId, news: RouteNews) {
         let servers = self.mounts.get(&id).into_iter().flat_map(|mount| &mount.guest_at);
         self.outputs.extend(servers.map(|&server| urgent(server, ToLeader::Route { mount: id, news })));
+    }
+
+    fn dismiss_some(&mut self) {
+        let is_due =
+            |id: &ConnId| stable_hash(&encode(&id.0)) % DISMISSAL_TICKS == self.ticks % DISMISSAL_TICKS;
+        for id in Vec::from_iter(self.mounts.keys().copied().filter(is_due)) {
+            self.say(id, ShardId(0), Reply::SlowHome);
+        }
     }
 
     fn forward(&mut self, id: ConnId, server: ServerId, body: Vec<u8>, is_urgent: bool) {
@@ -256,11 +310,14 @@ impl Home {
 /// Trunks.
 impl Home {
     /// `body` is what follows the `header` in its frame.
-    pub fn on_frame(&mut self, server: ServerId, header: ToHome, body: &[u8]) {
+    pub fn on_frame(&mut self, now: Instant, server: ServerId, header: ToHome, body: &[u8]) {
         let Some(trunk) = self.trunks.get_mut(&server) else { return };
         match header {
             ToHome::Beat => {
                 (trunk.silent_ticks, trunk.rest_ticks) = (0, Some(0));
+                if let Some(sent) = trunk.beat_sent.take() {
+                    self.delays.on_beat(server, now.since(sent));
+                }
                 if !std::mem::replace(&mut trunk.is_up, true) {
                     self.retarget();
                 }
@@ -284,6 +341,7 @@ impl Home {
     /// What was still to be sent on it is dropped. The next is dialled at a later tick or bulletin.
     pub fn on_trunk_lost(&mut self, server: ServerId) {
         self.trunks.remove(&server);
+        self.delays.forget(server);
         self.outputs.retain(|output| !matches!(output, Output::ToLeader { server: to, .. } if *to == server));
         self.mounts.values_mut().for_each(|mount| _ = mount.guest_at.remove(&server));
         self.retarget();

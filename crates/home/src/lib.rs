@@ -8,12 +8,14 @@
 //! |---|---|
 //! | `trunk` | What a home and a leader's server say to each other |
 //! | `bulletins` | Who leads each shard, and how full that is |
+//! | `delays` | Which servers it finds slow |
 //! | `home` | The [`Home`] itself |
 //! | `mount` | What it keeps for one mount |
 //! | `guests` | The other end of a trunk |
 //! | `renewals` | Answering in one packet |
 
 mod bulletins;
+mod delays;
 mod guests;
 mod home;
 mod mount;

@@ -76,7 +76,7 @@ pub enum Request {
     },
     /// To a server that has named the leader: the leader does not answer this client. No reply comes.
     Stranded,
-    /// To the server that [`Reply::Try`] named, or to a home. Any replica answers, and needs no session.
+    /// To the server that [`Reply::Try`] named. Any replica answers, and needs no session.
     Ping,
     /// To the leader: `server` has answered a ping.
     Reached {
@@ -149,6 +149,10 @@ pub enum Request {
     Attend(Attendance),
     /// To a home that the client has no more use for. It ends the connection.
     Leave,
+    /// To a home, which answers with [`Reply::AtHome`].
+    PingHome {
+        sent: Instant,
+    },
 }
 
 /// The time between two of a leader's heartbeats.
@@ -465,10 +469,15 @@ pub enum Reply {
     },
     /// Shards have been added. This comes before any reply that could name one of them.
     Shards(crate::ShardCount),
-    /// A home's own answer to a [`Request::Ping`].
+    /// A home's own answer to the [`Request::PingHome`] that was `sent` then. With no time, a long request is still arriving.
     AtHome {
+        sent: Option<Instant>,
         reaches_leader: bool,
+        /// The other servers have lately found it slow.
+        is_slow: bool,
     },
+    /// The other servers find this home slow. The client should move to another.
+    SlowHome,
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next {

@@ -85,6 +85,7 @@ fn report(
 
 fn give_orders(shared: &Shared, balancer: &mut Balancer) {
     let servers = Vec::from_iter(shared.membership.peer_addresses().into_keys().chain([shared.id]));
+    balancer.set_lagging(shared.mailboxes.slow_servers.lock().unwrap().clone());
     for (leader, shard, order) in balancer.round(&servers) {
         info!(shard = shard.0, ?order, "the balancer gives an order");
         match order {

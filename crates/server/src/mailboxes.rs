@@ -41,6 +41,8 @@ pub(crate) struct Mailboxes {
     admitted: AtomicU64,
     /// What the home has last heard of all shards. It goes the other way.
     pub(crate) spaces: Mutex<Spaces>,
+    /// The same, of the servers that most homes find slow.
+    pub(crate) slow_servers: Mutex<Vec<ServerId>>,
 }
 
 impl Mailboxes {
@@ -48,7 +50,15 @@ impl Mailboxes {
     pub(crate) fn new(workers: usize) -> io::Result<(Arc<Mailboxes>, Vec<Poll>)> {
         let polls = (0..=workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let by_worker = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-        Ok((Arc::new(Mailboxes { by_worker, admitted: AtomicU64::new(0), spaces: Mutex::default() }), polls))
+        Ok((
+            Arc::new(Mailboxes {
+                by_worker,
+                admitted: AtomicU64::new(0),
+                spaces: Mutex::default(),
+                slow_servers: Mutex::default(),
+            }),
+            polls,
+        ))
     }
 
     pub(crate) fn of(&self, worker: usize) -> &Mailbox {

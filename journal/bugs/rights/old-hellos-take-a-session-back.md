@@ -8,7 +8,7 @@ The mount's renewal was being proved just then, and such a one gets no answer. T
 
 **Fix.** The leader remembers the newest time. The test is `nor_is_anybody_who_has_a_home`.
 
-**What is left,** by reading. An old hello that opens a session is not refused, so it can still take one back. A new leader knows no earlier hello either, but a home sends hellos only to the leader that it knows.
-A `NotLeader` for the renewal that is dropped would cure all such cases within a round trip.
+**An old hello that opens a session** could still take it back, since only the log tells which session it opens. The leader now compares its time again when the log has admitted it. The test is `nor_does_one_that_wakes_with_a_first_hello`.
+A new leader knows no earlier hello, but a home sends hellos only to the leader that it knows.
 
 **The fuzzer's clients looped on this fix.** One would forge a hello from the far future, and then greet again at the arena's own time, for ever, since each of those was refused. A real client's clock never goes back, so theirs now doesn't either. They still forge hellos of any time.

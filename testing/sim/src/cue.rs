@@ -41,6 +41,7 @@ impl Cue {
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
+            | Request::PingHome { .. }
             | Request::Leave
             | Request::Bookmark(_)
             | Request::StoreTrouble(_)

@@ -103,6 +103,7 @@ impl Paths {
             Request::LockStands { .. } => "that lock stands".to_owned(),
             Request::StoreTrouble(why) => format!("trouble with the store: {why:?}"),
             Request::Leave => "leave".into(),
+            Request::PingHome { .. } => "ping the home".into(),
             Request::LookFor { .. } => "look for a token".into(),
             Request::Relay(part) => format!("relay {}", part.contents.pack),
             Request::Bookmark(_) => "bookmark".to_owned(),
@@ -252,6 +253,7 @@ impl Paths {
             Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),
             Reply::AtHome { .. } => "at home".to_owned(),
+            Reply::SlowHome => "slow home".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match (inquiry.txn, inquiry.custody) {

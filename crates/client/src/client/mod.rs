@@ -274,7 +274,7 @@ impl Client {
             {
                 self.base.writeback().send_riders(*server);
             }
-            self.base.sessions.expect_home(&mut self.base.rt, *shard);
+            self.base.sessions.expect_home(&mut self.base.rt, (*server, *shard), request);
             let due = self.base.sessions.on_leaving(self.base.rt.now(), *shard, request);
             due.into_iter().for_each(|shard| self.renew_if_due(shard));
         }

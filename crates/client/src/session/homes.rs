@@ -4,6 +4,8 @@
 //! When a reply is late it pings the home. When that is late too it pings the next servers, one at a time, and moves to the first
 //! that answers before the home does. A slow leader or a lossy network so costs a few pings, however many shards there are.
 //!
+//! A client that is far from its home has no time for those round trips in turn: see `far_home`.
+//!
 //! A home that can't reach one leader refers the client to other servers. That shard's link is then *away*, until the home can again.
 
 use std::collections::BTreeMap;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, Reply, Request, Seq, ServerId, ShardId, probe};
 
+use super::far_home::{FarHome, LONGEST_SILENCE};
 use super::greeting::Greeting;
 use super::{Session, Sessions, is_unprompted};
 use crate::api::Event;
@@ -20,6 +23,11 @@ use crate::runtime::Runtime;
 const LATE: Duration = Duration::from_millis(350);
 /// TCP has sent a lost ping again by then. With [`LATE`] and the time between renewals, it is well within a holder's patience.
 const PING_PATIENCE: Duration = Duration::from_millis(400);
+/// A client that has been paused for the first time, and has heard nothing for the second, has little patience left. It pings at once.
+const LONG_PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(1500));
+const HURRIED_PATIENCE: Duration = Duration::from_millis(100);
+/// A far client moves once it has had three answers from its standby, and none from its home.
+const STANDBY_ALONE: Duration = Duration::from_millis(350);
 /// The time between two pings to other servers: for the first few, and after those.
 const QUICK_TRIES: (usize, Duration) = (3, Duration::from_millis(300));
 const SLOW_TRY: Duration = Duration::from_secs(1);
@@ -27,6 +35,8 @@ const SLOW_TRY: Duration = Duration::from_secs(1);
 const AWAY_PATIENCE: Duration = Duration::from_secs(1);
 /// A client tries its first choice again after between this and twice as long.
 const RETURN_AFTER: Duration = Duration::from_secs(10);
+/// It does so this often while it has no leader and its home knows none, since a move then costs nothing.
+const RETURN_LEADERLESS: Duration = Duration::from_secs(1);
 /// A connection to another server is ended when it has been of no use for this long.
 const VISIT: Duration = Duration::from_secs(5);
 
@@ -38,8 +48,13 @@ pub(super) struct Homes {
     heard_at: Instant,
     /// Whether anything has come over the present connection to it.
     is_connected: bool,
+    /// The first query since then, unless any has been answered. Its answer may take long, but it is the cue for one ping.
+    asked: Option<(Instant, ShardId)>,
     /// Set while the home is late.
     doubt: Option<Doubt>,
+    distance: FarHome,
+    /// The server that it has pinged last, since its home has said that it is slow.
+    refuge: Option<ServerId>,
     /// The shards whose servers have referred the client to others, and have passed on no reply since.
     referred: Vec<ShardId>,
     /// Set while it is not where it would rather be.
@@ -47,6 +62,8 @@ pub(super) struct Homes {
     /// It has pinged its first choice, to go back there.
     is_returning: bool,
     return_pause: Duration,
+    /// When it last pinged its first choice for want of a leader.
+    tried_first_at: Instant,
     /// The other servers to which it may have a connection, and when each was last of use.
     visited: BTreeMap<ServerId, Instant>,
 }
@@ -67,6 +84,10 @@ impl Homes {
             heard_at: Instant::default(),
             is_connected: false,
             doubt: None,
+            distance: FarHome::default(),
+            refuge: None,
+            tried_first_at: Instant::default(),
+            asked: None,
             referred: Vec::new(),
             returns_at: None,
             is_returning: false,
@@ -95,6 +116,12 @@ impl Homes {
         self.order.first().copied().filter(|_| !self.order.contains(&self.home))
     }
 
+    fn settle_at(&mut self, home: ServerId, now: Instant) {
+        (self.home, self.heard_at) = (home, now);
+        (self.asked, self.doubt, self.refuge) = (None, None, None);
+        self.distance.on_home_heard();
+    }
+
     fn visit(&mut self, rt: &mut Runtime, server: ServerId) {
         self.visited.insert(server, rt.now());
         rt.set_timer(rt.now() + VISIT);
@@ -120,8 +147,10 @@ impl Sessions {
         if server == homes.home {
             // A refusal is the last word, and the next connection would get the same.
             homes.is_connected = !matches!(reply, Reply::Refused(_));
+            homes.asked.take_if(|_| matches!(reply, Reply::Answer { .. }));
             if shows_it_is_heard(&reply, self.sessions[usize::from(shard.0)].stream().saved()) {
-                homes.heard_at = rt.now();
+                (homes.heard_at, homes.asked) = (rt.now(), None);
+                homes.distance.on_home_heard();
                 homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
             }
         } else {
@@ -129,12 +158,26 @@ impl Sessions {
         }
         let is_own_server = self.sessions[usize::from(shard.0)].link.server() == server;
         match reply {
-            Reply::AtHome { reaches_leader } => self.on_at_home(rt, (server, shard), reaches_leader),
+            Reply::AtHome { sent, reaches_leader, is_slow } => {
+                sent.into_iter().for_each(|sent| homes.distance.on_answer(rt.now().since(sent)));
+                if homes.distance.is_far() {
+                    homes
+                        .distance
+                        .pings_at(Duration::ZERO, Duration::ZERO)
+                        .into_iter()
+                        .for_each(|at| rt.set_timer(at));
+                }
+                self.on_at_home(rt, (server, shard), reaches_leader, is_slow)
+            }
+            Reply::SlowHome if server == homes.home => {
+                let next = homes.after(homes.refuge.unwrap_or(server));
+                ping(rt, *homes.refuge.insert(next), shard);
+            }
             Reply::Try { server: other } if is_own_server => {
                 homes.referred.extend((!homes.referred.contains(&shard)).then_some(shard));
                 ping(rt, other, shard);
             }
-            Reply::Try { .. } | Reply::Elected { .. } => {}
+            Reply::Try { .. } | Reply::SlowHome | Reply::Elected { .. } => {}
             Reply::NotLeader { hello, .. } => return Some(Reply::NotLeader { leader: None, hello }),
             reply => {
                 homes.referred.retain(|&it| it != shard || !is_own_server || is_unprompted(&reply));
@@ -144,15 +187,40 @@ impl Sessions {
         None
     }
 
-    fn on_at_home(&mut self, rt: &mut Runtime, (server, shard): (ServerId, ShardId), reaches_leader: bool) {
+    fn on_at_home(
+        &mut self,
+        rt: &mut Runtime,
+        (server, shard): (ServerId, ShardId),
+        reaches_leader: bool,
+        is_slow: bool,
+    ) {
         let link = &self.sessions[usize::from(shard.0)].link;
         self.greeting.on_redirected(rt.now(), link.distance());
         let Some(homes) = &mut self.homes else { return };
         let is_first_choice = homes.order.first() == Some(&server) && server != homes.home;
-        if homes.doubt.as_ref().is_some_and(|doubt| doubt.tried.contains(&server)) {
+        let is_far = homes.distance.is_far();
+        let is_home_silent = is_far
+            && server == homes.after(homes.home)
+            && homes.distance.on_standby_heard(rt.now()) >= STANDBY_ALONE
+            || (!is_far || rt.now().since(homes.heard_at) >= LONGEST_SILENCE)
+                && homes.doubt.as_ref().is_some_and(|doubt| doubt.tried.contains(&server));
+        // After a restart of all servers, the first that is up has most clients. They spread before they have greeted any leader.
+        let is_leaderless = !reaches_leader && !self.sessions.iter().any(|it| it.link.is_attached());
+        let is_worth_a_move = !is_slow && !is_far && (reaches_leader || is_leaderless);
+        if let Some(&first) = homes.order.first().filter(|&&first| first != server && server == homes.home)
+            && is_leaderless
+            && rt.now().since(homes.tried_first_at) >= RETURN_LEADERLESS
+        {
+            (homes.is_returning, homes.tried_first_at) = (true, rt.now());
+            ping(rt, first, shard);
+        }
+        if is_home_silent {
             probe::reached("left a silent home");
             self.move_home(rt, server);
-        } else if is_first_choice && std::mem::take(&mut homes.is_returning) && reaches_leader {
+        } else if homes.refuge == Some(server) && is_worth_a_move {
+            probe::reached("left a slow home");
+            self.move_home(rt, server);
+        } else if is_first_choice && std::mem::take(&mut homes.is_returning) && is_worth_a_move {
             probe::reached("went back to the first choice of home");
             self.move_home(rt, server);
         } else if reaches_leader
@@ -175,15 +243,16 @@ impl Sessions {
         if server == homes.home {
             // A connection may break while its server runs. If that has died, the next try fails at once.
             let home = if std::mem::take(&mut homes.is_connected) { server } else { homes.after(server) };
-            (homes.home, homes.heard_at, homes.doubt) = (home, rt.now(), None);
+            homes.settle_at(home, rt.now());
         }
         self.bring_home(rt, server);
     }
 
     fn move_home(&mut self, rt: &mut Runtime, server: ServerId) {
         let Some(homes) = &mut self.homes else { return };
-        let former = std::mem::replace(&mut homes.home, server);
-        (homes.heard_at, homes.is_connected, homes.doubt) = (rt.now(), true, None);
+        let former = homes.home;
+        homes.settle_at(server, rt.now());
+        homes.is_connected = true;
         homes.visited.insert(former, rt.now());
         self.sessions.iter_mut().for_each(|session| session.link.forget_attempts());
         self.bring_home(rt, former);
@@ -211,7 +280,7 @@ impl Sessions {
         }
         let latest = self.sessions.iter().map(|it| &it.link).max_by_key(|link| link.answered_at());
         let round_trip = latest.map(|link| link.round_trip()).unwrap_or_default();
-        let (mut owed, mut away) = (None::<(Instant, ShardId)>, Vec::new());
+        let (mut owed, mut away) = (self.homes.as_ref().and_then(|homes| homes.asked), Vec::new());
         for shard in self.shards() {
             let Session { link, lease, .. } = &self[shard];
             let renewal = lease.unanswered_since().filter(|_| link.is_attached());
@@ -226,15 +295,20 @@ impl Sessions {
         if let Some((since, shard)) = owed {
             self.await_home(rt, (since, shard), round_trip);
         }
+        self.watch_distance(rt, round_trip);
         self.return_in_time(rt, &away);
         self.end_visits(rt, &away);
     }
 
     fn await_home(&mut self, rt: &mut Runtime, (since, shard): (Instant, ShardId), round_trip: Duration) {
         let Some(homes) = &mut self.homes else { return };
-        if homes.doubt.is_none() && is_due(rt, since.max(homes.heard_at) + LATE + round_trip) {
+        let is_hurried =
+            rt.starvation() >= LONG_PAUSE.0 && rt.now().since(homes.heard_at) >= LONG_PAUSE.1 + round_trip;
+        if homes.doubt.is_none() && (is_hurried || is_due(rt, since.max(homes.heard_at) + LATE + round_trip))
+        {
             ping(rt, homes.home, shard);
-            homes.doubt = Some(Doubt { tried: Vec::new(), next_try_at: rt.now() + PING_PATIENCE });
+            let patience = if is_hurried { HURRIED_PATIENCE } else { PING_PATIENCE };
+            homes.doubt = Some(Doubt { tried: Vec::new(), next_try_at: rt.now() + patience });
         }
         let Some(mut doubt) = homes.doubt.take() else { return };
         if is_due(rt, doubt.next_try_at) {
@@ -247,6 +321,21 @@ impl Sessions {
             rt.set_timer(doubt.next_try_at);
         }
         homes.doubt = Some(doubt);
+    }
+
+    /// `round_trip` is that of the latest answer from any leader.
+    fn watch_distance(&mut self, rt: &mut Runtime, round_trip: Duration) {
+        let is_in_use = self.is_any_open() && !self.is_closing;
+        let Some(homes) = self.homes.as_mut().filter(|_| is_in_use) else { return };
+        let silence = rt.now().since(homes.heard_at);
+        if homes.distance.pings_at(round_trip, silence).is_some_and(|at| is_due(rt, at)) {
+            homes.distance.on_pinged(rt.now());
+            homes.distance.pings_at(round_trip, silence).into_iter().for_each(|at| rt.set_timer(at));
+            ping(rt, homes.home, ShardId(0));
+            if homes.distance.is_far() {
+                ping(rt, homes.after(homes.home), ShardId(0));
+            }
+        }
     }
 
     /// A client that is far away stays where it is, since a move costs it round trips in which it answers no recall.
@@ -279,11 +368,21 @@ impl Sessions {
         });
     }
 
-    /// A request that is owed a reply is leaving.
-    pub(crate) fn expect_home(&self, rt: &mut Runtime, shard: ShardId) {
-        if self.homes.as_ref().is_some_and(|homes| homes.doubt.is_none())
-            && self[shard].link.owed_since().is_some()
-        {
+    /// A request is leaving for `server`.
+    pub(crate) fn expect_home(
+        &mut self,
+        rt: &mut Runtime,
+        (server, shard): (ServerId, ShardId),
+        request: &Request,
+    ) {
+        let is_owed = self[shard].link.owed_since().is_some();
+        let Some(homes) = self.homes.as_mut().filter(|homes| homes.doubt.is_none()) else { return };
+        let is_first_query =
+            matches!(request, Request::Query { .. }) && server == homes.home && homes.asked.is_none();
+        if is_first_query {
+            homes.asked = Some((rt.now(), shard));
+        }
+        if is_owed || is_first_query {
             rt.set_timer(rt.now() + LATE);
         }
     }
@@ -315,7 +414,8 @@ fn is_due(rt: &mut Runtime, at: Instant) -> bool {
 }
 
 fn ping(rt: &mut Runtime, server: ServerId, shard: ShardId) {
-    rt.emit(Event::Send { server, shard, request: Request::Ping });
+    let request = Request::PingHome { sent: rt.now() };
+    rt.emit(Event::Send { server, shard, request });
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 mod budget;
 mod contents;
 mod eras;
+mod far_home;
 mod greeting;
 mod growth;
 mod homes;
@@ -614,6 +615,7 @@ impl Sessions {
             Request::Renew { .. }
                 | Request::RoutineRenew { .. }
                 | Request::Ping
+                | Request::PingHome { .. }
                 | Request::Leave
                 | Request::Attend(_)
                 | Request::Goodbye { .. }

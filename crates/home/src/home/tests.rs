@@ -13,7 +13,7 @@ fn home() -> Home {
     home.on_connect(MOUNT, Principal(1), 10);
     for (server, shard) in [(OLD, 0), (NEW, 1)] {
         home.on_bulletin(server, &Bulletin::of(&[(shard, 1)]));
-        home.on_frame(server, ToHome::Beat, &[]);
+        home.on_frame(Instant(0), server, ToHome::Beat, &[]);
     }
     send(&mut home, SHARD, hello(1));
     assert_eq!(said(&mut home), ["to 1: hello"]);
@@ -34,7 +34,12 @@ fn send(home: &mut Home, shard: ShardId, request: Request) {
 }
 
 fn reply(home: &mut Home, from: ServerId, text: &str) {
-    home.on_frame(from, ToHome::Reply { mount: MOUNT, kind: ReplyKind::ForSession(SHARD) }, text.as_bytes());
+    home.on_frame(
+        Instant(0),
+        from,
+        ToHome::Reply { mount: MOUNT, kind: ReplyKind::ForSession(SHARD) },
+        text.as_bytes(),
+    );
 }
 
 /// The requests and replies that have come out.
@@ -47,6 +52,7 @@ fn said(home: &mut Home) -> Vec<String> {
         Output::ToMount { message: Message::Forwarded(text), .. } => String::from_utf8(text).ok(),
         Output::ToMount { message: Message::Own(_, reply), .. } => Some(match *reply {
             Reply::NotLeader { hello: Some(Instant(sent)), .. } => format!("greet again after {sent}"),
+            Reply::AtHome { reaches_leader, .. } => format!("reaches the leader: {reaches_leader}"),
             other => format!("{other:?}"),
         }),
         _ => None,
@@ -72,8 +78,8 @@ fn a_hello_that_finds_no_leader_is_answered_only_when_there_is_one() {
     let home = &mut home();
     home.on_bulletin(OLD, &Bulletin::of(&[]));
     send(home, SHARD, hello(2));
-    send(home, SHARD, Request::Ping);
-    assert_eq!(said(home), ["greet again after 1", "AtHome { reaches_leader: false }"]);
+    send(home, SHARD, Request::PingHome { sent: Instant(0) });
+    assert_eq!(said(home), ["greet again after 1", "reaches the leader: false"]);
     home.on_bulletin(NEW, &Bulletin::of(&[(0, 2)]));
     assert_eq!(said(home), ["greet again after 2"]);
 }
@@ -81,7 +87,7 @@ fn a_hello_that_finds_no_leader_is_answered_only_when_there_is_one() {
 #[test]
 fn nothing_follows_a_request_that_was_dropped_and_other_shards_go_on() {
     let losses: [fn(&mut Home); 3] = [
-        |home| home.on_frame(OLD, ToHome::Closed { mount: MOUNT }, &[]),
+        |home| home.on_frame(Instant(0), OLD, ToHome::Closed { mount: MOUNT }, &[]),
         |home| {
             home.set_clogged(OLD, true);
             send(home, SHARD, batch(SHORT_REQUEST_BYTES));
@@ -89,8 +95,8 @@ fn nothing_follows_a_request_that_was_dropped_and_other_shards_go_on() {
         },
         |home| {
             home.on_trunk_lost(OLD);
-            home.tick();
-            home.on_frame(OLD, ToHome::Beat, &[]);
+            home.tick(Instant(0));
+            home.on_frame(Instant(0), OLD, ToHome::Beat, &[]);
         },
     ];
     for lose in losses {

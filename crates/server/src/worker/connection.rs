@@ -322,6 +322,7 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Stranded
         | Request::Leave
         | Request::Ping
+        | Request::PingHome { .. }
         | Request::Reached { .. }
         | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,

@@ -88,15 +88,19 @@ impl Worker {
     /// Takes in what the leaders' servers have sent.
     pub(super) fn read_as_home(&mut self) {
         let Some(home) = &mut self.home else { return };
-        home.core.release_renewals(now());
+        let read_at = now();
+        home.core.release_renewals(read_at);
         home.with_trunks(|core, server, Trunk { link, is_admitted, is_behind, .. }| {
             *is_behind = false;
             for _ in 0..READS_PER_TURN {
                 while let Some(mut body) = link.next_frame(MAX_REPLY_BYTES)? {
                     match std::mem::replace(is_admitted, true) {
-                        true => {
-                            core.on_frame(server, decode_next(&mut body).map_err(io::Error::other)?, body)
-                        }
+                        true => core.on_frame(
+                            read_at,
+                            server,
+                            decode_next(&mut body).map_err(io::Error::other)?,
+                            body,
+                        ),
                         false => deputy_net::GreetingReply::read(body)?,
                     }
                 }
@@ -111,10 +115,11 @@ impl Worker {
     }
 
     pub(super) fn tick_home(&mut self) {
-        self.home.iter_mut().for_each(|home| home.core.tick());
+        self.home.iter_mut().for_each(|home| home.core.tick(now()));
         self.obey_home();
         let Some(home) = &mut self.home else { return };
         *self.shared.mailboxes.spaces.lock().unwrap() = home.core.spaces();
+        *self.shared.mailboxes.slow_servers.lock().unwrap() = home.core.slow_servers();
         home.ticks += 1;
         let has_second_passed = home.ticks.is_multiple_of(TICKS_PER_SECOND);
         home.with_trunks(|_, _, trunk| {

@@ -22,6 +22,8 @@ struct Client {
     conn: Option<ConnId>,
     /// When its newest hello to this leader was sent, by its own clock.
     greeted_at: Instant,
+    /// The same for the newest that has been welcomed.
+    welcomed: Instant,
     /// The credit that it was last told.
     credit: u32,
     allowance: Allowance,
@@ -56,10 +58,16 @@ impl Clients {
         })
     }
 
-    /// Moves a session to `conn`. It may be new.
-    pub(super) fn attach(&mut self, conn: ConnId, session: SessionId) {
+    /// The same for a hello that the log has admitted. Only that tells which session a hello opens.
+    pub(super) fn is_overtaken(&self, session: SessionId, sent: Instant) -> bool {
+        self.all.get(&session).is_some_and(|client| sent < client.welcomed)
+    }
+
+    /// Moves a session to `conn`, for the hello that was `sent` then. It may be new.
+    pub(super) fn attach(&mut self, conn: ConnId, session: SessionId, sent: Instant) {
         self.disconnect(conn);
         let client = self.all.get_or_insert_with(session, Client::default);
+        (client.welcomed, client.greeted_at) = (sent, client.greeted_at.max(sent));
         client.store_trouble = None;
         client.conn.replace(conn).and_then(|old| self.by_conn.remove(&old));
         self.by_conn.insert(conn, session);

@@ -97,6 +97,11 @@ impl Leader {
             }
             Event::VettedApplied(session) => self.vetting.on_vetted_applied(session),
             Event::Output(output) => out.push_back(output),
+            Event::Attached { conn, session, sent, .. } if self.clients.is_overtaken(session, sent) => {
+                deputy_proto::probe::reached("ignored a hello that a later one had overtaken");
+                let reply = Reply::NotLeader { leader: None, hello: Some(sent) };
+                out.push_back(Output::Reply { conn, reply });
+            }
             Event::Attached { conn, session, sent, saved } => {
                 self.vetting.on_rewound(session);
                 self.on_attached(conn, session, sent, saved, state, out)

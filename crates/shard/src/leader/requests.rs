@@ -69,6 +69,7 @@ impl Leader {
             (
                 Request::Stranded
                 | Request::Ping
+                | Request::PingHome { .. }
                 | Request::Leave
                 | Request::Reached { .. }
                 | Request::LookFor { .. },

@@ -23,7 +23,7 @@ impl Leader {
     ) {
         let lease =
             self.with_liveness(state, out, |liveness, shard| liveness.on_greeted(conn, session, shard));
-        self.clients.attach(conn, session);
+        self.clients.attach(conn, session, sent);
         self.news_of_shards().into_iter().for_each(|news| self.clients.send(session, news, out));
         let term = state.recalls().leader_number();
         let era = state.era_names().name_of(state.era());

@@ -34,6 +34,7 @@ impl World {
                 balancer.on_report(server, self.report_load(server));
             }
         }
+        balancer.set_lagging(self.with_home(host, |home, _| home.slow_servers()).unwrap_or_default());
         for (leader, shard, order) in balancer.round(&self.servers()) {
             trace!(self, "BALANCER {shard}@{leader} {order:?}");
             if let Order::Relocate { dir, home } = order {

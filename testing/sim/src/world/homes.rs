@@ -82,7 +82,7 @@ impl World {
             HomeEvent::Tick => {
                 let late = Vec::from_iter(home.guests.values_mut().flat_map(Guests::tick));
                 late.into_iter().for_each(|guest| self.report(server, guest, RouteNews::Slow));
-                self.with_home(server, |core, _| core.tick());
+                self.with_home(server, |core, now| core.tick(now));
                 let spaces = self.home(server).core.spaces();
                 self.server(server).set_spaces(&spaces);
                 self.servers().into_iter().for_each(|leader| self.flush_trunk(server, leader));
@@ -207,7 +207,7 @@ impl World {
         };
         let mut body = &frame[..];
         let header = decode_next(&mut body).expect("trunks' frames decode");
-        self.with_home(server, |core, _| core.on_frame(leader, header, body));
+        self.with_home(server, |core, now| core.on_frame(now, leader, header, body));
     }
 
     fn deliver_from_home(&mut self, pipe: PipeId, server: ServerId, packet: Packet) {

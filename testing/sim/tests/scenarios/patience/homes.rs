@@ -21,6 +21,17 @@ fn farm(beat: Duration) -> (Farm, ServerId) {
     (farm, home)
 }
 
+/// A mount that has just greeted the shard, through a home that `suits`.
+fn newcomer(world: &mut World, suits: impl Fn(ServerId) -> bool) -> ClientId {
+    loop {
+        let mount = world.add_client();
+        must(world, mount, async |fs| fs.call(Call::StatFs).await);
+        if suits(world.connections_of(mount)[0]) {
+            return mount;
+        }
+    }
+}
+
 fn has_reached(path: &str) -> bool {
     probe::take_reached().into_iter().any(|(reached, _)| reached == path)
 }
@@ -93,7 +104,7 @@ fn a_holder_that_dies_with_its_home_goes_within_the_recall_timeout() {
             farm.world.crash(home)
         }
         farm.world.crash_client(farm.holders[0]);
-        farm.walk_within(if hangs { millis(3700) } else { ONE_HOLDER }).assert_unharmed(1);
+        farm.walk_within(if hangs { millis(3100) } else { ONE_HOLDER }).assert_unharmed(1);
     }
 }
 
@@ -140,6 +151,80 @@ fn a_home_that_wakes_with_old_frames_takes_no_session_back() {
         farm.world.run_for(millis(50));
         assert!(has_reached("ignored a hello that a later one had overtaken"));
         farm.walk_within(millis(200)).assert_unharmed(0);
+    }
+}
+
+/// It has the hello with which the mount would have opened its session.
+#[test]
+fn nor_does_one_that_wakes_with_a_first_hello() {
+    let (mut farm, _) = farm(Duration::ZERO);
+    let (leader, world) = (farm.world.leader(SHARD), &mut farm.world);
+    let (mount, task) = loop {
+        let mount = world.add_client();
+        let task = world.spawn(mount, async |fs| fs.call(Call::StatFs).await);
+        world.run_for(Duration::ZERO);
+        if world.connections_of(mount).first().copied() != leader {
+            break (mount, task);
+        }
+    };
+    let home = world.connections_of(mount)[0];
+    world.pause(home);
+    world.join(task).unwrap();
+    probe::take_reached();
+    world.resume(home);
+    world.run_for(millis(50));
+    assert!(has_reached("ignored a hello that a later one had overtaken"));
+    let began = world.now();
+    must(world, mount, async |fs| fs.stat("nothing").await.map(drop).or(Ok(())));
+    assert!(world.now() - began < millis(100));
+    farm.assert_unharmed(0);
+}
+
+/// Servers that start later have no leader yet either.
+#[test]
+fn mounts_spread_over_restarted_servers_before_there_is_a_leader() {
+    let (mut farm, home) = farm(Duration::ZERO);
+    let (holder, servers) = (farm.holders[0], farm.world.servers());
+    servers.iter().for_each(|&server| farm.world.crash(server));
+    farm.world.restart(servers[0]);
+    farm.world.run_for(secs(2));
+    farm.world.restart(home);
+    farm.world.run_for(millis(1100));
+    assert!(has_reached("went back to the first choice of home") && farm.world.leader(SHARD).is_none());
+    farm.world.run_for(secs(6));
+    assert!(farm.world.connections_of(holder).contains(&home));
+    farm.assert_unharmed(0);
+}
+
+#[test]
+fn a_server_whose_packets_are_late_loses_its_mounts_and_its_leads_within_five_seconds() {
+    for slow in (0..6).map(ServerId) {
+        let settings = Settings { servers: 6, has_homes: true, ..sharded(6) }.balancing_eagerly();
+        let mut farm = Farm::with(settings, 24, Duration::ZERO);
+        let mut names = (0..).map(|number| format!("n{number}"));
+        let mut work_for = |farm: &mut Farm, span| {
+            let end = farm.world.now() + span;
+            while farm.world.now() < end {
+                for ((&holder, &dir), name) in farm.holders.iter().zip(&farm.dirs).zip(&mut names) {
+                    let file = deputy_client::NewInode::File;
+                    farm.world.spawn(holder, async move |fs| fs.make(place(dir, name), file).await.unwrap());
+                }
+                farm.world.run_for(millis(100));
+            }
+        };
+        let leads = |farm: &Farm| farm.world.shards().any(|it| farm.world.leader(it) == Some(slow));
+        let hosts = |farm: &Farm| farm.holders.iter().any(|&it| farm.world.connections_of(it) == [slow]);
+        work_for(&mut farm, secs(5));
+        assert!(leads(&farm) && hosts(&farm));
+        farm.world.set_lag(slow, millis(25));
+        work_for(&mut farm, secs(5));
+        assert!(!leads(&farm) && !hosts(&farm), "{slow} {} {}", leads(&farm), hosts(&farm));
+        work_for(&mut farm, secs(30));
+        assert!(!leads(&farm) && !hosts(&farm));
+        farm.world.set_lag(slow, Duration::ZERO);
+        farm.world.run_for(secs(90));
+        assert!(hosts(&farm));
+        farm.assert_unharmed(0);
     }
 }
 
@@ -198,26 +283,14 @@ fn a_holder_that_is_cut_off_from_its_leader_notices_nothing() {
     farm.walk_within(millis(200)).assert_unharmed(0);
 }
 
-/// A mount that is as far away when it starts has no home.
 #[test]
-#[should_panic(expected = "known issue: a far mount changes homes too slowly")]
 fn a_holder_that_has_become_far_away_outlives_a_home_that_hangs() {
-    let hang_its_home = |round_trip| {
-        for beat in beats() {
-            let (mut farm, home) = farm(beat);
-            farm.world.set_distance(farm.holders[0], round_trip);
-            farm.world.run_for(secs(5));
-            farm.world.pause(home);
-            farm.walk_within(RECALL_TIMEOUT).assert_unharmed(0);
-        }
-    };
-    hang_its_home(millis(400));
-    let story = std::panic::catch_unwind(|| hang_its_home(millis(1400)))
-        .err()
-        .and_then(|it| it.downcast::<String>().ok());
-    if let Some(story) = story {
-        assert!(story.contains("was healthy, and shard 0 evicted it"), "{story}");
-        panic!("known issue: a far mount changes homes too slowly");
+    for (beat, round_trip) in beats().flat_map(|beat| [200, 400, 800, 1400].map(|it| (beat, millis(it)))) {
+        let (mut farm, home) = farm(beat);
+        farm.world.set_distance(farm.holders[0], round_trip);
+        farm.world.run_for(secs(5));
+        farm.world.pause(home);
+        farm.walk_within(RECALL_TIMEOUT).assert_unharmed(0);
     }
 }
 
@@ -250,17 +323,62 @@ fn a_holder_goes_elsewhere_if_its_home_is_not_heard_by_the_leader_or_does_not_he
     }
 }
 
-/// A healthy holder needs that time to leave its home, and no shard can tell it from a dead one.
+/// The second dies at any time until the first has been evicted. Returns whether the reader always had its answers in time.
+fn outwait_two_holders_and_a_home(is_readers_home: bool) -> bool {
+    let mut cases = beats().flat_map(|beat| {
+        [1500, 2200]
+            .map(|it| (beat, millis(it)))
+            .into_iter()
+            .chain(is_readers_home.then_some((beat, millis(2900))))
+    });
+    cases.all(|(beat, gap)| {
+        let (mut farm, home) = farm(beat);
+        farm.reader = newcomer(&mut farm.world, |its_home| (its_home == home) == is_readers_home);
+        farm.world.pause(home);
+        farm.world.crash_client(farm.holders[0]);
+        let walk = farm.walk();
+        farm.world.run_for(gap);
+        farm.world.crash_client(farm.holders[1]);
+        farm.ends_in_time(walk, millis(5500), 2)
+    })
+}
+
 #[test]
-#[should_panic(expected = "known issue: two dead holders and a home that hangs")]
 fn two_holders_that_die_in_turn_and_a_home_that_hangs_fit_in_the_recall_timeout() {
-    let (mut farm, home) = farm(millis(97));
-    farm.world.pause(home);
-    farm.world.crash_client(farm.holders[0]);
-    let walk = farm.walk();
-    farm.world.run_for(millis(3300));
-    farm.world.crash_client(farm.holders[1]);
-    assert!(farm.ends_in_time(walk, secs(6), 2), "known issue: two dead holders and a home that hangs");
+    assert!(outwait_two_holders_and_a_home(false));
+}
+
+/// The reader takes 0.75 s to leave it, before any recall begins.
+#[test]
+#[should_panic(expected = "known issue: two dead holders and the reader's home")]
+fn so_do_two_dead_holders_and_the_readers_own_home() {
+    assert!(outwait_two_holders_and_a_home(true), "known issue: two dead holders and the reader's home");
+}
+
+/// The holder has yet to find out when it stops, and no shard can tell it from a dead one.
+#[test]
+#[should_panic(expected = "known issue: a pause just after the home has hung")]
+fn a_holder_that_pauses_just_after_its_home_has_hung_keeps_its_work() {
+    let pause_for = |pause| {
+        for beat in beats() {
+            let (mut farm, home) = farm(beat);
+            let holder = farm.holders[0];
+            farm.reader = newcomer(&mut farm.world, |its_home| its_home != home);
+            farm.world.pause(home);
+            let walk = farm.walk();
+            farm.world.run_for(millis(700));
+            farm.world.pause(holder);
+            farm.world.run_for(pause);
+            farm.world.resume(holder);
+            farm.end_within(walk, RECALL_TIMEOUT).assert_unharmed(0);
+        }
+    };
+    [500, 1000, 1500].map(millis).into_iter().for_each(pause_for);
+    if let Err(story) = std::panic::catch_unwind(|| pause_for(millis(1990))) {
+        let story = story.downcast::<String>().unwrap();
+        assert!(story.contains("was healthy, and shard 0 evicted it"), "{story}");
+        panic!("known issue: a pause just after the home has hung");
+    }
 }
 
 /// As when a rack loses its power.
