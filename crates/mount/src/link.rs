@@ -6,12 +6,13 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::io::retry_on_intr;
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, recvmsg, sendmsg,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, recvmsg, sendmsg, socket_with,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,6 +20,20 @@ use serde::de::DeserializeOwned;
 pub(crate) const MAX_DESCRIPTORS: usize = 32;
 /// The longest has a process's environment.
 const MAX_BYTES: usize = 16 << 20;
+
+/// It fails rather than wait for a listener that has a full queue.
+pub(crate) fn connect_at_once(path: &Path) -> io::Result<UnixStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+    rustix::net::connect(&socket, &SocketAddrUnix::new(path)?)?;
+    let stream = UnixStream::from(socket);
+    stream.set_nonblocking(false).map(|()| stream)
+}
+
+/// It may be paused: this never waits.
+pub(crate) fn has_listener(path: &Path) -> bool {
+    connect_at_once(path).map_or_else(|error| error.kind() == io::ErrorKind::WouldBlock, |_| true)
+}
 
 /// If the other has died, its stream says so.
 pub(crate) fn send(link: &UnixStream, message: &impl Serialize) {

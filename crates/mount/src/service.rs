@@ -72,6 +72,8 @@ pub(crate) struct Service {
     pub(crate) connection: Connection,
     pub(crate) packs: Packs,
     pub(crate) jobs: &'static Jobs,
+    /// Its [`Worker`]'s key.
+    pub(crate) worker: u64,
     /// As its sessions have it.
     pub(crate) label: String,
     pub(crate) transport: Transport,
@@ -158,13 +160,11 @@ impl Service {
         mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
         let hears_all = deafness.is_none() && !needs_filter;
         let own_key = || Worker::key_of(cluster.id, ledger.mountpoint());
+        let worker = setting.worker.map_or_else(own_key, |it| it.key);
         let jobs: &'static Jobs = Box::leak(Box::default());
         let profile = Profile {
             jobs,
-            worker: Worker {
-                key: setting.worker.map_or_else(own_key, |it| it.key),
-                proven: hears_all.then_some(transport),
-            },
+            worker: Worker { key: worker, proven: hears_all.then_some(transport) },
             jobs_per_user: setting.jobs_per_user,
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
@@ -194,6 +194,7 @@ impl Service {
             label,
             transport,
             jobs,
+            worker,
             hears_all,
             synchronous,
             caveat,

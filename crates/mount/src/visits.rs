@@ -7,6 +7,7 @@
 
 mod lineage;
 pub(crate) mod notes;
+pub(crate) mod writers;
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -15,8 +16,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::lineage::JobName;
-use self::lineage::{Job, jobs_of};
+use self::lineage::{Job, lineage_of};
 use self::notes::{Notes, Stake};
+use self::writers::{Change, Writer, Writers};
 
 /// How long an answer holds for a thread's id. No machine goes through all its ids that soon.
 const MEMORY: Duration = Duration::from_millis(100);
@@ -25,6 +27,7 @@ const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Visits {
     pub(crate) notes: Notes,
+    pub(crate) writers: Writers,
     /// The jobs that this mount runs in, from the innermost.
     own: Vec<Job>,
     /// The one whose processes have the filter that `syncfs` needs. Besides those, only the steps of the innermost do.
@@ -50,23 +53,26 @@ pub(crate) struct Visit {
     pub(crate) is_heard: bool,
     /// Whether each of its jobs will ask what has become of the stake.
     pub(crate) is_noted: bool,
+    pub(crate) writer: Option<Writer>,
 }
 
-impl Visit {
-    /// Such a change needs neither a note nor a filter.
-    pub(crate) fn must_save_at_once(self) -> bool {
-        !(self.is_heard && self.is_noted)
-    }
-}
+/// The change must be saved before it is answered. It then needs no note, filter or link.
+pub(crate) struct MustSave;
 
 impl Visits {
     /// The mount `needs_filter` if the kernel would keep `syncfs` from it.
     pub(crate) fn new(needs_filter: bool, notes: Notes) -> io::Result<Visits> {
         let known = Mutex::new((Instant::now(), FxHashMap::default()));
-        let own = jobs_of(std::process::id())?;
+        let (own, _) = lineage_of(std::process::id())?;
         // A job inside another adds no filter if that has one.
         let outermost = own.iter().rfind(|job| job.has_all_our_filters()).or(own.first());
-        Ok(Visits { notes, filtered: outermost.copied().filter(|_| needs_filter), own, known })
+        Ok(Visits {
+            notes,
+            writers: Writers::default(),
+            filtered: outermost.copied().filter(|_| needs_filter),
+            own,
+            known,
+        })
     }
 
     /// Whether everybody's `syncfs` reaches the mount.
@@ -74,10 +80,16 @@ impl Visits {
         self.filtered.is_none()
     }
 
+    /// Keep what it returns until the change has been made.
+    pub(crate) fn begin_change(&self, visit: Visit) -> Result<Option<Change<'_>>, MustSave> {
+        let writer = visit.writer.filter(|_| visit.is_heard && visit.is_noted).ok_or(MustSave)?;
+        self.writers.begin_change(writer).map_err(|_| MustSave)
+    }
+
     /// What a [look](Self::look) has just found, which then stands for another.
     pub(crate) fn recall(&self, question: Question) -> Option<Visit> {
         if question.1.is_none() && self.hears_all() {
-            return Some(Visit { is_heard: true, is_noted: true });
+            return Some(Visit { is_heard: true, is_noted: true, writer: None });
         }
         let ((pruned, answers), now) = (&mut *self.known.lock(), Instant::now());
         if now - *pruned > MEMORY {
@@ -93,7 +105,8 @@ impl Visits {
     ///
     /// It may block: whoever looks at a process just as that ends is left to free its memory, which can wait for a mount.
     pub(crate) fn look(&self, (thread, stake): Question) -> Visit {
-        let jobs = jobs_of(thread).ok();
+        let (jobs, session) = lineage_of(thread).ok().unzip();
+        let innermost = jobs.as_ref().and_then(|it| it.first()).map(|job| Writer::Job(job.name));
         let is_ours = jobs.as_ref().is_some_and(|jobs| *jobs == self.own);
         let leave_notes = |jobs: &[Job], stake| {
             let mut visitors = jobs.iter().take_while(|job| !self.own.contains(job));
@@ -106,6 +119,7 @@ impl Visits {
                     .flatten()
                     .any(|&it| Some(it) == self.filtered || Some(&it) == self.own.first()),
             is_noted: stake.is_none_or(|stake| jobs.is_some_and(|jobs| leave_notes(&jobs, stake))),
+            writer: innermost.or(session.map(Writer::Session)),
         };
         let now = Instant::now();
         let last_expiry = now + if is_ours { LONGEST_MEMORY } else { MEMORY };

@@ -362,22 +362,81 @@ fn a_users_overlay_gives_no_right_to_a_directory_that_root_has_taken_over() {
     assert_eq!(crate::jobs::on_another_machine(&cluster, &[PRELUDE, script].concat()), "0\n1\n0 755\n");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the only copy is lost")]
-fn a_saved_file_outlives_a_loss_while_the_worker_moves_it_into_a_job() {
-    assert!(
-        hears_all(),
-        "known issue: the only copy is lost, but this kernel has no public mount to show it"
-    );
-    let cluster = cluster_with("echo saved >f");
-    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
-    without_store(&cluster, || {
-        on_the_worker(&cluster, "mv mnt0/f mnt0/job; sync mnt0");
-        kill_process(processes_of_job(&cluster)[1], Signal::KILL).unwrap();
-        assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+/// Starts jobs in `mnt0/a` and `mnt0/b`, and has the saved file `mnt0/FROM/f` copied to `mnt0/TO` by a shell that goes on with `then`.
+/// The store is away, so the copy is lost when `kill` is called with its place.
+fn lose_a_copy([from, to]: [&str; 2], then: &str) -> Option<(TestCluster, String)> {
+    if !hears_all() {
+        return None;
+    }
+    let cluster = cluster_with(&format!("mkdir a b; echo saved >{from}/f"));
+    on_the_worker(&cluster, &format!("deputy job start mnt0/a; deputy job start mnt0/b; cat mnt0/{from}/f"));
+    let said = without_store(&cluster, || {
+        let script = format!("cd mnt0; cp {from}/f {to}; echo; read; {then}");
+        let mut mover = Job::start(&mut worker(&cluster, &script));
+        mover.line();
+        if to == "." {
+            succeed(&mut cluster.command("evict --label mount-0"));
+            eventually("the mount has heard", || cluster.log(Node::Mount(0)).contains("changes are lost"));
+        } else {
+            kill_process(processes_of_job_in(&cluster.mount(0).join(to))[1], Signal::KILL).unwrap();
+        }
+        mover.go_on();
+        let said = mover.line();
+        assert_eq!(mover.end().0, Some(0));
+        said
     });
-    let copies = bash(&cluster.mount(1), "find -name f -exec cat {} + | uniq");
-    assert_eq!(copies, "saved\n", "known issue: the only copy is lost");
+    Some((cluster, said))
+}
+
+#[test]
+fn a_saved_file_outlives_a_loss_while_the_worker_moves_it_into_out_of_or_between_jobs() {
+    for [from, to] in [[".", "a"], ["a", "."], ["a", "b"]] {
+        let then = format!("echo $(why Input/output rm {from}/f) $(status deputy remove {from}/f)");
+        let Some((cluster, said)) = lose_a_copy([from, to], &then) else { return };
+        assert_eq!(said.trim(), "Input/output 1", "from {from} to {to}");
+        on_the_worker(&cluster, "status deputy job finish mnt0/a; status deputy job finish mnt0/b");
+        assert_eq!(bash(&cluster.mount(1), &format!("cat {from}/f")), "saved\n");
+    }
+}
+
+#[test]
+fn a_jobs_loss_refuses_only_its_writers_removals_and_only_until_it_is_reported() {
+    let then =
+        "echo $(status rm f) $(status setsid --wait rm g) $(status deputy job finish a) $(status rm f)";
+    let then = format!("setsid --wait sh -c 'touch g; sync g'; {then}");
+    let Some((cluster, said)) = lose_a_copy([".", "a"], &then) else { return };
+    assert_eq!(said.trim(), "1 0 125 0");
+    on_the_worker(&cluster, "deputy job finish mnt0/b");
+}
+
+#[test]
+fn a_move_through_a_public_mount_waits_until_its_copy_is_saved_and_can_be_killed_meanwhile() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir -m 777 in; echo saved | tee in/f >in/g; mkdir job; chown 4321 job");
+    on_the_worker(&cluster, "as 4321 deputy job start mnt0/job; cat mnt0/in/*");
+    without_store(&cluster, || {
+        let script = "cp mnt0/in/f mnt0/job; status timeout --signal KILL 1 rm mnt0/in/f";
+        assert_eq!(on_the_worker(&cluster, script), "137\n");
+    });
+    on_the_worker(&cluster, "mv mnt0/in/f mnt0/job; as 4321 deputy job exec mnt0/job -- mv ../in/g .");
+    kill_process(processes_of_job(&cluster)[1], Signal::KILL).unwrap();
+    assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+    assert_eq!(bash(&cluster.mount(1), "ls in; cat job/f job/g"), "saved\nsaved\n");
+}
+
+#[test]
+fn a_job_whose_directory_has_been_removed_by_force_is_finished_with_a_loss() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        for again in true mkdir; do
+            deputy job start mnt0/job; deputy job exec mnt0/job -- sh -c 'echo 1 >f'
+            deputy remove --force mnt1/job; $again mnt1/job
+            status as 4321 deputy job finish mnt0/job
+            why '"lost":true' deputy job finish mnt0/job --json; status deputy job finish mnt0/job
+        done"#;
+    assert_eq!(on_the_worker(&cluster, script), "1\n\"lost\":true\n1\n".repeat(2));
 }
 
 #[test]

@@ -30,7 +30,7 @@ use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
 use crate::metrics::Jobs;
 use crate::options::Options;
-use crate::shell::Mount;
+use crate::shell::{Mount, save_for_other_side};
 use crate::visits::Visits;
 use crate::workspaces::{Record, Worker, Workspaces};
 
@@ -168,7 +168,16 @@ impl Responder {
             Request::StartJob | Request::WatchJob { .. } | Request::CountJob => {
                 bail!("only root or the mount's owner may keep a job")
             }
+            Request::Save => {
+                ensure!(is_owner, "only root or the mount's owner may have it save");
+                // A mount that is leaving takes no more requests, but its client core still saves.
+                let save = || save_for_other_side(self.site.mount).or_else(|_| self.call(op::SyncAll {}));
+                Ok(to_value(self.site.visits.writers.settle(save)?)?)
+            }
             Request::ShowWorker => Ok(to_value(self.profile.worker)?),
+            Request::FindJob { path } => {
+                Ok(to_value(Record::started_at(self.profile.worker.key, &path, uid).map(|it| it.dir))?)
+            }
             Request::FinishJob { dir } => {
                 let verdict = Record::of(self.profile.worker.key, dir).take_verdict(uid)?;
                 Ok(to_value(verdict.inspect(|_| self.workspaces.forget(dir)))?)

@@ -8,19 +8,20 @@ mod listener;
 pub mod loss;
 pub mod paths;
 
+use std::ffi::OsString;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::listener::{Profile, serve};
 use crate::kernel::DeviceNumber;
+use crate::link;
+use crate::visits::writers::Side;
 
 pub(crate) const SOCKETS: &str = "/run/deputy-mounts";
 /// A mount that is running answers at once.
@@ -62,6 +63,12 @@ pub(crate) enum Request {
     },
     /// From a job's daemon. The stream becomes a link, on which that sends its [`Figures`](crate::metrics::Figures).
     CountJob,
+    /// Answered with the inode number that the directory of a job had, if the asker's was started at this path from the root.
+    FindJob {
+        path: OsString,
+    },
+    /// From another mount of this worker, before a removal there. Answered once all earlier work is saved.
+    Save,
     /// For a job whose keeper has ended. Answered with its [`Verdict`](crate::workspaces::Verdict), if there is such a job.
     FinishJob {
         dir: u64,
@@ -70,7 +77,7 @@ pub(crate) enum Request {
 
 /// Asks the mount that `path` is on.
 pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result<T> {
-    exchange(connect(path)?, request, PATIENCE)
+    exchange(connect(path)?, request, Some(PATIENCE))
 }
 
 /// For the requests after which the stream is a link.
@@ -89,7 +96,11 @@ pub(crate) fn ask_within<T: DeserializeOwned>(
     request: &Request,
     patience: Duration,
 ) -> Result<T> {
-    exchange(UnixStream::connect(socket_of(device)).context("its mount is not running")?, request, patience)
+    exchange(
+        UnixStream::connect(socket_of(device)).context("its mount is not running")?,
+        request,
+        Some(patience),
+    )
 }
 
 fn connect(path: &Path) -> Result<UnixStream> {
@@ -106,8 +117,12 @@ fn connect(path: &Path) -> Result<UnixStream> {
     }
 }
 
-fn exchange<T: DeserializeOwned>(mut stream: UnixStream, request: &Request, patience: Duration) -> Result<T> {
-    stream.set_read_timeout(Some(patience))?;
+fn exchange<T: DeserializeOwned>(
+    mut stream: UnixStream,
+    request: &Request,
+    patience: Option<Duration>,
+) -> Result<T> {
+    stream.set_read_timeout(patience)?;
     stream.write_all(&serde_json::to_vec(request)?)?;
     let mut reply = Vec::new();
     stream.read_to_end(&mut reply).context("the mount does not answer; is its process paused?")?;
@@ -118,12 +133,14 @@ fn exchange<T: DeserializeOwned>(mut stream: UnixStream, request: &Request, pati
 
 /// Whether the daemon of the mount that `path` is on lives. It may be paused: this never waits.
 pub fn has_daemon(path: &Path) -> bool {
-    let knock = || {
-        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
-        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        rustix::net::connect(socket, &SocketAddrUnix::new(socket_of(DeviceNumber::at(path)?))?)
-    };
-    matches!(knock(), Ok(()) | Err(Errno::AGAIN))
+    DeviceNumber::at(path).is_ok_and(|device| link::has_listener(&socket_of(device)))
+}
+
+/// The mount with `device`, as one side of a move.
+pub(crate) fn side(device: DeviceNumber, worker: u64, dir: u64) -> Side {
+    // It lasts as long as a sync.
+    let ask_to_save = |stream| exchange(stream, &Request::Save, None);
+    Side { worker, dir, socket: socket_of(device), ask_to_save }
 }
 
 fn socket_of(device: DeviceNumber) -> PathBuf {

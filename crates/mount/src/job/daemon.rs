@@ -31,6 +31,7 @@ use crate::kernel::{DeviceNumber, MountEntry, Restrictions};
 use crate::link;
 use crate::options::Options;
 use crate::service::{Service, Setting, default_label};
+use crate::shell::become_side;
 use crate::view::View;
 
 /// A process that takes longer to die is waiting for the mount to leave.
@@ -168,8 +169,9 @@ impl Daemon {
     /// Returns whether both connections have saved all.
     fn leave(&self) -> bool {
         thread::scope(|scope| {
-            let leaving =
-                [self.shared.departure, self.claimed.departure].map(|it| scope.spawn(|| it.leave()));
+            let leaving = [&self.shared, &self.claimed].map(|&Service { departure, visits, .. }| {
+                scope.spawn(|| visits.writers.settle(|| departure.leave()))
+            });
             leaving.into_iter().all(|it| it.join().expect("a panic aborts").is_ok())
         })
     }
@@ -223,6 +225,10 @@ impl Daemon {
                         );
                     }
                     self.shared.mount.cover(Ino(dir));
+                    let Service { mount, visits, worker, hears_all, ref connection, .. } = self.claimed;
+                    if hears_all {
+                        become_side(mount, &visits.writers, control::side(connection.device(), worker, dir))?;
+                    }
                     put_in_place(&self.claimed, &self.link, &sender, move |root| {
                         graft::cover(shared, root, &path, dir)
                     })?;

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::messages::Request;
 use super::processes;
 use super::supervisor::{FAILURE, say};
-use super::whereabouts::Whereabouts;
+use super::whereabouts::{self, Whereabouts};
 use crate::control::paths::either_form;
 use crate::workspaces::{Record, Verdict, Worker};
 use crate::{control, link};
@@ -62,10 +62,14 @@ pub(super) fn run(args: &Args) -> Result<ExitCode> {
 }
 
 fn finish(dir: &Path, has_failed: bool) -> Result<Verdict> {
-    let Whereabouts { ino, device, record, .. } = Whereabouts::of(dir)?;
+    let (device, record) = match Whereabouts::of(dir).map(|it| (it.device, it.record)) {
+        Ok(found) if found.1.exists() => found,
+        other => whereabouts::of_removed(dir).map_or(other, Ok)?,
+    };
     for _ in 0..ATTEMPTS {
         let Some(keeper) = record.connect()? else {
-            let verdict: Option<_> = control::ask_device(device, &control::Request::FinishJob { dir: ino })?;
+            let verdict: Option<_> =
+                control::ask_device(device, &control::Request::FinishJob { dir: record.dir })?;
             return verdict.context(NO_JOB);
         };
         if let Ok(answer) = exchange(&keeper, has_failed) {

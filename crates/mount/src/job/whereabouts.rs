@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, statx};
 use super::graft::path_of;
 use super::workplace::Destination;
 use crate::control::{self, Request};
-use crate::kernel::{DeviceNumber, MountTable, Purpose};
+use crate::kernel::{DeviceNumber, MountEntry, MountTable, Purpose};
 use crate::workspaces::{Record, Start, Worker};
 
 pub(super) struct Whereabouts {
@@ -18,6 +18,16 @@ pub(super) struct Whereabouts {
     /// That of the mount beneath the job's.
     pub(super) device: DeviceNumber,
     pub(super) record: Record,
+}
+
+/// For a job whose directory has been removed: the device of the mount beneath it, and its record.
+pub(super) fn of_removed(path: &Path) -> Option<(DeviceNumber, Record)> {
+    let Destination { dir, existing } = Destination::find(path, true).ok()?;
+    let home = MountEntry::of(&existing).ok()??;
+    let path = home.root.join(dir.strip_prefix(&home.mountpoint).ok()?).into();
+    let dir: Option<u64> = control::ask_device(home.device, &Request::FindJob { path }).ok()?;
+    let worker: Worker = control::ask_device(home.device, &Request::ShowWorker).ok()?;
+    Some((home.device, Record::of(worker.key, dir?)))
 }
 
 impl Whereabouts {

@@ -28,7 +28,7 @@ use fuser::{
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 
-use super::edge;
+use super::edge::{self, Remover};
 use super::host::Mount;
 use super::leaving::Departure;
 use super::replies::{
@@ -173,11 +173,21 @@ impl Adapter {
         origin: Origin,
         work: W,
     ) -> impl Future<Output = F::Output> + use<F, W> {
-        let (visit, ledger) = (self.visit(request, Some(Stake::Changes)), self.ledger);
+        let (visit, &Adapter { ledger, visits, .. }) = (self.visit(request, Some(Stake::Changes)), self);
         async move {
-            let must_save = counts && (visit.await.must_save_at_once() || ledger.is_replaced());
+            let change = if counts { visits.begin_change(visit.await) } else { Ok(None) };
+            let must_save = counts && (change.is_err() || ledger.is_replaced());
             Box::pin(work(origin.saving(must_save))).await
         }
+    }
+
+    fn remover(&self, request: &Request) -> impl Future<Output = Remover> + use<> {
+        let (thread, writers) = (Tid(request.pid()), &self.visits.writers);
+        self.visit(request, Some(Stake::Changes)).map(move |it| Remover {
+            thread,
+            writer: it.writer,
+            writers,
+        })
     }
 
     /// Does the `work` of a request that gives its caller a descriptor, unless `syncfs` on that would succeed without asking us.
@@ -608,9 +618,9 @@ impl Filesystem for Adapter {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
         let sibling = self.sibling(request);
-        let thread = Tid(request.pid());
+        let remover = self.remover(request);
         let unlink = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling, thread).await?;
+            edge::before_removal((fs, origin), &dentry, sibling, remover.await).await?;
             fs.unlink(origin, dentry).await
         };
         self.answer_cacheable(reply, self.change(request, origin, unlink), |reply, ()| reply.ok());
@@ -619,9 +629,9 @@ impl Filesystem for Adapter {
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let ((fs, origin), sibling) = (self.begin(request), self.sibling(request));
-        let thread = Tid(request.pid());
+        let remover = self.remover(request);
         let rmdir = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling, thread).await?;
+            edge::before_removal((fs, origin), &dentry, sibling, remover.await).await?;
             fs.rmdir(origin, dentry).await
         };
         self.acknowledge(reply, self.change(request, origin, rmdir).map(keeping_dentries));

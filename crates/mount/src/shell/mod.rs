@@ -19,6 +19,6 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
-pub(crate) use edge::{before_removal_of_tree, save_for_command};
+pub(crate) use edge::{Remover, become_side, before_removal_of_tree, save_for_command, save_for_other_side};
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

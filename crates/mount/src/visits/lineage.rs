@@ -14,7 +14,7 @@ const ATTEMPTS: usize = 8;
 const MAX_ANCESTORS: usize = 256;
 
 /// The name of the processes that supervise a job and its steps. Unlike an id it is the same in every namespace, and is not used again.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct JobName(u32);
 
 impl JobName {
@@ -77,18 +77,19 @@ impl Job {
     }
 }
 
-/// From the innermost.
-pub(super) fn jobs_of(thread: u32) -> io::Result<Vec<Job>> {
+/// Its jobs, from the innermost, and its session.
+pub(super) fn lineage_of(thread: u32) -> io::Result<(Vec<Job>, u32)> {
     (1..ATTEMPTS).fold(climb(thread), |jobs, _| jobs.or_else(|_| climb(thread)))
 }
 
-fn climb(mut thread: u32) -> io::Result<Vec<Job>> {
-    let mut jobs = Vec::new();
+fn climb(mut thread: u32) -> io::Result<(Vec<Job>, u32)> {
+    let (mut jobs, mut own_session) = (Vec::new(), None);
     for _ in 0..MAX_ANCESTORS {
-        let Status { job, parent, .. } = Status::of(thread)?;
+        let Status { job, parent, session, .. } = Status::of(thread)?;
+        let session = *own_session.get_or_insert(session);
         jobs.extend(job);
         if parent == 0 {
-            return Ok(jobs);
+            return Ok((jobs, session));
         }
         thread = parent;
     }
@@ -101,6 +102,7 @@ struct Status {
     /// The one that it calls itself, rightly or not.
     name: Option<JobName>,
     parent: u32,
+    session: u32,
     filters: Option<u32>,
 }
 
@@ -128,6 +130,8 @@ impl Status {
             }),
             name,
             parent: field("PPid:\t")?.parse().ok()?,
+            // A kernel without PID namespaces does not show it, and all are then taken for one.
+            session: field("NSsid:\t").and_then(|id| id.parse().ok()).unwrap_or(0),
             filters: field("Seccomp_filters:\t").and_then(|count| count.parse().ok()),
         })
     }

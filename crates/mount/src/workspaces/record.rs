@@ -2,12 +2,12 @@
 //!
 //! The socket belongs to the job's user. A file of root's beside it has a line for the job's [`Start`], and later one for its [`Verdict`].
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Uid;
@@ -38,6 +38,7 @@ pub(crate) struct Start {
 }
 
 pub(crate) struct Record {
+    pub(crate) dir: u64,
     socket: PathBuf,
     file: PathBuf,
 }
@@ -46,7 +47,7 @@ impl Record {
     /// `worker` is a [`Worker`](super::Worker)'s key, and `dir` an inode number.
     pub(crate) fn of(worker: u64, dir: u64) -> Record {
         let [socket, file] = ["socket", "json"].map(|it| format!("{DIR}/{worker:016x}-{dir}.{it}").into());
-        Record { socket, file }
+        Record { dir, socket, file }
     }
 
     pub(crate) fn all_of(worker: u64) -> Vec<Record> {
@@ -61,6 +62,18 @@ impl Record {
             .filter_map(dir)
             .map(|dir| Record::of(worker, dir))
             .collect()
+    }
+
+    /// One of `asker`'s that was started at `path`, which leads from the root of the file system. Only root can look.
+    pub(crate) fn started_at(worker: u64, path: &OsStr, asker: Uid) -> Option<Record> {
+        let is_it = |it: &Record| {
+            it.belongs_to(asker) && it.start().is_some_and(|start| Path::new(&start.path) == path)
+        };
+        Record::all_of(worker).into_iter().find(is_it)
+    }
+
+    fn belongs_to(&self, asker: Uid) -> bool {
+        asker.is_root() || fs::metadata(&self.socket).is_ok_and(|it| it.uid() == asker.as_raw())
     }
 
     /// `None` if no keeper listens.
@@ -114,8 +127,7 @@ impl Record {
             return Ok(None);
         }
         let _lock = lock()?;
-        let owner = fs::metadata(&self.socket).map_or(0, |it| it.uid());
-        ensure!(asker.is_root() || asker.as_raw() == owner, Record::NOT_YOURS);
+        ensure!(self.belongs_to(asker), Record::NOT_YOURS);
         ensure!(self.connect()?.is_none(), "another job has started there meanwhile");
         let (start, verdict) = (self.start(), self.line(1));
         self.remove();

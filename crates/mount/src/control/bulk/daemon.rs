@@ -31,7 +31,7 @@ use super::{Ids, News, Order, QuotaReport, frames};
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 use crate::loss::ledger::Ledger;
-use crate::shell::{Linux, Mount, before_removal_of_tree, save_for_command};
+use crate::shell::{Linux, Mount, Remover, before_removal_of_tree, save_for_command};
 use crate::task::Task;
 use crate::visits::Visits;
 use crate::visits::notes::Stake;
@@ -148,8 +148,9 @@ impl Site {
             shown.iter().all(|it| self.shares_cluster_with(it.mount.device)),
             "the original is not on a mount of the same cluster"
         );
-        let visit = || self.visits.look((process.0, Some(Stake::Changes)));
-        who.is_synchronous = !only_lists && (visit().must_save_at_once() || self.ledger.is_replaced());
+        let visit = (!only_lists).then(|| self.visits.look((process.0, Some(Stake::Changes))));
+        let change = visit.map(|it| self.visits.begin_change(it));
+        who.is_synchronous = change.as_ref().is_some_and(|it| it.is_err() || self.ledger.is_replaced());
 
         let report = |path: &[u8], errno: Errno| {
             _ = tell(News::Failed { path: path.to_vec(), errno: errno.raw_os_error() })
@@ -188,7 +189,10 @@ impl Site {
             match order {
                 Order::Remove { name, force } => {
                     ensure!(!force || peer.uid.is_root(), "only root may end a claim");
-                    block_on(before_removal_of_tree(self.mount, process))?;
+                    // The job whose claim is to end may be dead or paused.
+                    let writer = visit.and_then(|it| it.writer).filter(|_| !force);
+                    let remover = Remover { thread: process, writer, writers: &self.visits.writers };
+                    block_on(before_removal_of_tree(self.mount, remover))?;
                     block_on(bulk.remove(place(&name)?, force))
                 }
                 Order::Clone { name } => {
