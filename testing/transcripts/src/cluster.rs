@@ -96,8 +96,8 @@ impl Cluster {
     }
 
     /// The result comes from [`poll_result`](Cluster::poll_result).
-    pub(crate) fn call(&mut self, client: ClientName, id: CallId, call: Call) {
-        let result = self.drive_client(client, |core, now| core.call(now, id, Caller::default(), call));
+    pub(crate) fn call(&mut self, client: ClientName, id: CallId, caller: Caller, call: Call) {
+        let result = self.drive_client(client, |core, now| core.call(now, id, caller, call));
         self.results.extend(result.map(|result| (id, result)));
     }
 

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, Waker};
 use anyhow::{Context as _, bail};
 use bytes::Bytes;
 use deputy_client::{
-    Call, Done, FsError, Handle, LookupResult, NewInode, Operation, Piece, Position, SetAttr, SetTime,
-    Victim, op,
+    Call, Caller, Done, FsError, Handle, LookupResult, NewInode, Operation, Piece, Position, SetAttr,
+    SetTime, Victim, op,
 };
 use deputy_proto::{Ino, Lock, LockFamily, LockOwner, MAX_FILE_BYTES, Mode, Name, OpenMode, Place};
 
@@ -18,7 +18,7 @@ const LOCK: Lock = Lock { owner: OWNER, mode: Mode::Write, first: 0, last: MAX_F
 
 /// What a program wants next.
 pub(crate) enum Step {
-    Call(Call),
+    Call(Caller, Call),
     Close(Handle),
     /// Tells the transcript what to call an inode.
     Name(Ino, Place),
@@ -65,7 +65,11 @@ impl System {
     }
 
     async fn call<O: Operation>(&self, operation: O) -> anyhow::Result<O::Output> {
-        self.step(Step::Call(operation.into())).await.map(O::output)
+        self.call_as(Caller::default(), operation).await
+    }
+
+    async fn call_as<O: Operation>(&self, caller: Caller, operation: O) -> anyhow::Result<O::Output> {
+        self.step(Step::Call(caller, operation.into())).await.map(O::output)
     }
 
     async fn name(&self, ino: Ino, place: Place) -> anyhow::Result<()> {
@@ -102,9 +106,10 @@ impl System {
                 .call(op::Link { ino: self.resolve(from).await?, place: self.locate(to).await?.0 })
                 .await
                 .map(drop)?,
-            ["mv", from, to] => {
+            [name @ ("mv" | "mv-whiteout"), from, to] => {
                 let ((from, ino), (to, _)) = (self.existing(from).await?, self.locate(to).await?);
-                self.call(op::Rename { from, to: to.clone(), victim: Victim::Any }).await?;
+                let caller = Caller { leaves_whiteout: name == "mv-whiteout", ..Caller::default() };
+                self.call_as(caller, op::Rename { from, to: to.clone(), victim: Victim::Any }).await?;
                 self.name(ino, to).await?
             }
             ["fsync", path] => {

@@ -141,8 +141,8 @@ impl Script {
     fn resume(&mut self, id: CallId, result: Result<Done, FsError>) -> Result<()> {
         let running = self.running.get_mut(&id).expect("results are for running programs");
         match running.program.resume(result) {
-            Step::Call(call) => {
-                self.cluster.call(running.client, id, call);
+            Step::Call(caller, call) => {
+                self.cluster.call(running.client, id, caller, call);
                 return Ok(());
             }
             Step::Close(handle) => self.cluster.close(running.client, handle),

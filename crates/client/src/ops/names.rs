@@ -125,10 +125,13 @@ pub(super) fn begin_inode_if(
     inode: &NewInode,
     is_wanted: impl FnOnce(&mut Attempt<'_>, ShardId) -> OpResult<bool>,
 ) -> OpResult<Option<Ino>> {
-    Ok(prepare_inode(at, place, perm, inode, is_wanted)?.map(|begin| begin(at)))
+    let Some(begin) = prepare_inode(at, place, perm, inode, is_wanted)? else { return Ok(None) };
+    // Rather now than just after. A file's bytes can be spared only if one batch sees its whole life.
+    at.wb.flush_if_ripe(at.wb.cache[place.dir].home());
+    Ok(Some(begin(at)))
 }
 
-/// Returns what begins the inode, which neither waits nor fails.
+/// Returns what begins the inode, which neither waits nor fails, and seals no batch.
 #[inline]
 fn prepare_inode<'a, W: FnOnce(&mut Attempt<'_>, ShardId) -> OpResult<bool>>(
     at: &mut Attempt<'_>,
@@ -336,8 +339,8 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
                 Ok(true)
             })?;
     }
-    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
-    whiteout.map(|begin| begin(at));
+    let change = Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time };
+    make_change_with(at, change, |at| _ = whiteout.map(|begin| begin(at)))?;
     at.read_ahead.on_unnamed(from.dir);
     Ok(unnamed)
 }
@@ -410,6 +413,16 @@ fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
 /// Makes a change for which every right is held.
 #[inline]
 fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
+    make_change_with(at, change, |_| {})
+}
+
+/// What `sequel` records on one of its shards is saved with it, or not at all.
+#[inline]
+fn make_change_with(
+    at: &mut Attempt<'_>,
+    change: Change,
+    sequel: impl FnOnce(&mut Attempt<'_>),
+) -> OpResult<()> {
     claims::refuse_crossing(at, &change)?;
     room::refuse_crossing(at, &change)?;
     let mut shards = SmallVec::<[ShardId; 4]>::new();
@@ -434,6 +447,7 @@ fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
         at.wb.ensure_follows(shards[0], earlier)?;
         at.wb.change_across(at.call.id(), &shards, change);
     }
+    sequel(at);
     if let Some(ino) = unlinked {
         at.wb.on_unlinked(ino);
     }

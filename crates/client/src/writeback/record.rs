@@ -32,10 +32,6 @@ impl Writeback<'_> {
     #[inline]
     pub(crate) fn create(&mut self, call: CallId, shard: ShardId, creation: Creation<'_>) -> Ino {
         let Creation { place, time, kind, settings, xattrs, link } = creation;
-        // Rather now than just after. A file's bytes can be spared only if one batch sees its whole life.
-        if self.stream(shard).is_batch_ripe(self.rt.now()) {
-            self.flush(shard);
-        }
         let target = Target { ino: self.sessions[shard].take_number(), kind };
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
@@ -52,6 +48,13 @@ impl Writeback<'_> {
         }
         self.note_work(call, shard, Some(target.ino), true);
         target.ino
+    }
+
+    #[inline]
+    pub(crate) fn flush_if_ripe(&mut self, shard: ShardId) {
+        if self.stream(shard).is_batch_ripe(self.rt.now()) {
+            self.flush(shard);
+        }
     }
 
     /// For a change whose inodes all live on `shard`.
@@ -98,9 +101,7 @@ impl Writeback<'_> {
     /// Writes each part at its offset, all in one batch.
     pub(crate) fn write_parts(&mut self, call: CallId, ino: Ino, parts: &[(u64, Bytes)]) {
         let shard = self.cache[ino].home();
-        if self.stream(shard).is_batch_ripe(self.rt.now()) {
-            self.flush(shard);
-        }
+        self.flush_if_ripe(shard);
         let written = parts.iter().map(|(offset, data)| *offset..offset + data.len() as u64);
         self.record_edit(call, ino, written, |node, time| {
             parts.iter().for_each(|(offset, data)| node.write(*offset, data.clone(), time))
