@@ -1,14 +1,16 @@
 # A full shard's limit on attributes has three gaps
 
-**Open.** Since inodes are [packed](../../decisions/shards/packed-inodes.md#when-a-row-grows), a `chmod`, a `touch` or a rename can make a tree larger. Each replica notes how many bytes its pages of inodes take when it first hears that the shard is full.
-Once they have grown by half of the reserve, its clients refuse such calls. That note is in memory only, and only clients act on it. None of the gaps loses data, and each has a test that is expected to fail.
+**Two are open.** Since inodes are [packed](../../decisions/shards/packed-inodes.md#when-a-row-grows), a `chmod`, a `touch` or a rename can make a tree larger. Each replica notes how many bytes its pages of inodes take when it first hears that the shard is full.
+Once they have grown by half of the reserve, its clients refuse such calls. That note is in memory only. None of the gaps loses data, and each open one has a test that is expected to fail.
 
 ## An altered client
 
-The leader takes every update and rename that adds no extent or name, however overfull it is. Before inodes were packed those could add nothing, so no client could take a server past its limit.
+The leader took every update and rename that adds no extent or name, however overfull it was. Before inodes were packed those could add nothing, so no client could take a server past its limit.
 
-To refuse them, the leader would need each record's kind of inode, since a correct client still changes directories. It would also need an allowance for what clients have answered already.
-A mistake in either would stop a correct client's stream, and with it the removals that end the shortage.
+**Fixed.** A correct client that has heard of it makes no such record at all, unless it is for a directory. So the leader looks the inode up, and counts the others against an allowance beside the window's: the most credit that it gave before the shard was overfull, and 256 more.
+Charging a session for the bytes that its batches really added was dropped. A page that is packed anew grows by itself, and the refusal would come only after the batch.
+
+The expected failure had asked for less than 1 MiB of growth from 50,000 records. No server could give that, since the client had a credit of 65,536, and a correct one may have answered as many. Its replacement counts records, and has the leader take the credit and at most 300 more.
 
 ## A restart
 

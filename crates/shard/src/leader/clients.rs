@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use deputy_namespace::Namespace;
 use deputy_proto::{Batch, Instant, Reply, Seq, SessionId};
 use rustc_hash::FxHashMap;
 
@@ -106,8 +107,8 @@ impl Clients {
     }
 
     /// Whether the servers have room for `batch`, or had promised it.
-    pub(super) fn admit(&mut self, session: SessionId, batch: &Batch) -> bool {
-        self.all.get_mut(&session).is_some_and(|client| client.allowance.admit(batch, self.headroom))
+    pub(super) fn admit(&mut self, session: SessionId, batch: &Batch, tree: &Namespace) -> bool {
+        self.all.get_mut(&session).is_some_and(|client| client.allowance.admit(batch, self.headroom, tree))
     }
 
     /// Whether the session was last told at least twice this `credit`.
@@ -126,7 +127,7 @@ impl Clients {
         let window = self.headroom.window(credit);
         if let Some(client) = self.all.get_mut(&session) {
             client.credit = credit;
-            client.allowance.extend(through, window);
+            client.allowance.extend(through, credit, self.headroom);
         }
         self.send(
             session,

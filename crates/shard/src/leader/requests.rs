@@ -101,7 +101,7 @@ impl Leader {
             }
             (_, None) => return Some(Reply::NotLeader { leader: None, hello: None }),
             (Request::Batch(batch) | Request::BatchToVet(batch), Some(session))
-                if !self.clients.admit(session, &batch) =>
+                if !self.clients.admit(session, &batch, state.tree()) =>
             {
                 return self.refuse(conn, "the servers are full");
             }

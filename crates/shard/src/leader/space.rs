@@ -6,8 +6,10 @@
 //! whatever they allowed, but no more.
 //!
 //! A file's attributes are packed, and can take more room after a `chmod`, a `touch` or a rename. A full shard lets those use the
-//! other half of its reserve. Then it is *overfull*, and clients refuse those calls too. Credit bounds what they have answered by then.
+//! other half of its reserve. Then it is *overfull*, and clients refuse those calls too. The shard still takes
+//! as many as their credit allowed, but no more.
 
+use deputy_namespace::Namespace;
 use deputy_proto::{Batch, Record, Seq, encode};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,8 @@ const AMPLE_RECORD_BYTES: u64 = 512;
 const RESERVE_FACTOR: u64 = 2;
 /// What may follow a full window: the last call's record.
 const SLACK_BYTES: usize = 128 << 10;
+/// What may follow the last of a client's credit, or stand in for a very small one.
+const SLACK_RECORDS: usize = 256;
 
 /// By how much a shard's tree may grow, on the replica that has least room. It is no part of the replicated state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,10 +85,12 @@ impl Headroom {
     }
 }
 
-/// The most that a correct client could still send under the windows that it has been given.
+/// The most that a correct client could still send under the windows and credit that it has been given.
 #[derive(Default)]
 pub(crate) struct Allowance {
     bytes: usize,
+    /// Records that change a file's attributes. They count only while the shard is overfull.
+    rewrites: usize,
     /// Batches up to here have been charged for, and may come again.
     charged: Seq,
 }
@@ -92,16 +98,18 @@ pub(crate) struct Allowance {
 impl Allowance {
     /// For a session whose windows came from an earlier leader.
     pub(crate) fn inherited(headroom: Headroom) -> Allowance {
-        let mut allowance = Allowance::default();
-        allowance.extend(Seq(0), MAX_CREDIT as u32 * headroom.record_bytes());
-        allowance
+        let bytes = MAX_CREDIT * headroom.record_bytes() as usize + SLACK_BYTES;
+        Allowance { bytes, rewrites: MAX_CREDIT + SLACK_RECORDS, charged: Seq(0) }
     }
 
-    /// The client is told that batches up to `saved` are, and its `window`.
-    pub(crate) fn extend(&mut self, saved: Seq, window: u32) {
+    /// The client is told that batches up to `saved` are, and its `credit`.
+    pub(crate) fn extend(&mut self, saved: Seq, credit: u32, headroom: Headroom) {
         self.charged = self.charged.max(saved);
-        if window > 0 {
-            self.bytes = self.bytes.max(window as usize + SLACK_BYTES);
+        if !headroom.is_exhausted() {
+            self.bytes = self.bytes.max(headroom.window(credit) as usize + SLACK_BYTES);
+        }
+        if !headroom.is_overfull {
+            self.rewrites = self.rewrites.max(credit as usize + SLACK_RECORDS);
         }
     }
 
@@ -111,15 +119,22 @@ impl Allowance {
     }
 
     /// Whether `batch` may go into the log.
-    pub(crate) fn admit(&mut self, batch: &Batch, headroom: Headroom) -> bool {
+    pub(crate) fn admit(&mut self, batch: &Batch, headroom: Headroom, tree: &Namespace) -> bool {
         if batch.seq <= self.charged {
             return true;
         }
-        let bytes = if headroom.is_exhausted() { growing_bytes(batch) } else { batch.tree_bytes() };
-        if headroom.is_exhausted() && bytes > self.bytes {
-            return false;
+        if headroom.is_exhausted() {
+            let Ok(records) = batch.decode() else { return false };
+            let rewrites =
+                records.iter().filter(|it| headroom.is_overfull && only_rewrites(it, tree)).count();
+            let bytes = growing_bytes(records);
+            if bytes > self.bytes || rewrites > self.rewrites {
+                return false;
+            }
+            (self.bytes, self.rewrites) = (self.bytes - bytes, self.rewrites - rewrites);
+        } else {
+            self.bytes = self.bytes.saturating_sub(batch.tree_bytes());
         }
-        self.bytes = self.bytes.saturating_sub(bytes);
         if batch.seq == self.charged.next() {
             self.charged = batch.seq;
         }
@@ -127,9 +142,18 @@ impl Allowance {
     }
 }
 
-/// Of a batch that does not decode, more than any allowance.
-fn growing_bytes(batch: &Batch) -> usize {
-    let Ok(records) = batch.decode() else { return usize::MAX };
+/// Whether it adds nothing to the tree, and yet may make a file's packed attributes larger.
+/// An inode that `tree` lacks is still to be made, which a window bounds.
+fn only_rewrites(record: &Record, tree: &Namespace) -> bool {
+    let rewrites = match record {
+        Record::Update { ino, .. } => tree.contains(*ino) && tree.dir(*ino).is_none(),
+        Record::Change(change) | Record::Part(change, _) => change.rewrites_a_file(),
+        _ => false,
+    };
+    rewrites && !record.grows()
+}
+
+fn growing_bytes(records: Vec<Record>) -> usize {
     let bytes = |mut record| {
         // No window limits the truncations that follow a write.
         if let Record::Create { settings, edits, .. } | Record::Update { settings, edits, .. } = &mut record {

@@ -140,7 +140,7 @@ fn full_of_files() -> (Rig, usize, Vec<Ino>) {
 }
 
 /// Gives each of `files` an owner and times that are like no other's.
-fn rewrite(rig: &mut Rig, client: usize, files: &[Ino]) {
+fn rewrite(rig: &mut Rig, client: usize, files: &[Ino]) -> bool {
     let record = |&ino: &Ino| {
         let [owner, atime, mtime, ctime] = [0, 1, 2, 3].map(|nth| stable_hash(&encode(&(ino, nth))));
         let [atime, mtime, ctime] = [atime, mtime, ctime].map(|it| Timestamp(it.cast_signed()));
@@ -148,22 +148,46 @@ fn rewrite(rig: &mut Rig, client: usize, files: &[Ino]) {
         let settings = Settings { perm: 0, uid, gid, size: 0, atime, mtime, ctime };
         Record::Update { ino, settings, edits: Default::default() }
     };
-    is_taken(rig, client, files.iter().map(record).collect());
+    let is_taken = is_taken(rig, client, files.iter().map(record).collect());
     rig.shard.set_headroom(TIGHT);
+    is_taken
 }
 
 #[test]
-#[should_panic(expected = "known issue: only clients limit changes of attributes")]
-fn a_client_that_ignores_an_overfull_shard_cannot_outgrow_its_reserve() {
-    let (mut rig, client, files) = full_of_files();
-    let when_full = rig.shard.namespace().usage().tree_bytes;
-    files.chunks(100).for_each(|files| rewrite(&mut rig, client, files));
-    assert!(rig.shard.is_overfull());
-    let grown = rig.shard.namespace().usage().tree_bytes - when_full;
-    assert!(
-        grown < 4 * TIGHT.reserve_bytes,
-        "known issue: only clients limit changes of attributes: {grown}"
-    );
+fn a_client_that_ignores_an_overfull_shard_gets_its_credit_and_little_more() {
+    for has_new_leader in [false, true] {
+        let (mut rig, client, files) = full_of_files();
+        let Some(&Reply::Saved { credit, .. }) = rig.replies(client).last() else {
+            panic!("it was not told")
+        };
+        assert!(rewrite(&mut rig, client, &files[..5000]) && rig.shard.is_overfull());
+        if has_new_leader {
+            rig.shard.lead(Default::default(), 0);
+            rig.greet(client);
+        }
+        let batches = files.chunks(100).cycle().take(2000);
+        let taken = 100 * batches.take_while(|files| rewrite(&mut rig, client, files)).count();
+        assert!((credit as usize..credit as usize + 300).contains(&taken), "{taken} under {credit}");
+
+        // It can still make room, and change the directories that are in the way of that.
+        let removal = |&ino: &Ino| unlink(Target { ino, kind: Kind::File }, &ino.to_string());
+        let tidying = files[..1000].iter().flat_map(|ino| [update(Ino::ROOT, 0, &[]), removal(ino)]);
+        assert!(is_taken(&mut rig, client, tidying.collect()));
+        assert_eq!(rig.shard.status().evictions, 0);
+    }
+}
+
+#[test]
+fn a_session_that_comes_to_an_overfull_shard_can_change_no_file() {
+    let (mut rig, first, files) = full_of_files();
+    assert!(rewrite(&mut rig, first, &files[..5000]) && rig.shard.is_overfull());
+    rig.leave(first);
+    let (client, target) = (rig.join(), Target { ino: files[9000], kind: Kind::File });
+    rig.ask(client, target.ino, Intent::Whole(Mode::Write));
+    let name = target.ino.to_string();
+    let (from, to) = (place(Ino::ROOT, &name), place(Ino::ROOT, "x"));
+    let rename = Record::Change(Change::Rename { from, to, target, replaced: None, time: Timestamp(0) });
+    assert!(!rewrite(&mut rig, client, &[target.ino]) && !is_taken(&mut rig, client, vec![rename]));
 }
 
 #[test]
