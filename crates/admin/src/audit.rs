@@ -6,17 +6,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_fsck::{Entry, Plan, Violation, join, plan};
-use deputy_proto::{Ino, MAX_PACKS_TO_HOLD, PackHolds, ServerId, ShardId};
+use deputy_proto::{Ino, PackHolds, ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
 
 use crate::scrub::{EXAMINATION_TIMEOUT, NeededPacks, RETRY_INTERVAL};
 use crate::{
-    Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, Progress, ReplicaReport,
-    ServerReport,
+    Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, Lending, Progress,
+    ReplicaReport, ServerReport,
 };
-
-/// Well within a round of the collector, which ends a hold again if its last copy has gone meanwhile.
-const HOLDS_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -30,7 +27,9 @@ pub struct Findings {
     pub victims: Vec<Entry>,
     needed: NeededPacks,
     /// Those that files need on other shards' packs. Every census counts the shared ones anyway.
-    holds: PackHolds,
+    pub(crate) holds: PackHolds,
+    /// Of each shard.
+    pub(crate) lending: Vec<Lending>,
     plan: Plan,
     mischarged: BTreeSet<Ino>,
     /// Replicas that were not compared, and why.
@@ -86,37 +85,14 @@ impl Admin {
         tell: &(dyn Fn(Progress) + Sync),
     ) -> Result<Findings, AdminError> {
         let mut findings = self.audit_with(&Focus::Packs, timeout)?;
+        let unheld = self.confirm_unheld(&findings, timeout)?;
+        findings.violations.extend(unheld);
         findings.packs = findings.needed.count() as u64;
         for harm in self.scrub(&findings.needed, reads_contents, timeout, tell)? {
             findings.violations.extend(harm.unreadable);
             findings.victims.extend(harm.victims);
         }
         Ok(findings)
-    }
-
-    /// Has each shard log the holds that the files of other shards need on its packs, if it lacks them.
-    pub fn restore_holds(&mut self, timeout: Duration) -> Result<(), AdminError> {
-        // Only the leaders count, and a replica that an override has passed over never catches up.
-        let deadline = Instant::now() + timeout;
-        let holds = loop {
-            match self.audit_once(&Focus::Packs) {
-                Err(error) if error.is_transient() && Instant::now() < deadline => {
-                    thread::sleep(RETRY_INTERVAL)
-                }
-                findings => break Vec::from_iter(findings?.holds),
-            }
-        };
-        let by_keeper = holds.chunk_by(|((pack, _), _), ((next, _), _)| pack.keeper() == next.keeper());
-        for some in by_keeper.flat_map(|it| it.chunks(MAX_PACKS_TO_HOLD)) {
-            let (keeper, deadline) = (some[0].0.0.keeper(), Instant::now() + timeout);
-            while !self.call_leader(keeper, LeaderCall::RestoreHolds(some.iter().copied().collect()))? {
-                if Instant::now() >= deadline {
-                    return Err(AdminError::Unsettled(keeper));
-                }
-                thread::sleep(HOLDS_INTERVAL);
-            }
-        }
-        Ok(())
     }
 
     /// The same as [`audit`](Admin::audit), but it reads no pack.
@@ -144,7 +120,7 @@ impl Admin {
         }
     }
 
-    fn audit_once(&mut self, focus: &Focus) -> Result<Findings, AdminError> {
+    pub(crate) fn audit_once(&mut self, focus: &Focus) -> Result<Findings, AdminError> {
         let mut statuses = self.cluster_status();
         let shards: Vec<_> = statuses.shards().collect();
         let (mut examiners, mut members) = (Vec::new(), Vec::new());
@@ -172,12 +148,15 @@ impl Admin {
         let (mut findings, mut summaries, mut inspections) = (Findings::default(), Vec::new(), Vec::new());
         for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {
             let ReplicaReport { digest, examination } = take_report(&mut answers, one, shard)?;
-            let Examination { summary, inspection, packs, loan } =
+            let Examination { summary, inspection, packs, lending } =
                 examination.ok_or(AdminError::NoLeader(shard))?;
             findings.inodes += summary.inodes;
             findings.entries += summary.entries;
             let borrowed = packs.iter().filter(|(pack, _)| !pack.is_shared() && pack.shard != shard);
-            findings.holds.extend(borrowed.filter_map(|&(pack, _)| Some(((pack, shard), loan?))));
+            findings
+                .holds
+                .extend(borrowed.filter_map(|&(pack, _)| Some(((pack, shard), lending.latest_loan?))));
+            findings.lending.push(lending);
             findings.needed.add(shard, packs);
             summaries.push(summary);
             inspections.push(inspection);

@@ -157,8 +157,16 @@ pub struct Examination {
     pub inspection: Inspection,
     /// Each with the end of the last bytes that a file needs.
     pub packs: Vec<(PackId, u32)>,
-    /// The latest that the shard has begun.
-    pub loan: Option<Moment>,
+    pub lending: Lending,
+}
+
+/// A shard's part in clones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lending {
+    pub latest_loan: Option<Moment>,
+    pub oldest_open_loan: Option<(SessionId, Moment)>,
+    /// Each of its packs that is held, with the borrower. `None` while it keeps them all for an override.
+    pub held: Option<BTreeSet<(PackId, ShardId)>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

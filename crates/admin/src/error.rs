@@ -1,7 +1,7 @@
 //! Why an admin call failed.
 
 use deputy_net::LinkError;
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{ServerId, SessionId, ShardId};
 
 use crate::Declined;
 
@@ -21,6 +21,10 @@ pub enum AdminError {
     NoLeader(ShardId),
     #[error("shard {0} has yet to finish what it had begun, or to hear from another shard")]
     Unsettled(ShardId),
+    #[error(
+        "session {0}:{1} has yet to save a clone; try again when it has, or end it with `deputy evict {0}:{1}`"
+    )]
+    UnsavedClone(ShardId, SessionId),
     #[error("{0}: no such file or directory has been saved")]
     NoSuchPath(String),
 }

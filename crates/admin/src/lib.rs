@@ -5,6 +5,7 @@ mod call;
 mod client;
 pub mod commands;
 mod error;
+mod holds;
 pub mod issued;
 mod jobs;
 mod lost_shards;
@@ -17,7 +18,7 @@ mod trees;
 
 pub use audit::Findings;
 pub use call::{
-    Audit, Call, Declined, DoubtfulPack, Examination, Focus, Harm, Holder, JobTop, LeaderCall,
+    Audit, Call, Declined, DoubtfulPack, Examination, Focus, Harm, Holder, JobTop, LeaderCall, Lending,
     MAX_ANSWER_BYTES, MAX_CALL_BYTES, ReplicaReport, ServerReport, Versions,
 };
 pub use client::Admin;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use deputy_namespace::Dir;
-use deputy_proto::{Amount, Extent, Ino, Kind, Name, ServerId, ShardId, Target};
+use deputy_proto::{Amount, Extent, Ino, Kind, Name, PackId, ServerId, ShardId, Target};
 use serde::{Deserialize, Serialize};
 
 /// A shard reports no more than this many.
@@ -67,6 +67,10 @@ pub enum Violation {
     BadExtent { ino: Ino, extent: Extent },
     #[error("inode {ino}: {} bytes from {} cannot be read from pack {}: {why}", extent.len, extent.offset, extent.pack)]
     Unreadable { ino: Ino, extent: Extent, why: String },
+    #[error(
+        "a clone on shard {borrower} has no hold on pack {pack}, and would lose its bytes with its original"
+    )]
+    Unheld { pack: PackId, borrower: ShardId },
     #[error("{entry} and that directory disagree about whether it counts for the quota of directory {top}")]
     Mischarged { top: Ino, entry: Entry },
     #[error(

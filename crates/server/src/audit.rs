@@ -5,7 +5,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_admin::{Audit, Declined, DoubtfulPack, Examination, Focus, Harm, ReplicaReport, ServerReport};
+use deputy_admin::{
+    Audit, Declined, DoubtfulPack, Examination, Focus, Harm, Lending, ReplicaReport, ServerReport,
+};
 use deputy_collector::{Condition, Depth, scrub};
 use deputy_fsck::{Inspection, MAX_VIOLATIONS, Summary, Violation, names_of};
 use deputy_proto::{PackId, ShardId};
@@ -65,13 +67,13 @@ pub(crate) fn report(shared: &Shared, audit: &Audit) -> ServerReport {
 }
 
 fn examine(focus: &Focus, Capture { snapshot, moved }: Capture) -> Examination {
-    let (summary, loan) = (Summary::of(&snapshot, moved), snapshot.latest_loan());
+    let summary = Summary::of(&snapshot, moved);
     if let Focus::Suspects(suspects) = focus {
         return Examination {
             summary,
             inspection: Inspection::of(snapshot.namespace(), suspects),
             packs: vec![],
-            loan,
+            lending: Lending::default(),
         };
     }
     let mut ends = FxHashMap::<PackId, u32>::default();
@@ -80,7 +82,12 @@ fn examine(focus: &Focus, Capture { snapshot, moved }: Capture) -> Examination {
         *end = extent.pack_offset.saturating_add(extent.len).max(*end);
     }
     let packs = ends.into_iter().filter(|&(pack, _)| !snapshot.keeps(pack)).collect();
-    Examination { summary, inspection: Inspection::default(), packs, loan }
+    let lending = Lending {
+        latest_loan: snapshot.latest_loan(),
+        oldest_open_loan: snapshot.oldest_open_loan(),
+        held: (!snapshot.awaits_release()).then(|| snapshot.holds().keys().copied().collect()),
+    };
+    Examination { summary, inspection: Inspection::default(), packs, lending }
 }
 
 /// Those of `packs` whose bytes, up to the given end, can't all be read.

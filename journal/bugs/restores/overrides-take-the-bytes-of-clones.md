@@ -11,6 +11,11 @@
 
 Having keepers go by all censuses, with or without a hold, would need no command. But a shard that has never borrowed writes no census, and that looks the same as one that is late.
 
-**What is left.** A clone that stays unsaved from before the override until after the release is in no audit. A borrower that has lost all its loans has no horizon until it borrows again, and its old holds keep their packs until then.
+**An unsaved clone** is in no audit, and its client still takes the lost hold for logged. Its loan stays open until it is saved, so the release first waits for every loan that is open when it begins. Later loans ask for their holds anew.
+Ending those loans by force would have evicted healthy mounts. Having a client forget its holds at a keeper's new era would not cover a batch that is already on its way.
 
-**Tests.** `server: audit::a_keeper_gets_back_the_holds…`, and `shard: a_borrower_accounts_for_no_loan…`.
+**`fsck`** now reports a file that points into another shard's pack without a hold, and `--repair` logs the hold. Two shards are not captured at one moment, so it believes that only if three audits in a row agree. A keeper that awaits the release is exempt.
+
+**What is left.** A borrower that has lost all its loans has no horizon until it borrows again, and its old holds keep their packs until then.
+
+**Tests.** `server: audit::a_keeper_gets_back_the_holds…` and `fsck_finds_a_clone_that_has_no_hold…`, and `shard: a_borrower_accounts_for_no_loan…`.

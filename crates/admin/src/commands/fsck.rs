@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let count = report.violations.len();
     let more = if count >= MAX_VIOLATIONS { " or more" } else { "" };
-    let hint = if args.repair || findings.suspects().is_empty() {
+    let hint = if args.repair || !is_repairable(&findings) {
         ""
     } else {
         ". Run with --repair before those names are used"
@@ -110,14 +110,29 @@ fn repair(
     timeout: Duration,
 ) -> anyhow::Result<(Findings, Vec<String>)> {
     let before = audit(admin)?;
-    if before.suspects().is_empty() {
+    if !is_repairable(&before) {
         return Ok((before, Vec::new()));
+    }
+    if before.violations.iter().any(is_unheld) {
+        admin.restore_holds(&before, timeout).context(INCOMPLETE)?;
     }
     admin.repair(before.suspects(), timeout).context(INCOMPLETE)?;
     let findings = audit(admin)?;
     let left = findings.suspects();
-    let is_mended = |it: &&Violation| it.suspect().is_some_and(|ino| !left.contains(&ino));
-    Ok((findings, before.violations.iter().filter(is_mended).map(|it| describe(admin, it, &[])).collect()))
+    let is_mended = |it: &&Violation| {
+        it.suspect().is_some_and(|ino| !left.contains(&ino))
+            || is_unheld(it) && !findings.violations.contains(it)
+    };
+    let mended = before.violations.iter().filter(is_mended).map(|it| describe(admin, it, &[])).collect();
+    Ok((findings, mended))
+}
+
+fn is_repairable(findings: &Findings) -> bool {
+    !findings.suspects().is_empty() || findings.violations.iter().any(is_unheld)
+}
+
+fn is_unheld(violation: &Violation) -> bool {
+    matches!(violation, Violation::Unheld { .. })
 }
 
 /// Repairs the tree if any shard waits for that, and returns whether one did. It reads no pack.

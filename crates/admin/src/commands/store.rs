@@ -12,7 +12,8 @@ use crate::{Admin, Call, ClusterStatus, LeaderCall, ServerStatus};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A server first asks the others about its disk.
 const ACCEPTING_TIME: Duration = Duration::from_secs(60);
-const HOLDING_TIME: Duration = Duration::from_secs(60);
+/// A healthy mount ends each loan within a minute.
+const HOLDING_TIME: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 pub struct AcceptArgs {
@@ -74,7 +75,7 @@ fn is_outweighed(server: &ServerStatus, statuses: &ClusterStatus) -> anyhow::Res
 pub fn release_packs(option: &ClusterOption) -> anyhow::Result<()> {
     let mut admin = Admin::new(&option.load()?)?;
     // An override may have given up the holds of clones, and their copies on other shards are still there.
-    admin.restore_holds(HOLDING_TIME).context("cannot make sure that clones keep their bytes")?;
+    admin.restore_all_holds(HOLDING_TIME).context("cannot make sure that clones keep their bytes")?;
     for shard in admin.shards() {
         while !admin.call_leader::<bool>(shard, LeaderCall::ReleasePacks)? {
             sleep(POLL_INTERVAL);

@@ -2,13 +2,17 @@
 
 use std::fs;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use deputy_admin::commands::fsck;
-use deputy_admin::{Findings, LeaderCall, Progress};
+use deputy_admin::{AdminError, Findings, LeaderCall, Progress};
 use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
 use deputy_packs::Packs;
-use deputy_proto::{Answer, Edit, Extent, Ino, Instant, PackId, Query, Seq, ServerId, SessionId, ShardId};
+use deputy_proto::{
+    Answer, Batch, Edit, Extent, Ino, Instant, Moment, PackId, Query, Record, Seq, ServerId, SessionId,
+    ShardId, encode,
+};
 use deputy_replica::Waiting;
 use deputy_server::Server;
 use deputy_shard::{Config, Shard};
@@ -22,11 +26,11 @@ fn audit(cluster: &TestCluster) -> Findings {
     cluster.admin().audit(true, PATIENCE).unwrap()
 }
 
-fn run_fsck(cluster: &TestCluster) -> anyhow::Result<()> {
+fn run_fsck(cluster: &TestCluster, repair: bool) -> anyhow::Result<()> {
     fsck::run(fsck::Args {
         cluster: cluster.option.clone(),
         quick: false,
-        repair: false,
+        repair,
         timeout: PATIENCE,
         json: false,
     })
@@ -58,12 +62,12 @@ fn a_replica_that_differs_is_named_and_then_the_damage_itself() {
     let lost = Writer::open(&cluster).mkdir(Ino::ROOT, "lost");
     let sound = audit(&cluster);
     assert_eq!((sound.inodes, sound.entries, sound.replicas, &sound.violations[..]), (2, 1, 6, &[][..]));
-    run_fsck(&cluster).unwrap();
+    run_fsck(&cluster, false).unwrap();
 
     damage(&cluster, ServerId(2), move |tree| tree.remove(lost));
     let differs = Violation::ReplicasDiffer { shard: ROOT_SHARD, one: FIRST, other: ServerId(2) };
     assert_eq!(audit(&cluster).violations, [differs]);
-    assert_eq!(run_fsck(&cluster).unwrap_err().to_string(), "violations found: 1");
+    assert_eq!(run_fsck(&cluster, false).unwrap_err().to_string(), "violations found: 1");
 
     [ServerId(1), FIRST]
         .into_iter()
@@ -127,22 +131,50 @@ fn packs_are_judged_though_the_leader_stops_once_the_tree_is_checked() {
     assert_eq!(state.lock().1, [(0, 3), (3, 3)]);
 }
 
-/// The client asks for no hold, which leaves the keeper as an override that gave up the hold would.
-#[test]
-fn a_keeper_gets_back_the_holds_that_clones_on_other_shards_need() {
-    let cluster = TestCluster::start(1, 2);
-    let mut writer = Writer::open(&cluster);
+/// A client that has a loan, and has yet to send its clone of a pack of shard 1. It has asked for no hold, which leaves the keeper as an
+/// override that gave up the hold would.
+fn unsaved_clone(cluster: &TestCluster) -> (Writer, Moment, Batch) {
+    let mut writer = Writer::open(cluster);
     let Answer::Loan(loan) = writer.wire.ask(Query::Loan) else { panic!("no loan") };
-    let pack = |batch| PackId { shard: ShardId(1), session: SessionId(1), batch: Seq(batch) };
-    let borrow = Edit::Borrow(Extent { offset: 0, len: 8, pack: pack(1), pack_offset: 0 });
+    let borrow = Edit::Borrow(Extent { offset: 0, len: 8, pack: lent(1), pack_offset: 0 });
     let batch = writer.batch_with(Ino::ROOT, &["copy".into()], Some(borrow));
-    writer.save(batch);
-    cluster.admin().with_timeout(PATIENCE).restore_holds(PATIENCE).unwrap();
+    (writer, loan, batch)
+}
+
+fn lent(batch: u64) -> PackId {
+    PackId { shard: ShardId(1), session: SessionId(1), batch: Seq(batch) }
+}
+
+#[test]
+fn a_keeper_gets_back_the_holds_that_clones_on_other_shards_need_once_those_are_saved() {
+    let cluster = TestCluster::start(1, 2);
+    let (mut writer, loan, batch) = unsaved_clone(&cluster);
+    let restore = |timeout| cluster.admin().with_timeout(PATIENCE).restore_all_holds(timeout);
+    audit(&cluster);
+    let refusal = restore(Duration::ZERO).unwrap_err();
+    assert!(matches!(refusal, AdminError::UnsavedClone(ROOT_SHARD, it) if it == writer.session), "{refusal}");
+
+    let end =
+        Batch { seq: batch.seq.next(), records: encode(&vec![Record::EndLoans { through: loan }]).into() };
+    [batch, end].into_iter().for_each(|batch| writer.save(batch));
+    restore(PATIENCE).unwrap();
     let is_held = |batch| {
-        let call = LeaderCall::RestoreHolds([((pack(batch), ROOT_SHARD), loan)].into());
+        let call = LeaderCall::RestoreHolds([((lent(batch), ROOT_SHARD), loan)].into());
         cluster.admin().with_timeout(PATIENCE).call_leader::<bool>(ShardId(1), call).unwrap()
     };
     assert_eq!([1, 2].map(is_held), [true, false]);
+}
+
+#[test]
+fn fsck_finds_a_clone_that_has_no_hold_and_a_repair_gives_it_one() {
+    let cluster = TestCluster::start(1, 2);
+    let (mut writer, _, batch) = unsaved_clone(&cluster);
+    writer.save(batch);
+    let unheld = Violation::Unheld { pack: lent(1), borrower: ROOT_SHARD };
+    assert!(audit(&cluster).violations.contains(&unheld));
+    // The pack itself is missing, which nothing mends.
+    assert_eq!(run_fsck(&cluster, true).unwrap_err().to_string(), "violations found: 1");
+    assert!(!audit(&cluster).violations.contains(&unheld));
 }
 
 #[test]

@@ -27,7 +27,12 @@ impl Loans {
 
     /// All loans before this have ended. `None` if there never was one.
     pub(crate) fn horizon(&self) -> Option<Moment> {
-        self.open.values().map(|&(first, _)| first).min().or(self.latest.map(Moment::next))
+        self.oldest_open().map(|(_, first)| first).or(self.latest.map(Moment::next))
+    }
+
+    /// The session that has the oldest open loan, and that loan.
+    pub(crate) fn oldest_open(&self) -> Option<(SessionId, Moment)> {
+        self.open.iter().map(|(&session, &(first, _))| (session, first)).min_by_key(|&(_, first)| first)
     }
 
     pub(crate) fn latest(&self) -> Option<Moment> {

@@ -130,6 +130,16 @@ impl Snapshot {
         self.0.loans.latest()
     }
 
+    /// Copies that are not saved yet come under this loan of that session, or later ones.
+    pub fn oldest_open_loan(&self) -> Option<(SessionId, deputy_proto::Moment)> {
+        self.0.loans.oldest_open()
+    }
+
+    /// Whether it keeps all its older packs, since an override may have given up the holds on them.
+    pub fn awaits_release(&self) -> bool {
+        self.0.kept_through.is_some()
+    }
+
     pub fn holds(&self) -> &Arc<PackHolds> {
         self.0.loans.holds()
     }
