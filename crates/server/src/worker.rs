@@ -37,8 +37,6 @@ const CROWD: usize = 16;
 const TURNS_PER_BEAT: u32 = 4;
 /// A turn that moves this much over a connection, about one packet, may be part of a backlog.
 const PACKET_BYTES: u64 = 1400;
-/// A trunk with more than this unwritten is given up.
-const MAX_TRUNK_BYTES: usize = 256 << 20;
 /// A reply that concerns no one shard goes out as this one's.
 const ANY_SHARD: ShardId = ShardId(0);
 

@@ -13,7 +13,8 @@ use mio::Token;
 use tracing::{debug, warn};
 
 use super::connection::{Connection, MAX_FRAME_BYTES, Wire};
-use super::{ANY_SHARD, MAX_TRUNK_BYTES, Worker};
+use super::{ANY_SHARD, Worker};
+use crate::budget::TrunkReservation;
 use crate::mailboxes::{MAX_CONNECTIONS, conn_id};
 
 /// The tokens of these trunks follow those of connections.
@@ -24,6 +25,7 @@ const READS_PER_TURN: usize = 16;
 
 pub(super) struct Trunk {
     pub(super) link: Link,
+    reservation: TrunkReservation,
     home: ServerId,
     guests: Guests<usize>,
     beat_at: Instant,
@@ -38,6 +40,7 @@ impl Worker {
             Ok(()) => {
                 self.trunks.insert(Trunk {
                     link,
+                    reservation: self.shared.budget.reserve_for_trunk(),
                     home,
                     guests: Guests::default(),
                     beat_at: Instant::now(),
@@ -166,11 +169,12 @@ impl Worker {
 
     pub(super) fn flush_trunks(&mut self) {
         for key in 0..self.trunks.capacity() {
-            let Some(Trunk { link, .. }) = self.trunks.get_mut(key) else { continue };
+            let Some(Trunk { link, reservation, .. }) = self.trunks.get_mut(key) else { continue };
             let flushed = link.flush();
+            reservation.charge(link.queued_bytes());
             self.shared.counters.peer_traffic.add(link.take_traffic());
             match flushed {
-                Ok(_) if link.queued_bytes() > MAX_TRUNK_BYTES => self.end_trunk(key, &LinkError::Silent),
+                Ok(_) if reservation.is_overdrawn() => self.end_trunk(key, &LinkError::Silent),
                 Ok(_) => {}
                 Err(error) => self.end_trunk(key, &error),
             }

@@ -12,14 +12,13 @@ use mio::Token;
 use mio::event::Event;
 use tracing::debug;
 
-use super::{MAX_TRUNK_BYTES, Worker};
+use super::Worker;
+use crate::budget::TrunkReservation;
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
 
 /// A trunk's token is this and its server's id.
 pub(super) const FIRST_TOKEN: usize = 1 << 32;
-/// With so much unwritten, a trunk takes no more long requests.
-const CLOGGED_BYTES: usize = MAX_TRUNK_BYTES / 4;
 /// Reads before others get their turn.
 const READS_PER_TURN: usize = 16;
 const TICKS_PER_SECOND: u64 = 10;
@@ -33,6 +32,7 @@ pub(super) struct HomeShell {
 
 struct Trunk {
     link: Link,
+    reservation: TrunkReservation,
     is_admitted: bool,
     /// Whether what is queued is to leave in this turn.
     is_due: bool,
@@ -131,13 +131,17 @@ impl Worker {
     pub(super) fn flush_as_home(&mut self) {
         self.obey_home();
         let Some(home) = &mut self.home else { return };
-        home.with_trunks(|core, server, Trunk { link, is_due, .. }| {
-            if std::mem::take(is_due) {
+        home.with_trunks(|core, server, Trunk { link, reservation, is_due, .. }| {
+            let is_due = std::mem::take(is_due);
+            if is_due {
                 link.flush()?;
                 self.shared.counters.peer_traffic.add(link.take_traffic());
-                core.set_clogged(server, link.queued_bytes() > CLOGGED_BYTES);
             }
-            if link.queued_bytes() > MAX_TRUNK_BYTES { Err(LinkError::Silent) } else { Ok(()) }
+            reservation.charge(link.queued_bytes());
+            if is_due {
+                core.set_clogged(server, reservation.is_clogged());
+            }
+            if reservation.is_overdrawn() { Err(LinkError::Silent) } else { Ok(()) }
         });
         self.obey_home();
     }
@@ -183,10 +187,16 @@ impl Worker {
             Ok(link)
         });
         match link {
-            Ok(link) => drop(
-                home.trunks
-                    .insert(server, Trunk { link, is_admitted: false, is_due: false, is_behind: false }),
-            ),
+            Ok(link) => drop(home.trunks.insert(
+                server,
+                Trunk {
+                    link,
+                    reservation: self.shared.budget.reserve_for_trunk(),
+                    is_admitted: false,
+                    is_due: false,
+                    is_behind: false,
+                },
+            )),
             Err(reason) => {
                 debug!(%server, %reason, "cannot make a trunk");
                 home.core.on_trunk_lost(server);
