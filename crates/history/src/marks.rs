@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use crate::host::{Host, Objects};
 use crate::record::{MAX_SPENT_AT_ONCE, Record};
 use crate::stamps::{Needs, Stamps};
-use crate::twins::Standing;
+use crate::twins::{self, Standing};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every server crashed leaves no trace in the store.
@@ -60,12 +60,15 @@ pub struct News {
     pub mark: Mark,
     /// Whether a cold start may go by it, and it renews the store lease.
     pub is_whole: bool,
-    is_copy: bool,
+    standing: Standing,
 }
 
 impl News {
     pub fn tell<M: Machine>(self, replica: &mut Replica<M>) {
-        replica.set_copy(self.is_copy);
+        replica.set_copy(self.standing == Standing::Copy);
+        if self.standing == Standing::Moved {
+            replica.set_moved(twins::PATIENCE);
+        }
         if self.is_whole {
             replica.on_reading(self.began, self.mark)
         } else {
@@ -473,8 +476,8 @@ impl<H: Host> Marks<H> {
             }
             *read_at =
                 self.host.now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
-            let is_whole =
-                *standing == Standing::Alone && (reading.unreadable.is_empty() || lacks(Guard::WholeReading));
+            let is_whole = matches!(standing, Standing::Alone | Standing::Moved)
+                && (reading.unreadable.is_empty() || lacks(Guard::WholeReading));
             for (shard, _) in shards() {
                 tell(
                     shard,
@@ -482,7 +485,7 @@ impl<H: Host> Marks<H> {
                         began: reading.began,
                         mark: reading.stored.of(shard),
                         is_whole,
-                        is_copy: *standing == Standing::Copy,
+                        standing: *standing,
                     },
                 );
             }

@@ -46,6 +46,8 @@ pub enum Twin {
 pub enum Standing {
     /// No twin runs, and one that started would get an answer.
     Alone,
+    /// The same, but it last ran elsewhere or before a reboot, and a twin's silence is all that it has to go by.
+    Moved,
     /// No reading of the store may start a shard, or renew its store lease.
     #[default]
     Unsure,
@@ -60,6 +62,8 @@ pub struct Twins {
     site: Site,
     /// This process has the right to its id.
     is_established: AtomicBool,
+    /// It has found another site's beacons before that.
+    has_moved: AtomicBool,
     /// The store has had both of its beacons, so a twin would ask it.
     has_had_beacons: AtomicBool,
     /// Since then, its last look has failed, or has yet to replace one of those.
@@ -86,12 +90,13 @@ impl<B> Default for Watch<B> {
 impl Twins {
     pub fn new(server: ServerId, peers: Vec<ServerId>, site: Site) -> Twins {
         let servers = [peers, vec![server]].concat();
-        let (is_established, has_had_beacons, is_mute) = Default::default();
+        let (is_established, has_moved, has_had_beacons, is_mute) = Default::default();
         Twins {
             server,
             servers,
             site,
             is_established,
+            has_moved,
             has_had_beacons,
             is_mute,
             twin: Some(Twin::Unknown).into(),
@@ -105,6 +110,7 @@ impl Twins {
     pub fn standing(&self) -> Standing {
         match self.is_established() {
             true if self.is_mute.load(Relaxed) && !lacks(Guard::TwinsAnswer) => Standing::Unsure,
+            true if self.has_moved.load(Relaxed) => Standing::Moved,
             true => Standing::Alone,
             false if self.twin() == Some(Twin::Runs) && !lacks(Guard::PeersTwins) => Standing::Copy,
             false => Standing::Unsure,
@@ -174,6 +180,7 @@ impl Twins {
         if !new.is_empty() && !watch.seen.is_empty() && !std::mem::replace(&mut watch.has_answered, true) {
             error!("another process runs as this server, with the same store; stop the one that is a copy");
         }
+        self.has_moved.fetch_or(!new.is_empty() && !self.is_established(), Relaxed);
         watch.seen.extend(new);
         watch.seen.drain(..watch.seen.len().saturating_sub(REMEMBERED_BEACONS));
 

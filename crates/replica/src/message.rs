@@ -101,6 +101,8 @@ pub(crate) struct Report {
     pub is_disk_short: bool,
     /// See [`Replica::set_copy`](crate::Replica::set_copy).
     pub is_copy: bool,
+    /// Its server has made sure that it is none.
+    pub is_alone: bool,
     /// The longest that its disk has lately taken over a write to the log.
     pub sync_ticks: u64,
     /// The same for its last few writes, and the one under way.

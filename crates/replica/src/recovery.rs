@@ -103,6 +103,11 @@ impl Recovery {
             && self.mark.is_some_and(|mark| mark.overrides == 0)
     }
 
+    /// Only a server that has no twin takes a reading for whole.
+    pub(crate) fn has_whole_mark(&self) -> bool {
+        self.first_whole_mark.is_some()
+    }
+
     pub(crate) fn do_without_a_store(&mut self) {
         self.has_store = false;
     }
@@ -372,7 +377,7 @@ mod tests {
 
     fn reports(others: &[Report]) -> Reports<'_> {
         let others = (1..).map(ServerId).zip(others).collect();
-        Reports { server: ServerId(0), own: report(1, Position::default()), others }
+        Reports { server: ServerId(0), own: report(1, Position::default()), others, unproven: Vec::new() }
     }
 
     #[test]

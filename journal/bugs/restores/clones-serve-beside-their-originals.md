@@ -21,5 +21,9 @@ That was found by reading, and the episode `ClonesOfHungServers` then failed in 
 - Ending the lease a fixed time after the last look that succeeded. It also covers a look that hangs while readings work. But a store whose listings take seconds would then stop a healthy cluster.
 - Having every cold start wait until no member's twin *may* run. It would close the late clone below, if a member without the store counted too. But one rebooted server would then hold up two that have restarted in place, and one without the store would hold up all.
 
-**What is left.** If the clone whose original can answer starts after the others have finished waiting, they go on with its first report, before it has had an answer (`clones_wait_for_a_late_one…`).
+**A fifth case: a late clone.** If the clone whose original can answer started after the others had finished waiting, they went on with its first report, before it had had an answer (`clones_wait_for_a_late_one…`).
+A server that has outwaited a twin now starts cold only beside members that have made sure of having none, or have reported for 15 s. Both objections to the dropped option fall away: servers that have restarted in place wait for nobody, and a member without the store holds the others up for 15 s at most.
+After a reboot of all, it costs nothing unless one starts over 40 s after the rest.
+
+**What is left.** A clone that can't ask its original, since it lacks the store, says nothing in those 15 s.
 And a store that takes no empty object has no beacons of a server that has rebooted meanwhile, so its clone asks nobody.

@@ -67,9 +67,7 @@ fn originals_whose_answers_hang_have_stopped_before_their_clones_serve() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: they go on before it has had an answer")]
 fn clones_wait_for_a_late_one_whose_original_still_serves() {
-    let overlap =
-        (0..20).find_map(|seed| story(seed, &[Episode::LateClone]).filter(|it| it.starts_with("Fresh:")));
-    assert_eq!(overlap, None, "known issue: they go on before it has had an answer");
+    let failures = (0..20).filter_map(|seed| story(seed, &[Episode::LateClone]));
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
