@@ -532,6 +532,8 @@ pub enum Answer {
         account: Box<Account>,
         /// The other shards that this one's part of the tree leads to, or may be about to.
         exits: Vec<ShardId>,
+        /// How many of its directories are about to move here. Their old shards may count them no longer.
+        arriving: u32,
         saved: Seq,
     },
     Accounts(Vec<Account>),

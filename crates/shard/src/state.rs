@@ -512,7 +512,8 @@ impl State {
                 let Some(saved) = self.sessions.get(session).map(|it| it.saved()) else { return };
                 let exits = self.tree.exits(top).chain(self.txns.prepared().exits(&self.tree, top)).collect();
                 let account = self.tree.account(top).into();
-                self.answer(session, query, Answer::Account { account, exits, saved }, events);
+                let arriving = self.txns.prepared().arriving(self.id, top);
+                self.answer(session, query, Answer::Account { account, exits, arriving, saved }, events);
             }
             Command::Loan { session, query } if self.sessions.is_live(session) => {
                 let answer = self.loans.begin(session, self.history.next_moment());

@@ -6,7 +6,15 @@
 
 **A wrong first cure.** A call that had asked for new readings was made to wait for all of them. The scenario that was written for it still failed: a call that only glances at the accounts gives up after 100 ms, and any other call can meet the same half-updated sum.
 
-**Cure.** A meter remembers by how many files a reading has fallen, if the tree leads on from that shard, until every shard has been read since. A call that would not fit with those counted waits for new readings. No call is refused for them.
+**Cure.** A meter remembers by how many files a reading has fallen, if the tree leads on from that shard, until every shard has been read since. A call that would not fit with those counted waits for new readings.
 
-**What is left.** A directory that moves between two shards' answers to the same round of questions is in neither. That lasts until the next round, and lets in one file for each such directory.
-`a_full_tree_stays_full_if_a_directory_moves…` stages that.
+**That left** a directory that moves between two shards' answers to the same round of questions. It is in neither if its new shard answers first, and in both if its old one does.
+
+| Option | Verdict |
+|---|---|
+| Count a directory where it was born, by its forward | No move would change an account. But the forward goes some time after the directory, so `rmdir` would free its room late |
+| Have readings give their forwards and their foreign directories, and wait until those agree | A walk that gives a tree a quota charges no forward, so they would never agree |
+| **Date each fall or rise by its answer, and wait for readings that are asked for after that** | Taken |
+
+A first reading has nothing to be compared with, so it counts as a large change. A shard also says how many directories it has prepared to take, since the old shard commits first.
+Each change is dropped by itself, or a client that keeps removing files would hold the call up for good. Only a call whose outcome they could change pays the further round trip, and it asks again for two seconds at most.

@@ -16,6 +16,18 @@ const FEW_METERS: usize = 256;
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 /// A shard is *silent* once its account has been awaited for so long.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// A meter adds further doubts to its last.
+const MAX_DOUBTS: usize = 64;
+/// Far more than leave a shard between two answers to one round of questions.
+const MAX_RECENT_MOVES: i128 = 1 << 14;
+
+/// A shard's answer. It shows this client's batches up to `saved`.
+pub(crate) struct Reading {
+    pub(crate) account: Account,
+    pub(crate) exits: Vec<ShardId>,
+    pub(crate) arriving: u32,
+    pub(crate) saved: Seq,
+}
 
 #[derive(Default)]
 pub(crate) struct Meters {
@@ -51,9 +63,22 @@ pub(crate) struct Meter {
     added: Amount,
     tallied: Amount,
     nameless: Amount,
-    /// How many files have left the readings that were asked for up to then, until every shard has been read since.
-    departed: Option<(i128, Instant)>,
+    doubts: Vec<Doubt>,
     needed_at: Instant,
+}
+
+/// How many directories an answer may have met on their way to another shard. It ends when every shard has been read `since` it came.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    pub(crate) missed: i128,
+    pub(crate) doubled: i128,
+    pub(crate) since: Instant,
+}
+
+impl Doubt {
+    fn and(self, later: Doubt) -> Doubt {
+        Doubt { missed: self.missed + later.missed, doubled: self.doubled + later.doubled, ..later }
+    }
 }
 
 /// One reading of every shard.
@@ -113,9 +138,19 @@ impl Meter {
         self.used + self.nameless
     }
 
-    /// What [`used`](Meter::used) may lack: a directory that has moved is in neither its old shard's new reading nor its new shard's old one.
-    pub(crate) fn unaccounted(&self) -> Amount {
-        Amount { files: self.departed.map_or(0, |(files, _)| files), bytes: 0 }
+    /// By how much [`used`](Meter::used) may be wrong, since a directory that moves between two answers is in neither or in both.
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        let mut all = self.doubts.iter().copied().reduce(Doubt::and)?;
+        if self.shards.values().filter(|it| it.reading.is_some_and(|(it, _)| it.used.files > 0)).count() < 2 {
+            all.doubled = 0;
+        }
+        Some(all)
+    }
+
+    fn add_doubt(&mut self, new: Doubt) {
+        let is_full = self.doubts.len() >= MAX_DOUBTS;
+        let last = self.doubts.pop_if(|_| is_full);
+        self.doubts.push(last.map_or(new, |it| it.and(new)));
     }
 
     /// What counts against the margin.
@@ -211,7 +246,7 @@ impl Meter {
         let batches = || self.shards.values().flat_map(|it| &it.unread);
         self.readings = readings().count();
         self.used = readings().chain(batches().map(|it| it.net)).sum();
-        self.departed.take_if(|(_, at)| self.shards.values().all(|it| it.is_read_since(*at)));
+        self.doubts.retain(|doubt| !self.shards.values().all(|it| it.is_read_since(doubt.since)));
         let answered = self.shards.values().filter(|it| it.is_read_since(self.round.began)).count();
         if self.round.is_open && answered >= self.round.shards {
             (self.round.is_open, self.tallied) = (false, self.round.tallies);
@@ -248,27 +283,23 @@ impl Meters {
         }
     }
 
-    /// `account` shows this client's batches up to `saved`. So many `shards` are open by now.
-    pub(crate) fn on_account(
-        &mut self,
-        shard: ShardId,
-        shards: usize,
-        account: Account,
-        exits: Vec<ShardId>,
-        saved: Seq,
-    ) {
+    /// So many `shards` are open by now.
+    pub(crate) fn on_account(&mut self, now: Instant, shard: ShardId, shards: usize, reading: Reading) {
+        let Reading { account, exits, arriving, saved } = reading;
         let Some(meter) = self.by_top.get_mut(&account.top) else { return };
         let gauge = meter.shards.entry(shard).or_default();
         gauge.awaited = None;
         let Some(asked_at) = gauge.asked_at.take() else { return };
         let shown = gauge.unread.iter().filter(|it| it.seq <= saved).map(|it| it.net.files).sum::<i128>();
-        let departed = gauge.reading.map_or(0, |(old, _)| old.used.files + shown - account.used.files);
-        if departed > 0 && !exits.is_empty() {
-            let (earlier, at) = meter.departed.unwrap_or_default();
-            meter.departed = Some((earlier + departed, at.max(asked_at)));
-        }
+        // A first reading does not tell how many directories have just come or gone. Each that has gone is an exit.
+        let rise = gauge.reading.map(|(old, _)| account.used.files - old.used.files - shown);
+        let left = if exits.is_empty() { 0 } else { rise.map_or(MAX_RECENT_MOVES, |it| (-it).max(0)) };
+        let (missed, doubled) = (left + i128::from(arriving), rise.unwrap_or(account.used.files).max(0));
         (gauge.reading, gauge.exits) = (Some((account, asked_at)), exits);
         gauge.unread.retain(|batch| batch.seq > saved);
+        if missed + doubled > 0 && !meter.is_exact() {
+            meter.add_doubt(Doubt { missed, doubled, since: now });
+        }
         meter.round.shards = shards;
         meter.quota = account.quota.or(meter.quota);
         meter.add_up();

@@ -26,7 +26,7 @@ use self::claims::Claims;
 pub(crate) use self::claims::{Sealer, Step, Walk};
 pub(crate) use self::dir::{Dir, NameRight};
 use self::earlier_times::EarlierTimes;
-pub(crate) use self::meters::{ChargeWalk, Meter};
+pub(crate) use self::meters::{ChargeWalk, Meter, Reading};
 pub(crate) use self::node::{Dentry, Node, file_range};
 use self::table::Table;
 use crate::api::Config;

@@ -88,6 +88,8 @@ pub(crate) struct Retries {
     pub(crate) sealing: Option<Box<crate::cache::Walk>>,
     /// What a seal has met. It is told once that seal has been given up.
     pub(crate) hindrance: Option<Box<crate::api::Hindrance>>,
+    /// Until when it asks again for readings of a quota that leave its outcome in doubt.
+    pub(crate) doubts_until: Option<Instant>,
     /// Until when it waits for readings of a quota that it could do without.
     pub(crate) glances_until: Option<Instant>,
 }

@@ -5,6 +5,7 @@ use deputy_proto::{Answer, Ino, Intent, Progress, Record, Reply, Seq, ServerId, 
 
 use super::Client;
 use crate::api::{Event, Loss, LossCause};
+use crate::cache::Reading;
 use crate::loss::LostWork;
 use crate::recall::{self, Responder};
 use crate::reclaim;
@@ -133,10 +134,11 @@ impl Client {
             Answer::Announced { is_watched } => wb.cache.set_watched(ino, is_watched),
             Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
             Answer::Spaces(ref spaces) => wb.sessions.on_spaces(wb.rt.now(), spaces.clone()),
-            Answer::Account { account, exits, saved } => {
+            Answer::Account { account, exits, arriving, saved } => {
                 wb.rt.waiters_mut().wake(Wait::Meter(ino));
                 let shards = wb.sessions.open_shards().len();
-                return wb.cache.meters().on_account(shard, shards, *account, exits, saved);
+                let reading = Reading { account: *account, exits, arriving, saved };
+                return wb.cache.meters().on_account(wb.rt.now(), shard, shards, reading);
             }
             Answer::Resident(ref found) => wb.sessions.residences().on_answer(found),
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),

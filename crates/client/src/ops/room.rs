@@ -7,6 +7,8 @@
 //!   past that by more than a margin, and one call.
 //! - A call is refused only on readings that were asked for after it began.
 //!
+//! A directory that moves between two shards' answers is in neither, or in both. A call whose outcome that could change waits for later readings.
+//!
 //! Only open shards are read. Nothing goes to a new one before some shard has called it open, and that one says so ahead of its reading.
 //! A silent shard is not waited for if the others' readings show that it has none of the tree.
 
@@ -18,6 +20,7 @@ use deputy_proto::{Account, Amount, Change, Charge, Ino, Instant, Kind, Query, Q
 use super::attempt::Attempt;
 use super::claims::{climb, lineage};
 use crate::api::FsError;
+use crate::cache::Meter;
 use crate::runtime::{OpError, OpResult, Wait};
 
 /// A client that goes on adding to a tree reads its accounts anew after this much time for each shard.
@@ -26,6 +29,8 @@ const READING_INTERVAL: Duration = Duration::from_millis(250);
 const MARGIN_PARTS: i128 = 4;
 /// How old the readings of a [`glance`] may be, and how long it waits for them.
 const GLANCE: Duration = Duration::from_millis(100);
+/// Others' creates and removals at the limit look like moves, and could keep a call in doubt for ever.
+const DOUBT_TIME: Duration = Duration::from_secs(2);
 
 /// Makes sure that a held `dir` may get a new inode. Returns whether any quota will count that.
 #[inline]
@@ -128,17 +133,23 @@ fn ensure_room(at: &mut Attempt<'_>, top: Ino, more: Amount) -> OpResult<()> {
         glance(at, top)?;
     }
     let shards = at.wb.sessions.open_shards().len();
-    let fits = |at: &mut Attempt<'_>, quota: Quota, unaccounted: Amount| {
-        let room = quota.room(at.wb.meter(top).used() + unaccounted);
+    let fits = |meter: &Meter, quota: Quota, files: i128| {
+        let room = quota.room(meter.used() + Amount { files, bytes: 0 });
         more.files <= room.files.max(0) && more.bytes <= room.bytes.max(0)
     };
     let meter = at.wb.meter(top);
-    let unaccounted = meter.unaccounted();
     let quota = match meter.quota.filter(|_| meter.readings() == shards) {
-        Some(quota) if fits(at, quota, unaccounted) => quota,
+        Some(quota) if fits(meter, quota, meter.doubt().map_or(0, |it| it.missed)) => quota,
         _ => ensure_current(at, top, at.call.began())?,
     };
-    if !fits(at, quota, Amount::NOTHING) {
+    let meter = at.wb.meter(top);
+    if let Some(doubt) =
+        meter.doubt().filter(|it| fits(meter, quota, it.missed) != fits(meter, quota, -it.doubled))
+    {
+        let last = *at.call.retries().doubts_until.get_or_insert(doubt.since + DOUBT_TIME);
+        ensure_read(at, top, doubt.since.min(last))?;
+    }
+    if !fits(at.wb.meter(top), quota, 0) {
         probe::reached("refused a call for a quota");
         return Err(FsError::OverQuota.into());
     }

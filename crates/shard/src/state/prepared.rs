@@ -94,6 +94,15 @@ impl PreparedTable {
         batches.flat_map(|it| it.footprint.iter()).map(|(ino, _)| ino.origin()).collect()
     }
 
+    /// How many directories of the tree of `top` these batches would move to `home`.
+    pub(crate) fn arriving(&self, home: ShardId, top: Ino) -> u32 {
+        let is_foreign = |(ino, usage): (Ino, &Use)| *usage == Use::Brings && ino.origin() != home;
+        let moves = self.iter().filter(|it| it.footprint.iter().any(is_foreign));
+        let is_charge =
+            |it: &Record| matches!(it, Record::Charge { charge, .. } if charge.tops().contains(&top));
+        moves.filter(|it| it.records().iter().any(is_charge)).count() as u32
+    }
+
     pub(crate) fn of_session(&self, session: SessionId) -> Option<(TxnId, &Prepared)> {
         self.by_session.get(&session).map(|txn| (*txn, &*self.all[txn]))
     }

@@ -378,8 +378,11 @@ fn a_full_tree_stays_full_while_the_shard_that_its_directories_have_moved_to_is_
 
 /// The second shard answers before the move, and the first after it.
 #[test]
-#[should_panic(expected = "known issue: a directory is in neither account")]
 fn a_full_tree_stays_full_if_a_directory_moves_between_two_shards_answers() {
+    [false, true].into_iter().for_each(move_between_answers);
+}
+
+fn move_between_answers(is_first_reading: bool) {
     let (mut world, a, b) = limited(sharded(2), Some(3), None);
     for name in ["q/a", "q/b", "q/c"] {
         must(&mut world, a, async move |fs| fs.mkdir(name).await.and(fs.syncfs().await));
@@ -391,6 +394,14 @@ fn a_full_tree_stays_full_if_a_directory_moves_between_two_shards_answers() {
         fs.syncfs().await.and(Ok(ino))
     });
     assert_eq!(world.run(a, async |fs| fs.touch("q/more").await.map(drop)), OVER);
+    let a = if is_first_reading { world.add_client() } else { a };
+    if is_first_reading {
+        // That leaves it with the right to make a name there, and no reading.
+        must(&mut world, a, async |fs| {
+            fs.rename("q/c", "q/more").await.and(fs.rename("q/more", "q/c").await)
+        });
+        must(&mut world, a, async |fs| fs.syncfs().await);
+    }
 
     let slow = world.leader(ShardId(0)).unwrap();
     assert_ne!(Some(slow), world.leader(ShardId(1)));
@@ -400,5 +411,33 @@ fn a_full_tree_stays_full_if_a_directory_moves_between_two_shards_answers() {
     must(&mut world, b, async move |fs| fs.call(op::Relocate { dir, home: ShardId(1) }).await);
     assert!(!touch.is_done());
     world.mend(a, slow);
-    assert_eq!(world.join(touch), OVER, "known issue: a directory is in neither account");
+    assert_eq!(world.join(touch), OVER);
+}
+
+/// The first shard answers before the move, and the second after it.
+#[test]
+fn a_directory_that_moves_between_two_shards_answers_does_not_count_twice() {
+    let (mut world, a, b) = limited(sharded(2), Some(3), None);
+    must(&mut world, a, async |fs| fs.mkdir("q/a").await.and(fs.mkdir("q/b").await).and(fs.syncfs().await));
+    let dir = must(&mut world, b, async |fs| {
+        let (ino, set) = (fs.stat("q/a").await?.ino, SetAttr { perm: Some(0o700), ..SetAttr::default() });
+        fs.call(op::SetAttr { ino, handle: None, set }).await?;
+        fs.syncfs().await.and(Ok(ino))
+    });
+    // It has the right to make a name there, and no reading.
+    let writer = world.add_client();
+    must(&mut world, writer, async |fs| {
+        fs.rename("q/b", "q/more").await.and(fs.rename("q/more", "q/b").await).and(fs.syncfs().await)
+    });
+
+    let slow = world.leader(ShardId(1)).unwrap();
+    assert_ne!(Some(slow), world.leader(ShardId(0)));
+    world.cut(writer, slow);
+    let touch = world.spawn(writer, async |fs| fs.touch("q/more").await.map(drop));
+    world.run_for(millis(50));
+    must(&mut world, b, async move |fs| fs.call(op::Relocate { dir, home: ShardId(1) }).await);
+    world.run_for(millis(50));
+    assert!(!touch.is_done());
+    world.mend(writer, slow);
+    assert_eq!(world.join(touch), Ok(()));
 }
