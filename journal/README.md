@@ -582,6 +582,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A mount that had just become far away was evicted](bugs/rights/sudden-distance-goes-unseen.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bugs/rights/three-holders-in-turn.md)
 - [A late answer about a token left a mount connected to every server](bugs/rights/token-opens-every-connection.md)
+- [Trunks were outside the buffer budget](bugs/rights/trunks-outside-the-budget.md)
 - [A quiet directory went on showing the present (half open)](bugs/rights/unheard-goodbye-hides-times.md)
 - [S3: a user's unlocks got the mount evicted](bugs/rights/unlocks-evict-the-mount.md)
 - [L8: a mount wrote under a lock that had moved on](bugs/rights/write-after-the-lock-has-moved.md)
