@@ -139,6 +139,11 @@ impl Summary {
                 pack if snapshot.keeps(pack) => {
                     matches!(snapshot.read_resident(extent.source()), Residence::Here(_))
                 }
+                pack if pack.is_resident()
+                    && snapshot.read_resident(extent.source()) == Residence::Dropped =>
+                {
+                    false
+                }
                 pack if pack.shard == self.shard => !snapshot.may_yet_claim(pack),
                 pack => pack.is_shared() || snapshot.has_borrowed() && !pack.is_resident(),
             };

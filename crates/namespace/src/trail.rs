@@ -31,7 +31,7 @@ impl Trail {
     }
 
     #[inline]
-    fn note(&mut self, more: impl Iterator<Item = Reference>) {
+    pub(crate) fn note(&mut self, more: impl Iterator<Item = Reference>) {
         if let Some(references) = &mut self.references {
             references.extend(more);
         }

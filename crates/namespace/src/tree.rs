@@ -219,6 +219,11 @@ impl Namespace {
         self.trail.take()
     }
 
+    /// For bytes that files need in a place which their extents don't name.
+    pub fn add_to_trail(&mut self, references: impl Iterator<Item = Reference>) {
+        self.trail.note(references);
+    }
+
     /// Keeps no trail until it is next taken.
     pub fn drop_trail(&mut self) {
         self.trail = Trail::default();

@@ -151,6 +151,7 @@ impl PackId {
     /// The name of an era takes the 60 below.
     const ADVANCE_SHIFT: u32 = 60;
     pub const MAX_ADVANCES: u8 = 1 << (62 - Self::ADVANCE_SHIFT);
+    pub const BUNDLES_PER_LEADER: u32 = 1 << 30;
     const IN_LANE: u64 = 1 << 61;
     pub const LANE_PREFIXES: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
     pub const LANES: u8 = Self::LANE_PREFIXES.len() as u8;
@@ -236,6 +237,16 @@ impl PackId {
     #[must_use]
     pub fn resident(self) -> PackId {
         PackId { batch: Seq(self.batch.0 | Self::RESIDENT), ..self }
+    }
+
+    /// The object in which the `leader`th leader of `shard` shelves many small resident packs. No session has the number 0.
+    pub fn bundle(shard: ShardId, leader: u32, number: u32) -> PackId {
+        let batch = Seq(u64::from(leader) * u64::from(Self::BUNDLES_PER_LEADER) + u64::from(number));
+        PackId { shard, session: SessionId(0), batch }.remainder()
+    }
+
+    pub fn is_bundle(self) -> bool {
+        self.session.0 == 0 && self.batch.0 & Self::ADVANCE == Self::REMAINDER
     }
 
     /// Whether it began as resident bytes. It may have been shelved since.

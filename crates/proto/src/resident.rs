@@ -62,4 +62,6 @@ pub enum Residence {
     Shelved,
     /// The pack is here, and no file has all of these bytes any more.
     Dropped,
+    /// The pack has gone to the store together with others, and these bytes are there.
+    Bundled(PackRange),
 }

@@ -124,8 +124,9 @@ pub(crate) fn find_harm(
     let later = fresh_snapshot(shared, shard, AuditId(RandomState::new().hash_one(())))?;
     let faults = later.namespace().iter().filter_map(|(ino, inode)| {
         inode.extents().find_map(|extent| {
-            let fault = conditions.get(&extent.pack)?.fault(extent.pack_offset, extent.len)?;
-            shared.damaged_packs[usize::from(shard.0)].suspect(extent.pack);
+            let place = later.place_in_store(extent.source());
+            let fault = conditions.get(&place.pack)?.fault(place.offset, place.len)?;
+            shared.damaged_packs[usize::from(shard.0)].suspect(place.pack);
             Some((ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
         })
     });

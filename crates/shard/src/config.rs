@@ -59,6 +59,8 @@ pub struct Policy {
     /// A resident pack is shelved this long after it closed, or sooner while they all take more memory than that.
     pub shelve_after: Duration,
     pub shelve_above_bytes: usize,
+    /// While it has so many, the small ones are shelved together, in bundles.
+    pub bundle_from_packs: usize,
     /// While they take more than this, clients are told to upload their small writes, so that none need bounce.
     pub crowded_above_bytes: usize,
     /// With this many clients at work, it takes their requests on a [beat](crate::Shard::beat).
@@ -84,6 +86,7 @@ impl Default for Policy {
             format: Format::OLDEST_WRITTEN,
             shelve_after: Duration::from_secs(300),
             shelve_above_bytes: 64 << 20,
+            bundle_from_packs: 64,
             crowded_above_bytes: 96 << 20,
             crowd: 64,
             limits: Limits::default(),

@@ -246,6 +246,12 @@ pub(crate) enum Command {
     },
     /// Copies on other shards need these, and an override may have given them up.
     RestoreHolds(PackHolds),
+    /// The store has confirmed `bundle`, which has all that files need of these resident `packs`: the parts with these offsets and
+    /// lengths, end to end. With none, its write has failed.
+    Bundled {
+        bundle: PackId,
+        packs: Vec<(PackId, Vec<(u32, u32)>)>,
+    },
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next,

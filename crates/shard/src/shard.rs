@@ -349,7 +349,7 @@ impl Shard {
 
     /// What its resident packs take, in memory and in a checkpoint.
     pub fn resident_bytes(&self) -> u64 {
-        self.state.residents().memory_bytes() as u64
+        (self.state.residents().memory_bytes() + self.state.bundles().memory_bytes()) as u64
     }
 
     /// Call often, on every replica: a new leader goes by what it last heard.

@@ -4,6 +4,7 @@
 //! chooses. [`State`] joins parts that each keep one table. The rules that involve several of them are here (entries
 //! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
+mod bundles;
 mod confirmed;
 mod early_grants;
 mod era_names;
@@ -51,6 +52,7 @@ use deputy_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::bundles::Bundles;
 use self::confirmed::ConfirmedPacks;
 use self::era_names::EraNames;
 pub(crate) use self::events::{Closing, Event, Events};
@@ -144,6 +146,8 @@ pub(crate) struct State {
     #[serde(skip)]
     loans: Loans,
     residents: Residents,
+    #[serde(skip)]
+    bundles: Bundles,
     /// No later entry has relied on an object in the store. It is not stored, and no verdict depends on it.
     #[serde(skip)]
     last_upload: Moment,
@@ -282,6 +286,10 @@ impl State {
         &self.retired
     }
 
+    pub(crate) fn bundles(&self) -> &Bundles {
+        &self.bundles
+    }
+
     pub(crate) fn residents(&self) -> &Residents {
         &self.residents
     }
@@ -361,6 +369,7 @@ impl State {
             confirmed_packs: Arc::default(),
             loans: Loans::default(),
             residents: Residents::default(),
+            bundles: Bundles::default(),
             last_upload: Moment::default(),
             totals: Totals::default(),
             verdicts: Verdicts::default(),
@@ -447,7 +456,7 @@ impl State {
     }
 
     fn on_command(&mut self, command: Command, events: &mut Events) {
-        if matches!(command, Command::Shared(_) | Command::Shelved(_)) {
+        if matches!(command, Command::Shared(_) | Command::Shelved(_) | Command::Bundled { .. }) {
             self.last_upload = self.history.next_moment();
         }
         match command {
@@ -554,6 +563,7 @@ impl State {
                 Arc::make_mut(&mut self.confirmed_packs).forget(&self.retired);
             }
             Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack),
+            Command::Bundled { bundle, packs } => self.on_bundled(bundle, packs),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
             Command::Disown { conn } => {

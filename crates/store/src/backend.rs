@@ -7,6 +7,7 @@
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
 //! <cluster>/<shard>/<session>-<batch>a<n> an advance
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
+//! <cluster>/<shard>/0-<n>r                a bundle of such packs
 //! <cluster>/<shard>/0-<n>.tries/<rank>    a test of the store, or an echo of a stamp
 //! <cluster>/shared/<l><leader>-<number>   a shared pack, whose lane is the letter l from format 10 on; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
@@ -66,7 +67,7 @@ pub fn endorsement_of(pack: PackId) -> Option<PackId> {
 
 /// Whether files need this object: it has their bytes, or is an endorsement.
 pub(crate) fn is_needed_by_files(pack: PackId) -> bool {
-    pack.shard != MARKS && (pack.session.0 != 0 || pack >= ROLL)
+    pack.shard != MARKS && (pack.session.0 != 0 || pack >= ROLL || pack.is_bundle())
 }
 
 /// A read of so many `bytes` has failed as it would if the object were damaged.

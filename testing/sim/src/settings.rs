@@ -178,7 +178,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         orphans_per_entry: pick(rng, &[64, usual.limits.orphans_per_entry]),
         ..usual.limits
     };
-    Policy {
+    let policy = Policy {
         contention_period: pick(rng, &[millis(100), usual.contention_period, secs(20)]),
         max_entries_unasked: pick(rng, &[0, 3, usual.max_entries_unasked, usual.max_entries_unasked]),
         few_readers: pick(rng, &[0, usual.few_readers, 100]),
@@ -190,6 +190,10 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         shelve_above_bytes: pick(rng, &[0, usual.shelve_above_bytes]),
         limits,
         ..usual
+    };
+    Policy {
+        bundle_from_packs: if policy.few_readers == usual.few_readers { usual.bundle_from_packs } else { 1 },
+        ..policy
     }
 }
 

@@ -51,8 +51,8 @@ fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) ->
 
 pub(super) fn resident(state: &State, ranges: Vec<PackRange>) -> Answer {
     Answer::Resident(match ranges[..] {
-        [range] => vec![state.residents().read_around(range)],
-        _ => ranges.into_iter().map(|range| (range, state.residents().read(range))).collect(),
+        [range] if state.residents().has(range.pack) => vec![state.residents().read_around(range)],
+        _ => ranges.into_iter().map(|range| (range, state.read_resident(range))).collect(),
     })
 }
 

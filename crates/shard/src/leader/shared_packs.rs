@@ -18,6 +18,7 @@ impl Leader {
     /// Call once its first entry is applied, which gives it a number to name packs by.
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
         let leader = state.recalls().leader_number();
+        self.shelving.name_bundles(self.config.id, state);
         if self.config.id != INDEX_SHARD {
             self.index_copy.get_or_insert_with(|| IndexCopy::new(leader));
         } else if self.index.is_none() {

@@ -29,6 +29,7 @@ impl State {
         // Only a record that could fit no tree fails.
         records.iter().for_each(|record| _ = self.rescue_record(&mut rescue, record));
         self.residents.add_stand_ins(pack, &rescue.made);
+        self.bundles.add_stand_ins(pack, &rescue.made);
     }
 
     fn rescue_record(&mut self, rescue: &mut Rescue, record: &Record) -> Result<(), InvalidChange> {

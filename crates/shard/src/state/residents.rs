@@ -48,11 +48,20 @@ pub(crate) struct Pack {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Part {
-    offset: u32,
-    bytes: Bytes,
+    pub(super) offset: u32,
+    pub(super) bytes: Bytes,
     is_filler: bool,
     pub(super) batch: Seq,
-    pub(super) users: Arc<Vec<(Ino, Extent)>>,
+    pub(super) users: Users,
+}
+
+/// The files that were pointed at a part.
+pub(super) type Users = Arc<Vec<(Ino, Extent)>>;
+
+pub(super) fn add_stand_ins(users: &mut Users, stand_ins: &BTreeMap<Ino, Ino>) {
+    for (ino, _) in Arc::make_mut(users) {
+        *ino = *stand_ins.get(ino).unwrap_or(ino);
+    }
 }
 
 impl Part {
@@ -138,9 +147,7 @@ impl Residents {
     pub(super) fn add_stand_ins(&mut self, batch: PackId, stand_ins: &BTreeMap<Ino, Ino>) {
         for (_, pack) in self.packs.iter_mut().filter(|(id, _)| id.session == batch.session) {
             for part in Arc::make_mut(pack).parts.iter_mut().filter(|part| part.batch == batch.batch) {
-                for (ino, _) in Arc::make_mut(&mut part.users) {
-                    *ino = *stand_ins.get(ino).unwrap_or(ino);
-                }
+                add_stand_ins(&mut part.users, stand_ins);
             }
         }
     }
@@ -175,6 +182,11 @@ impl Residents {
     pub(super) fn contents(&self, pack: PackId, is_live: impl Fn(&Part) -> bool) -> Vec<Resident> {
         let parts = self.packs[&pack].needed_parts(false, is_live);
         parts.into_iter().map(|Part { offset, bytes, .. }| Resident { pack, offset, bytes }).collect()
+    }
+
+    /// Those that are not filler, in order.
+    pub(super) fn parts(&self, pack: PackId) -> impl Iterator<Item = &Part> {
+        self.packs.get(&pack).into_iter().flat_map(|pack| &pack.parts).filter(|part| !part.is_filler)
     }
 
     pub(super) fn begin(&mut self, now: Instant, pack: PackId, open_for: Duration) {

@@ -13,6 +13,7 @@ use deputy_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::bundles::{BundledPack, Head};
 use super::confirmed::ConfirmedPacks;
 use super::era_names::EraNames;
 use super::growth::Growth;
@@ -69,6 +70,8 @@ enum Item<'a> {
     Births(u64, Cow<'a, BirthPage>),
     Unrepaired(u64),
     Loans(Cow<'a, Loans>),
+    Bundles(Head),
+    Bundled(PackId, Arc<BundledPack>),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next(u64),
@@ -111,9 +114,25 @@ impl Snapshot {
     }
 
     /// The extents of every file, those that are removed but still open included. A prepared batch can't bounce
-    /// any more, so its pointers into shared packs count too.
+    /// any more, so its pointers into shared packs count too. The live parts of bundles stand for the extents in their resident packs.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.0.tree.iter().flat_map(|(_, inode)| inode.extents()).chain(self.0.prepared_extents())
+        self.all_extents().filter(|it| !it.pack.is_resident() || !self.0.bundles.has(it.pack))
+    }
+
+    /// The same, with those extents too.
+    pub(super) fn all_extents(&self) -> impl Iterator<Item = Extent> {
+        let bundled = self.0.bundles.iter().flat_map(|(_, pack)| pack.extents());
+        self.0
+            .tree
+            .iter()
+            .flat_map(|(_, inode)| inode.extents())
+            .chain(self.0.prepared_extents())
+            .chain(bundled)
+    }
+
+    /// Where the store has those bytes, if it does.
+    pub fn place_in_store(&self, range: PackRange) -> PackRange {
+        if let Some(Residence::Bundled(place)) = self.0.bundles.read(range) { place } else { range }
     }
 
     pub fn retired(&self) -> &Retired {
@@ -146,12 +165,17 @@ impl Snapshot {
 
     /// Whether a batch could still point a file into the private `pack`, after this snapshot.
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
+        if pack.is_bundle() {
+            return self.0.may_yet_fill(pack);
+        }
         self.0.may_yet_apply(pack.whole()) || self.keeps(pack)
     }
 
     /// Whether a disk that an override has passed over may need this private pack.
     pub fn keeps_for_override(&self, pack: PackId) -> bool {
-        self.0.kept_through.is_some_and(|through| (SessionId(1)..=through).contains(&pack.session))
+        self.0
+            .kept_through
+            .is_some_and(|through| (SessionId(1)..=through).contains(&pack.session) || pack.is_bundle())
             && !self.0.is_since_override(pack.whole())
     }
 
@@ -161,7 +185,7 @@ impl Snapshot {
     }
 
     pub fn read_resident(&self, range: PackRange) -> Residence {
-        self.0.residents.read(range)
+        self.0.read_resident(range)
     }
 
     /// The state in pieces. The caller frames and checksums them.
@@ -219,6 +243,8 @@ impl Snapshot {
                     }
                     (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
+                    (Item::Bundles(head), Some(state)) => state.bundles.head = head,
+                    (Item::Bundled(id, pack), Some(state)) => state.bundles.insert(id, pack),
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
                     (Item::Unrepaired(era), Some(state)) => state.unrepaired = Some(era),
                     (Item::Loans(loans), Some(state)) => state.loans = loans.into_owned(),
@@ -248,7 +274,7 @@ impl Snapshot {
     }
 
     fn items(&self, with_inodes: bool) -> impl Iterator<Item = Item<'_>> {
-        let State { tree, rights, residents, .. } = &self.0;
+        let State { tree, rights, residents, bundles, .. } = &self.0;
         let format = [Item::Format(self.0.format)];
         #[cfg(feature = "next-format")]
         let format =
@@ -274,6 +300,8 @@ impl Snapshot {
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
+            .chain(bundles.head.closed.map(|_| Item::Bundles(bundles.head.clone())))
+            .chain(bundles.iter().map(|(id, pack)| Item::Bundled(id, Arc::clone(pack))))
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
             .chain(self.0.away.iter().copied().map(Item::Away))
             .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use deputy_proto::{Edit, Extent, Moment, PackHolds, PackId, Reference, Retired};
 use either::Either;
 
+use super::bundles::Bundles;
 use super::{Snapshot, State};
 
 pub struct Survey {
@@ -31,6 +32,7 @@ impl State {
             loans: self.loans.clone(),
             growth: self.growth.clone(),
             residents: self.residents.clone(),
+            bundles: Bundles::closed_through(self.last_closed_bundle()),
             kept_through: self.kept_through,
             kept_batches: self.kept_batches.clone(),
             ..State::new(self.id, self.shards)
@@ -62,7 +64,9 @@ impl Survey {
     pub fn references(&self) -> impl Iterator<Item = Reference> {
         match &self.trail {
             Some(trail) => Either::Left(trail.iter().copied()),
-            None => Either::Right(self.snapshot.extents().map(|extent| Reference::Gained(extent.source()))),
+            None => {
+                Either::Right(self.snapshot.all_extents().map(|extent| Reference::Gained(extent.source())))
+            }
         }
     }
 

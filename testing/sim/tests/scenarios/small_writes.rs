@@ -95,6 +95,66 @@ fn small_files_outlive_their_neighbours_in_a_pack() {
     world.audit();
 }
 
+/// Each file has a pack of its own, and two parts. They are left for long enough to be shelved.
+fn bundle_files(files: usize) -> (World, ClientId, ClientId) {
+    let mut settings = Settings { shelve_after: secs(1000), ..small_writes() };
+    settings.policy.bundle_from_packs = 4;
+    let (mut world, a, b) = cluster_with(settings, |_| ());
+    must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.syncfs().await));
+    for file in 0..files {
+        must(&mut world, a, async move |fs| {
+            fs.put(&format!("d/{file}"), line(file)).await.and(fs.syncfs().await)?;
+            let handle = fs.open(fs.stat(&format!("d/{file}")).await?.ino).await?;
+            fs.append(handle, line(file).repeat(50)).await.and(fs.fsync(handle).await)?;
+            fs.close(handle).await
+        });
+        world.run_for(secs(11));
+    }
+    (world, a, b)
+}
+
+fn check_bundled(world: &mut World, client: ClientId, files: impl Iterator<Item = usize>) {
+    for file in files {
+        assert!(
+            must(world, client, async move |fs| fs.cat(&format!("d/{file}")).await) == line(file).repeat(51)
+        );
+    }
+}
+
+#[test]
+fn many_small_packs_make_one_object_which_goes_with_its_last_file_though_the_shard_is_idle() {
+    let (mut world, a, b) = bundle_files(12);
+    world.run_for(secs(1000));
+    assert_eq!((world.packs(), world.shard(ShardId(0)).leftovers().resident_packs), (1, 0));
+    check_bundled(&mut world, b, 0..12);
+    for (files, packs) in [(0..11, 1), (11..12, 0)] {
+        restart_servers(&mut world);
+        check_bundled(&mut world, a, files.start..12);
+        for file in files {
+            must(&mut world, a, async move |fs| fs.unlink(&format!("d/{file}")).await.and(fs.syncfs().await));
+        }
+        for _ in 0..6 {
+            world.run_for(secs(10));
+            world.sweep_all();
+        }
+        assert_eq!(world.packs(), packs);
+    }
+    world.audit();
+}
+
+#[test]
+fn a_bundle_that_the_store_has_not_confirmed_takes_no_files_bytes_and_is_collected() {
+    let (mut world, _, b) = bundle_files(6);
+    world.set_store_stalled(true);
+    world.run_for(secs(1000));
+    assert_eq!(world.shard(ShardId(0)).leftovers().resident_packs, 6);
+    world.heal();
+    world.run_for(secs(100));
+    check_bundled(&mut world, b, 0..6);
+    world.audit();
+    assert_eq!(world.packs(), 1);
+}
+
 /// An override may have taken the shard back to when it had the pack, and more of it than the store has.
 #[test]
 fn a_client_asks_a_new_leader_again_whether_a_pack_is_shelved() {
