@@ -112,7 +112,7 @@ impl Index {
             FIRST_NUMBER + (base / u64::from(PackId::LANES)).next_multiple_of(PackId::GROUP_NUMBERS);
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
         Index {
-            sightings: Sightings::default(),
+            sightings: Sightings::new(real.0),
             uploaders: Uploaders::new(config.patience),
             catalogue: Catalogue::new(config),
             roll_calls: RollCalls::new(leader),

@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use deputy_proto::{Chunk, ChunkHash, PackId, Whereabouts};
+use deputy_proto::{Chunk, ChunkHash, PackId, Whereabouts, stable_hash};
+use rustc_hash::FxHashMap;
 
 /// A generation takes about 100 bytes for each.
 const CHUNKS_PER_GENERATION: usize = 1 << 19;
@@ -13,16 +14,16 @@ const FEW: usize = 16;
 /// After so many claims or offers have come to nothing, nobody waits for the chunk. They might all have to upload it in turn.
 const MAX_LETDOWNS: u8 = 3;
 
-#[derive(Default)]
 pub(crate) struct Sightings {
+    salt: u64,
     newer: Generation,
     older: Generation,
 }
 
 #[derive(Default)]
 struct Generation {
-    /// By the hash's prefix. Clients choose those, so this is no hash table.
-    latest: BTreeMap<u64, Sighting>,
+    /// By [`Sightings::key`].
+    latest: FxHashMap<u64, Sighting>,
     offers: BTreeMap<PackId, Offer>,
     /// The chunks of all offers that it has had.
     offered: usize,
@@ -64,6 +65,16 @@ struct Offer {
 }
 
 impl Sightings {
+    /// No client may know the `salt`.
+    pub(crate) fn new(salt: u64) -> Sightings {
+        Sightings { salt, newer: Generation::default(), older: Generation::default() }
+    }
+
+    /// Clients choose the hashes, and could otherwise choose many that collide in a table.
+    fn key(&self, hash: &ChunkHash) -> u64 {
+        stable_hash([hash.prefix(), self.salt].map(u64::to_le_bytes).as_flattened())
+    }
+
     /// Whether the chunk may be coming from any batch but `asker`. If it is on offer, it is wanted from now on.
     pub(crate) fn may_come(&mut self, asker: PackId, hash: &ChunkHash) -> bool {
         self.latest(hash).is_some_and(|it| it.pack.whole() != asker && (it.is_claim || self.want(it.pack)))
@@ -173,14 +184,15 @@ impl Sightings {
     }
 
     fn latest(&self, hash: &ChunkHash) -> Option<Sighting> {
-        self.newer.latest.get(&hash.prefix()).or_else(|| self.older.latest.get(&hash.prefix())).copied()
+        let key = self.key(hash);
+        self.newer.latest.get(&key).or_else(|| self.older.latest.get(&key)).copied()
     }
 
     fn note(&mut self, hash: &ChunkHash, sighting: Sighting) {
         if self.newer.chunks() >= CHUNKS_PER_GENERATION {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.latest.insert(hash.prefix(), sighting);
+        self.newer.latest.insert(self.key(hash), sighting);
     }
 }
 
@@ -190,7 +202,7 @@ mod tests {
 
     #[test]
     fn a_full_server_forgets_them_only_if_they_take_much_memory() {
-        let (mut sightings, hash) = (Sightings::default(), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
+        let (mut sightings, hash) = (Sightings::new(0), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
         for (count, is_kept) in [(100, true), (2 * CHUNKS_PER_GENERATION / FEW, false)] {
             for n in 0..count {
                 sightings.ask(PackId::shared(1, 0), &hash(n), |_| true);
