@@ -84,7 +84,18 @@ Censuses stay in the store. Sent between servers, each would go to all of them, 
 
 A slow Garage deletes a request's keys one by one, and eight requests of a hundred keys from each shard outlasted the minute that a request has. A process now has eight under way in all, and they shrink to what takes four seconds.
 
-## Not built: many small packs as one object
+## The stamp, on many machines
 
-Readers hold extents that name a resident pack, so those can't be repointed without recalls. The shard would keep an alias from each pack to its place in the large object, for as long as the pack lives, and give that to readers in place of "shelved".
-The tally, `fsck`, the reports of damage, and the holds of clones on other shards would all have to translate through it. Each pack is still shelved as an object of its own.
+A look for the stamp after each upload was still one prefix for all. With 1,200 uploads a second that filled the MinIO node with the marks, and the farm stuck at about a million changes a second. The servers' own readings then failed, and their store leases ran out.
+
+| Option | |
+|---|---|
+| One look for each stamp and process | It helps a generator of many sessions, and no real mount, which uploads less often than stamps change |
+| Look for the last upload, and for the stamp every half minute | A copy that is seconds old would pass for that long |
+| Give each server's marks a prefix | Each reading of all marks would take many listings |
+| **A server follows each stamp with one byte among some shard's packs** | Chosen. A store with that *echo* is no older than the stamp, so the guard is the same. Mounts hear of the stamp up to 0.2 s later |
+
+An echo that is missed or slow leads to the old look. A stamp that has been replaced used to cost a listing of all marks, just when the store was slow, and now costs one of two keys. Collectors share four readings of the marks a second, however many servers there are.
+This has not been measured on many machines yet.
+
+Many small packs now go to the store [as one object](bundles.md).

@@ -25,19 +25,22 @@ const MAX_BUNDLE_BYTES: usize = 8 << 20;
 
 /// For each so many packs, a shard allows their usual memory once more, up to a limit.
 const PACKS_PER_ALLOWANCE: usize = 8192;
-const MAX_ALLOWANCES: usize = 4;
+const MAX_ALLOWANCES: usize = 16;
+/// Shelving begins at so many. The rest are for open packs, and for an outage of the store.
+const MAX_STAYING_ALLOWANCES: usize = 4;
 /// For each so many, they may stay their usual time once more.
 const PACKS_PER_STAY: usize = 256;
 
 impl Policy {
     /// Many small packs get more memory and time, in which most die.
     pub(super) fn with_resident_packs(&self, packs: usize) -> Policy {
-        let counted = packs.min((MAX_ALLOWANCES - 1) * PACKS_PER_ALLOWANCE);
-        let raised = |bytes: usize| bytes + bytes / PACKS_PER_ALLOWANCE * counted;
+        let raised = |bytes: usize, most: usize| {
+            bytes + bytes / PACKS_PER_ALLOWANCE * packs.min((most - 1) * PACKS_PER_ALLOWANCE)
+        };
         Policy {
             shelve_after: self.shelve_after.saturating_mul((1 + packs / PACKS_PER_STAY) as u32),
-            shelve_above_bytes: raised(self.shelve_above_bytes),
-            crowded_above_bytes: raised(self.crowded_above_bytes),
+            shelve_above_bytes: raised(self.shelve_above_bytes, MAX_STAYING_ALLOWANCES),
+            crowded_above_bytes: raised(self.crowded_above_bytes, MAX_ALLOWANCES),
             ..*self
         }
     }

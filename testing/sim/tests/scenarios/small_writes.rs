@@ -95,7 +95,7 @@ fn small_files_outlive_their_neighbours_in_a_pack() {
     world.audit();
 }
 
-/// Each file has a pack of its own, and two parts. They are left for long enough to be shelved.
+/// Each file has a pack of its own, and two parts. The first is due to be shelved after 1,015 s.
 fn bundle_files(files: usize) -> (World, ClientId, ClientId) {
     let mut settings = Settings { shelve_after: secs(1000), ..small_writes() };
     settings.policy.bundle_from_packs = 4;
@@ -110,6 +110,9 @@ fn bundle_files(files: usize) -> (World, ClientId, ClientId) {
         });
         world.run_for(secs(11));
     }
+    // The log's time closes the last packs.
+    world.run_for(secs(10));
+    must(&mut world, a, async |fs| fs.mkdir("later").await.and(fs.syncfs().await));
     (world, a, b)
 }
 
@@ -145,11 +148,13 @@ fn many_small_packs_make_one_object_which_goes_with_its_last_file_though_the_sha
 #[test]
 fn a_bundle_that_the_store_has_not_confirmed_takes_no_files_bytes_and_is_collected() {
     let (mut world, _, b) = bundle_files(6);
+    world.run_for(secs(930));
     world.set_store_stalled(true);
-    world.run_for(secs(1000));
+    world.run_for(secs(20));
     assert_eq!(world.shard(ShardId(0)).leftovers().resident_packs, 6);
     world.heal();
     world.run_for(secs(100));
+    assert!(world.packs() > 1, "the writes that failed have landed");
     check_bundled(&mut world, b, 0..6);
     world.audit();
     assert_eq!(world.packs(), 1);

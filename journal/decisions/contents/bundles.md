@@ -1,0 +1,27 @@
+# Many small packs as one object
+
+## The problem
+
+A file that is moved from a scratch directory into a job's tree keeps its bytes on the scratch directory's shard, usually in a resident pack of its own. At 2 million changes a second the farm makes 2,000 such files a second, and a million are live. The busiest directory has a fifth of them, which is 1 GB.
+At that limit its shard shelved each as an object: up to 420 writes a second, with two reads and a deletion each, on one prefix. [A store node answered with 429](../../measurements/where-the-time-goes.md#the-full-size-c956becc).
+
+## The options
+
+| | |
+|---|---|
+| Allow more memory | It moves the limit, and each checkpoint carries those bytes |
+| Point the extents at the large object | Readers hold them, so that takes recalls |
+| Append the others to the first pack's object | Two leaders' tries would then differ, and any try must do |
+| **The shard keeps each part's place in the bundle** | Chosen. A part of 4 KB then takes about 350 bytes of memory |
+
+A reader already asks the shard for any resident pack, and is now told a place in the bundle. Clones never borrow resident packs, so no hold is involved.
+
+- **The collector** sees a bundle as a private pack, whose references are the parts that the shard lists. So it deletes and compacts bundles with no new rule.
+- **A bundle's name** has its leader's number, and a rising one. It stays untouched until the log has it, a later one, or a later leader. So any snapshot will do, however old. A failed write is logged too, with no parts, so that it can be collected.
+- **Dead parts** are found by the sweep that resident packs have. That runs by the log's time, so the leader keeps that going until each part has been looked at since the last change.
+
+A shard bundles only while it has 64 resident packs. Otherwise a lone small file would cost a question at every read, for no saving. Shelving now begins at 256 MiB at most, instead of 1 GiB. The size at which clients upload instead stays, since open packs can't be shelved.
+
+## Measured
+
+BUNDLES
