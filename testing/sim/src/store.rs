@@ -281,10 +281,11 @@ impl Store {
     }
 
     /// A file's contents, as a shard has them.
-    pub(crate) fn contents(&self, extents: &Extents, size: u64) -> Vec<u8> {
+    pub(crate) fn contents(&self, shard: &Snapshot, extents: &Extents, size: u64) -> Vec<u8> {
         let mut data = vec![0; size as usize];
         for extent in extents.iter() {
-            let bytes = self.read_confirmed(extent.pack, extent.pack_offset, extent.len);
+            let place = shard.place_in_store(extent.source());
+            let bytes = self.read_confirmed(place.pack, place.offset, place.len);
             let Some(bytes) = bytes.filter(|_| extent.end() <= size) else {
                 broken!(Saved, "{extent:?} is outside its pack, or its file of {size} bytes");
             };

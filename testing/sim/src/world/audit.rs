@@ -99,6 +99,7 @@ impl World {
         if !moved.eq(forwards.clone()) {
             broken!(Tidy, "{forwards:?} is not where directories have gone");
         }
+        let snapshots = Vec::from_iter(self.shards().map(|shard| self.shard(shard).snapshot()));
         // The reference tree has no cycles, orphans or wrong link counts, so nor has any that equals it.
         for (ino, node) in self.oracle.settled().linked() {
             let Some((home, inode)) = inodes.remove(&ino) else {
@@ -106,7 +107,10 @@ impl World {
             };
             let has_contents = match inode.body(&Span::Whole) {
                 Body::Dir { parent, entries } => parent == node.parent && lists(node, &entries),
-                Body::File(extents) => node.data == self.store.contents(&extents, inode.attr.size),
+                Body::File(extents) => {
+                    node.data
+                        == self.store.contents(&snapshots[usize::from(home.0)], &extents, inode.attr.size)
+                }
                 Body::Symlink(target) => node.data == target,
                 Body::Special => node.kind != Kind::File,
             };
