@@ -31,6 +31,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 ### Contents
 
 - [A store that has aged, and fewer requests to it](decisions/contents/aged-store.md)
+- [Many small packs as one object](decisions/contents/bundles.md)
 - [Clones hold their packs at the keeper, under a loan from the borrower](decisions/contents/clones.md)
 - [Collecting packs by mark and sweep](decisions/contents/collection.md)
 - [A cache on the worker's disk](decisions/contents/disk-cache.md)
@@ -43,6 +44,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Looking for bytes before uploading them: the client's side](decisions/contents/searching.md)
 - [How long a read of a shared pack counts](decisions/contents/sharing-window.md)
 - [Small writes](decisions/contents/small-writes.md)
+- [Shared packs on many servers and many prefixes](decisions/contents/spreading-shared-packs.md)
 - [Stored once, however slow the store is](decisions/contents/stored-once-on-a-slow-store.md)
 - [Storing equal bytes once: the servers' side](decisions/contents/stored-once.md)
 

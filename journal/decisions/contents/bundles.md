@@ -24,4 +24,4 @@ A shard bundles only while it has 64 resident packs. Otherwise a lone small file
 
 ## Measured
 
-BUNDLES
+In the simulator twelve such files make one object, which goes with the last of them. Two thirds of the leaders in its random runs bundle every small pack. It has not been measured on a farm.

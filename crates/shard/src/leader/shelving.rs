@@ -178,6 +178,7 @@ impl Shelving {
             if is_durable {
                 probe::reached("shelved a bundle");
             } else {
+                probe::reached("failed to shelve a bundle");
                 packs.clear();
                 self.paused_until = now + PAUSE_AFTER_FAILURE;
             }

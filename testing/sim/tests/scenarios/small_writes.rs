@@ -154,7 +154,7 @@ fn a_bundle_that_the_store_has_not_confirmed_takes_no_files_bytes_and_is_collect
     assert_eq!(world.shard(ShardId(0)).leftovers().resident_packs, 6);
     world.heal();
     world.run_for(secs(100));
-    assert!(world.packs() > 1, "the writes that failed have landed");
+    assert!(times_reached("failed to shelve a bundle") > 0);
     check_bundled(&mut world, b, 0..6);
     world.audit();
     assert_eq!(world.packs(), 1);
