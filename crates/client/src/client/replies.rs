@@ -101,6 +101,18 @@ impl Client {
         self.base.sessions[shard].renew_if_due(&mut self.base.rt, progress);
     }
 
+    /// For the timer, which concerns few of the sessions.
+    pub(super) fn poll_unless_resting(&mut self, shard: ShardId) {
+        if !self.recalls.is_empty() {
+            self.poll_session(shard);
+        } else if !self.base.sessions.goes_on_resting(&mut self.base.rt, shard) {
+            let others = self.base.rt.take_deadline();
+            self.poll_session(shard);
+            self.base.sessions.let_rest(&self.base.rt, shard);
+            others.into_iter().for_each(|at| self.base.rt.set_timer(at));
+        }
+    }
+
     pub(super) fn poll_session(&mut self, shard: ShardId) {
         let (progress, mut wb) = (self.progress(shard), self.base.writeback());
         if let Progress::Uploading { .. } = progress {

@@ -61,6 +61,11 @@ impl Runtime {
         self.deadline
     }
 
+    /// To see what one part asks for. The caller must set it again.
+    pub(crate) fn take_deadline(&mut self) -> Option<Instant> {
+        self.deadline.take()
+    }
+
     /// Forgets all requests for the timer, and wakes the calls whose time has come.
     pub(crate) fn on_timer(&mut self) {
         self.deadline = self.waiters.wake_due(self.now.instant);

@@ -57,7 +57,10 @@ impl Sessions {
     }
 
     fn resize_batches(&mut self) {
-        self.sessions.iter_mut().for_each(|session| session.set_batch_bytes(self.pace.batch_bytes()));
+        let bytes = self.pace.batch_bytes();
+        self.sessions
+            .filter_mut(|it| it.stream().batch_bytes() != bytes)
+            .for_each(|it| it.set_batch_bytes(bytes));
     }
 
     fn repeat_offers(&mut self, rt: &mut Runtime) {

@@ -25,6 +25,7 @@ mod quiet;
 mod residences;
 mod shard_session;
 mod spaces;
+mod table;
 mod txns;
 
 use std::collections::BTreeMap;
@@ -48,13 +49,15 @@ use self::pace::Pace;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 use self::residences::Residences;
 pub(crate) use self::shard_session::Session;
+use self::table::{Shards, Table};
 use crate::api::{Config, Event, FsError};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
 use crate::stream::{IndexView, SLOW_UPLOAD, Stream, Upload};
 
+const NEVER: Instant = Instant(u64::MAX);
+
 pub(crate) struct Sessions {
-    /// Indexed by shard.
-    sessions: Vec<Session>,
+    sessions: Table,
     /// Those after these are still being added.
     open_shards: u16,
     config: Config,
@@ -245,7 +248,12 @@ impl Sessions {
     }
 
     pub(crate) fn dirty_bytes(&self) -> usize {
-        self.streams().map(Stream::dirty_bytes).sum()
+        self.sessions.dirty_bytes()
+    }
+
+    /// Those that have something to seal.
+    pub(crate) fn unflushed(&self) -> Shards {
+        self.sessions.unflushed()
     }
 
     /// Whether more bytes are unsaved than may be kept, or than the object store would take in a moment.
@@ -261,9 +269,7 @@ impl Sessions {
 
     /// Whether the sealed batches are all that the object store would take in a second.
     pub(crate) fn is_ahead_of_store(&self, now: Instant) -> bool {
-        self.holds_without_spared(self.streams().map(Stream::sealed_bytes).sum(), |bytes| {
-            self.pace.is_full(now, bytes)
-        })
+        self.holds_without_spared(self.sessions.sealed_bytes(), |bytes| self.pace.is_full(now, bytes))
     }
 
     /// Bytes that have been found, or that others upload, add nothing to the store's load. So up to two batches of them are left out of `bytes`.
@@ -599,10 +605,13 @@ impl Sessions {
 
     /// The leases from one server are renewed together, in one packet: when one is due, so are those that are half due.
     pub(crate) fn align_renewals(&mut self, now: Instant) {
+        let mut aligned = Vec::new();
         for shard in self.shards() {
-            if self[shard].link.is_attached() && self[shard].lease.is_due(now) {
-                let server = self[shard].link.server();
-                let there = self.sessions.iter_mut().filter(|it| it.link.is_using(server));
+            let Session { link, lease, .. } = &self[shard];
+            let server = link.server();
+            if lease.is_due(now) && link.is_attached() && !aligned.contains(&server) {
+                aligned.push(server);
+                let there = self.sessions.filter_mut(|it| it.link.is_using(server));
                 there.for_each(|session| session.lease.renew_early(now));
             }
         }
@@ -653,6 +662,28 @@ impl Sessions {
             rt.emit(Event::Send { server, shard, request: session.hello(&self.greeting, sent) });
         }
         session.poll(rt, &self.greeting, progress)
+    }
+
+    /// The session has just been polled with no recall open, and the timer is set as it has asked. Unless it is searching
+    /// for a leader or has a batch to send, only that timer or a change to it can give it more to do.
+    pub(crate) fn let_rest(&mut self, rt: &Runtime, shard: ShardId) {
+        let session = &self[shard];
+        let is_searching = !matches!(session.link.state(), LinkState::Attached { .. } | LinkState::Idle);
+        if !is_searching && session.stream().has_sent_all() && self.may_any_rest(rt) {
+            self.sessions.let_rest(shard, rt.deadline().unwrap_or(NEVER));
+        }
+    }
+
+    /// Whether a poll would only set the timer again, which this does instead.
+    pub(crate) fn goes_on_resting(&self, rt: &mut Runtime, shard: ShardId) -> bool {
+        let until = self.sessions.rests_until(shard).filter(|&it| rt.now() < it && self.may_any_rest(rt));
+        until.filter(|&it| it != NEVER).into_iter().for_each(|it| rt.set_timer(it));
+        until.is_some()
+    }
+
+    /// Each poll also sees to the offers that are repeated, and tells the link of starvation.
+    fn may_any_rest(&self, rt: &Runtime) -> bool {
+        self.repeats_offers_at.is_none() && rt.starvation().is_zero()
     }
 
     fn end_all_for_good(&mut self, rt: &mut Runtime) {

@@ -14,7 +14,7 @@ impl Sessions {
             return Vec::new();
         }
         let last = |shard| Some((shard, self[shard].stream().unsaved_remote_change(within)?));
-        self.shards().filter_map(last).collect()
+        self.sessions.entangled().into_iter().filter_map(last).collect()
     }
 
     /// Notes that the open batch of `shard` modifies a remote file.
@@ -42,16 +42,18 @@ impl Sessions {
     pub(super) fn end_holds(&mut self, rt: &mut Runtime, shard: ShardId) {
         if self.are_entangled {
             let saved = self[shard].stream().saved();
-            self.sessions.iter_mut().for_each(|session| session.on_saved_elsewhere(rt, shard, saved));
+            self.sessions
+                .entangled()
+                .into_iter()
+                .for_each(|it| self[it].on_saved_elsewhere(rt, shard, saved));
             rt.waiters_mut().wake(Wait::Ready);
-            self.are_entangled = !self.open_txns.is_empty()
-                || self.sessions.iter().any(|session| session.stream().is_entangled());
+            self.are_entangled = !self.open_txns.is_empty() || !self.sessions.entangled().is_empty();
         }
     }
 
     /// Whether a loss has yet to take with it the work that followed it on other shards.
     pub(crate) fn is_any_doomed(&self) -> bool {
-        self.streams().any(|stream| stream.holds().doomed().is_some())
+        self.sessions.entangled().into_iter().any(|shard| self[shard].stream().holds().doomed().is_some())
     }
 
     /// Blocks while `batch` may be lost, or is and its session has yet to end. That goes by every batch that it waits for.

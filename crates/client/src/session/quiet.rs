@@ -11,8 +11,8 @@
 
 use deputy_proto::{Attendance, Ino, Instant, Request, ShardId, probe};
 
-use super::Sessions;
 use super::lease::Duty;
+use super::{Session, Sessions};
 use crate::runtime::Runtime;
 
 /// A session ends once it has been quiet for so many times as long as it took to go quiet.
@@ -101,7 +101,10 @@ impl Sessions {
         let (now, sentry) = (rt.now(), self.sentry());
         let is_guarded = sentry.is_some_and(|it| self[it].is_in_touch(now));
         let silent = sentry.and_then(|it| self[it].link.overdue(now));
-        for session in self.sessions.iter_mut().filter(|it| it.lease.is_quiet() && it.link.is_attached()) {
+        let is_concerned = |it: &Session| silent.is_some() || !is_guarded || it.lease.is_needed_again();
+        for session in
+            self.sessions.filter_mut(|it| it.lease.is_quiet() && it.link.is_attached() && is_concerned(it))
+        {
             if let Some((server, since)) = silent {
                 probe::reached("woke since the sentry had lost touch");
                 session.tell(rt, Request::Attend(Attendance::Astray));

@@ -97,7 +97,7 @@ impl Sessions {
     }
 
     pub(super) fn on_prepared(&mut self, rt: &mut Runtime, batch: (ShardId, Seq)) {
-        self.sessions.iter_mut().for_each(|session| session.on_prepared_elsewhere(rt, batch));
+        self.sessions.entangled().into_iter().for_each(|shard| self[shard].on_prepared_elsewhere(rt, batch));
     }
 }
 
@@ -112,7 +112,8 @@ impl Sessions {
     }
 
     pub(crate) fn has_any_aborted(&self) -> bool {
-        self.are_entangled && self.streams().any(|stream| stream.holds().has_aborted())
+        self.are_entangled
+            && self.sessions.entangled().into_iter().any(|shard| self[shard].stream().holds().has_aborted())
     }
 
     pub(crate) fn first_in_txn(&self, shard: ShardId) -> Option<Seq> {
@@ -122,7 +123,10 @@ impl Sessions {
 
     /// Blocks while any transaction may have been lost, or has been and is still in the cache.
     pub(crate) fn ensure_txns_stand(&self, now: Instant) -> OpResult<()> {
-        for shard in self.shards().filter(|&shard| self.first_in_txn(shard).is_some()) {
+        let mut shards = self.sessions.entangled();
+        shards.extend(self.open_txns.iter().flatten().copied());
+        shards.sort_unstable();
+        for shard in shards.into_iter().filter(|&shard| self.first_in_txn(shard).is_some()) {
             if self[shard].stream().holds().has_aborted() {
                 return Err(Wait::Ready.into());
             }

@@ -9,7 +9,7 @@ impl Writeback<'_> {
     /// A request is leaving for `server`.
     pub(crate) fn send_riders(&mut self, server: ServerId) {
         let now = self.rt.now();
-        for shard in self.sessions.shards() {
+        for shard in self.sessions.unflushed() {
             if !self.sessions[shard].has_anything_for(server) || self.sessions.is_in_txn(shard) {
                 continue;
             }
