@@ -35,6 +35,11 @@ impl Passage {
             Reply::Try { server } => return Passage::Answer(Request::Reached { server }),
             Reply::Renewed { sent, .. } => ReplyKind::Renewed { shard, sent },
             Reply::Recall(_) | Reply::Inquiry(_) => ReplyKind::Recall(shard),
+            Reply::Saved { .. }
+            | Reply::Crowded
+            | Reply::HandedBack { .. }
+            | Reply::Prepared { .. }
+            | Reply::Found { .. } => ReplyKind::Progress(shard),
             Reply::Refused(_) => ReplyKind::Other,
             _ => ReplyKind::ForSession(shard),
         })

@@ -45,17 +45,26 @@ pub enum Output {
     },
     /// The mount has been sent a recall. Call [`on_route_news`](Home::on_route_news) if that may be held up on its way.
     Watch(ConnId),
-    /// Send `header` and `body` as one frame. Unless it `is_urgent`, it can wait for another, or for the next tick.
+    /// Send `header` and `body` as one frame.
     ToLeader {
         server: ServerId,
         header: ToLeader,
         body: Vec<u8>,
-        is_urgent: bool,
+        urgency: Urgency,
     },
     /// Make a trunk, and send what follows on it. Call [`on_trunk_lost`](Home::on_trunk_lost) when it fails or ends.
     Dial(ServerId),
     /// For every other server. It may be dropped.
     Bulletin(Bulletin),
+}
+
+/// When a frame must leave its trunk, unless an earlier write takes it along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Now,
+    /// It may be kept for a moment in a crowd, where it would wait for its shard's beat in any case.
+    Soon,
+    NextTick,
 }
 
 /// After each call that takes `&mut self`, call [`poll_output`](Home::poll_output) until it returns `None`.
@@ -251,7 +260,9 @@ impl Home {
         match (server, &request) {
             (None, _) => {}
             (Some(server), None) if self.trunks[&server].is_clogged => self.end_route(id, shard),
-            (Some(server), it) => self.forward(id, server, frame.to_vec(), it.as_ref().is_none_or(is_urgent)),
+            (Some(server), it) => {
+                self.forward(id, server, frame.to_vec(), it.as_ref().map_or(Urgency::Soon, urgency))
+            }
         }
         Ok(request)
     }
@@ -277,7 +288,7 @@ impl Home {
         }
     }
 
-    fn forward(&mut self, id: ConnId, server: ServerId, body: Vec<u8>, is_urgent: bool) {
+    fn forward(&mut self, id: ConnId, server: ServerId, body: Vec<u8>, urgency: Urgency) {
         let Some(Mount { who, format, guest_at, .. }) = self.mounts.get_mut(&id) else { return };
         if guest_at.insert(server) {
             self.outputs.push_back(urgent(server, ToLeader::Open { mount: id, who: *who, format: *format }));
@@ -286,7 +297,7 @@ impl Home {
             server,
             header: ToLeader::Request { mount: id },
             body,
-            is_urgent,
+            urgency,
         });
     }
 
@@ -325,12 +336,18 @@ impl Home {
             ToHome::Closed { mount } => self.on_guest_closed(mount, server),
             ToHome::Reply { mount, kind } => {
                 let (shard, renewal) = match kind {
-                    ReplyKind::ForSession(shard) | ReplyKind::Recall(shard) => (Some(shard), None),
+                    ReplyKind::ForSession(shard) | ReplyKind::Progress(shard) | ReplyKind::Recall(shard) => {
+                        (Some(shard), None)
+                    }
                     ReplyKind::Renewed { shard, sent } => (Some(shard), Some((shard, sent))),
                     ReplyKind::Other => (None, None),
                 };
                 match shard.is_none_or(|shard| self.route_of(mount, shard) == Some(server)) {
-                    true => self.pass(mount, Message::Forwarded(body.to_vec()), renewal),
+                    true => self.pass(
+                        mount,
+                        Message::Forwarded { frame: body.to_vec(), can_wait: kind.can_wait() },
+                        renewal,
+                    ),
                     false => probe::reached("a home dropped a reply from a route that had ended"),
                 }
                 self.outputs.extend(matches!(kind, ReplyKind::Recall(_)).then_some(Output::Watch(mount)));
@@ -462,12 +479,17 @@ fn read(mut frame: &[u8]) -> Result<(ShardId, Option<Request>), Refusal> {
     Ok((shard, request))
 }
 
-fn is_urgent(request: &Request) -> bool {
-    !matches!(request, Request::RoutineRenew { .. } | Request::Attend(_) | Request::StillUploading { .. })
+fn urgency(request: &Request) -> Urgency {
+    use Request::{Attend, Batch, BatchToVet, Find, Handback, Offer, RoutineRenew, StillUploading};
+    match request {
+        RoutineRenew { .. } | Attend(_) | StillUploading { .. } => Urgency::NextTick,
+        Batch(_) | BatchToVet(_) | Handback(_) | Find { .. } | Offer { .. } => Urgency::Soon,
+        _ => Urgency::Now,
+    }
 }
 
 fn urgent(server: ServerId, header: ToLeader) -> Output {
-    Output::ToLeader { server, header, body: Vec::new(), is_urgent: true }
+    Output::ToLeader { server, header, body: Vec::new(), urgency: Urgency::Now }
 }
 
 #[cfg(test)]

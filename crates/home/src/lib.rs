@@ -26,7 +26,7 @@ use std::time::Duration;
 
 pub use self::bulletins::{Bulletin, Lead};
 pub use self::guests::{Guests, Passage};
-pub use self::home::{Home, Output};
+pub use self::home::{Home, Output, Urgency};
 pub use self::mount::Message;
 pub use self::renewals::Renewals;
 pub use self::trunk::{ReplyKind, ToHome, ToLeader};

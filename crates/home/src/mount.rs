@@ -26,8 +26,11 @@ pub(crate) struct Route {
 /// For a mount.
 #[derive(Debug, PartialEq)]
 pub enum Message {
-    /// A frame from a leader's server.
-    Forwarded(Vec<u8>),
+    /// A frame from a leader's server. One that `can_wait` may be kept for a moment, to share a packet.
+    Forwarded {
+        frame: Vec<u8>,
+        can_wait: bool,
+    },
     Own(ShardId, Box<Reply>),
 }
 

@@ -53,4 +53,13 @@ pub enum ReplyKind {
     Recall(ShardId),
     /// It is as true from any server.
     Other,
+    /// It is for a session, and tells how its batches are getting on. Mostly no call waits for that.
+    Progress(ShardId),
+}
+
+impl ReplyKind {
+    /// Whether it may be kept for a moment in a crowd, to share a packet.
+    pub fn can_wait(self) -> bool {
+        matches!(self, ReplyKind::Progress(_) | ReplyKind::Renewed { .. })
+    }
 }

@@ -2,8 +2,9 @@
 //!
 //! Requests queue apart from the rest. When the machine is full they wait, while the Raft traffic that will
 //! make room for them goes on. They also wait for the machine's next beat, if it has one, and so do other inputs.
+//! Only an *express* request passes them, unless its sender has an earlier one there.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -43,6 +44,8 @@ pub(crate) enum Event<M: Machine> {
 pub(crate) struct Delivery<M: Machine> {
     pub events: Vec<Event<M>>,
     pub requests: Vec<Vec<M::Input>>,
+    /// `None` if it is between two beats, and has no request.
+    pub is_between_beats: Option<bool>,
     /// How long the oldest request has waited, whether it is among these or has to wait on.
     pub queue_wait: Duration,
     /// The requests' senders had been told to stop, and may now go on.
@@ -70,6 +73,10 @@ struct Queues<M: Machine> {
     /// Each with its weight, and when it came.
     requests: VecDeque<(Vec<M::Input>, usize, Instant)>,
     request_bytes: usize,
+    /// Requests that wait for no beat. Their weight is with those that they came with.
+    express: Vec<M::Input>,
+    /// How many of the `requests` each sender has. None has zero.
+    senders: HashMap<u64, usize>,
     is_closed: bool,
 }
 
@@ -90,6 +97,8 @@ impl<M: Machine> Inbox<M> {
             awaits_beat: false,
             requests: VecDeque::new(),
             request_bytes: 0,
+            express: Vec::new(),
+            senders: HashMap::new(),
             is_closed: false,
         };
         Inbox {
@@ -106,16 +115,26 @@ impl<M: Machine> Inbox<M> {
         if !queues.is_closed {
             change(&mut queues);
         }
-        let wakes = !queues.awaits_beat || queues.is_urgent();
+        let wakes = !queues.awaits_beat || queues.is_urgent() || !queues.express.is_empty();
         drop(queues);
         if wakes {
             self.arrival.notify_one();
         }
     }
 
-    pub(crate) fn submit(&self, inputs: Vec<M::Input>, bytes: usize) {
+    pub(crate) fn submit(&self, mut inputs: Vec<M::Input>, bytes: usize) {
         let bytes = bytes + inputs.len() * ITEM_BYTES;
+        let has_beat = !self.beat().is_zero();
         self.put(|queues| {
+            let Queues { senders, express, .. } = queues;
+            express.extend(inputs.extract_if(.., |input| {
+                let Some((sender, is_express)) = M::sender_of(input) else { return false };
+                let passes = is_express && has_beat && !senders.contains_key(&sender);
+                if !passes {
+                    *senders.entry(sender).or_default() += 1;
+                }
+                passes
+            }));
             queues.requests.push_back((inputs, bytes, Instant::now()));
             queues.request_bytes += bytes;
             if queues.request_bytes >= MAX_REQUEST_BYTES {
@@ -190,7 +209,11 @@ impl<M: Machine> Inbox<M> {
         let gathers_until = queues.next_beat.min(deadline);
         if Instant::now() < gathers_until {
             queues.awaits_beat = true;
-            self.arrival.wait_while_until(&mut queues, |queues| !queues.is_urgent(), gathers_until);
+            self.arrival.wait_while_until(
+                &mut queues,
+                |queues| !queues.is_urgent() && (!wants_requests || queues.express.is_empty()),
+                gathers_until,
+            );
             queues.awaits_beat = false;
         }
         if Instant::now() < deadline {
@@ -200,11 +223,21 @@ impl<M: Machine> Inbox<M> {
         let (mut requests, mut taken) = (Vec::new(), 0);
         let now = Instant::now();
         let is_on_beat = queues.next_beat <= now;
+        if wants_requests && !queues.express.is_empty() {
+            requests.push(std::mem::take(&mut queues.express));
+        }
+        let is_between_beats = (is_on_beat || !requests.is_empty()).then_some(!is_on_beat);
         while wants_requests
             && is_on_beat
             && taken < ROUND_REQUEST_BYTES
             && let Some((inputs, bytes, _)) = queues.requests.pop_front()
         {
+            for (sender, _) in inputs.iter().filter_map(M::sender_of) {
+                match queues.senders.get_mut(&sender) {
+                    Some(count) if *count > 1 => *count -= 1,
+                    _ => drop(queues.senders.remove(&sender)),
+                }
+            }
             requests.push(inputs);
             taken += bytes;
         }
@@ -220,12 +253,19 @@ impl<M: Machine> Inbox<M> {
         }
         let has_made_room =
             queues.request_bytes <= MAX_REQUEST_BYTES / 2 && self.is_full.swap(false, Ordering::SeqCst);
-        (!queues.is_closed).then_some(Delivery { events, requests, queue_wait, has_made_room })
+        (!queues.is_closed).then_some(Delivery {
+            events,
+            requests,
+            is_between_beats,
+            queue_wait,
+            has_made_room,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use deputy_proto::{Ino, Intent, Name, NameRange, Principal, Query, QueryId, Request};
     use deputy_replica::ShardInput;
     use deputy_shard::{ConnId, Shard};
 
@@ -250,6 +290,34 @@ mod tests {
             }
             assert_eq!(inbox.take(true, Instant::now()).unwrap().events.len(), 3);
         }
+    }
+
+    #[test]
+    fn a_query_for_a_name_waits_for_no_beat_but_passes_nothing_from_its_own_connection() {
+        let inbox = Inbox::<Shard>::new(ShardId(0));
+        inbox.set_beat(Duration::from_secs(1 << 20));
+        let input = |conn, request| ShardInput::Request { conn: ConnId(conn), who: Principal(0), request };
+        let query = |conn| {
+            let name = Name::new(b"a").unwrap();
+            let intent = Intent::Change { range: NameRange::only(&name), name };
+            let (also, prefetch, call_age) = Default::default();
+            let query = Query::Right { ino: Ino::ROOT, intent, also, prefetch, call_age };
+            input(conn, Request::Query { id: QueryId(0), query })
+        };
+        let round = |inputs| {
+            inbox.submit(inputs, 0);
+            let Delivery { requests, is_between_beats, .. } = inbox.take(true, Instant::now()).unwrap();
+            (
+                Vec::from_iter(requests.iter().flatten().map(|it| Shard::sender_of(it).unwrap().0)),
+                is_between_beats,
+            )
+        };
+        assert_eq!(round(vec![input(1, Request::Ping), query(1), query(2)]), (vec![2, 1, 1], Some(false)));
+        assert_eq!(
+            round(vec![query(1), input(1, Request::Ping), query(1), query(2)]),
+            (vec![1, 2], Some(true))
+        );
+        assert_eq!(round(vec![query(1)]), (vec![], None));
     }
 
     #[test]

@@ -85,6 +85,7 @@ impl<M: Machine> Runner<M> {
     fn deliver(&mut self, replica: &mut Replica<M>, delivery: Delivery<M>) {
         let now = now();
         replica.machine_mut().set_queue_wait(self.sink.wait_ahead() + delivery.queue_wait);
+        delivery.is_between_beats.into_iter().for_each(|it| replica.machine_mut().set_between_beats(it));
         for event in delivery.events {
             match event {
                 Event::Input(input) => replica.machine_mut().on_input(now, input),

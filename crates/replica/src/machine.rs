@@ -121,6 +121,12 @@ pub trait Machine: Send + Sized + 'static {
     fn beat(&self) -> Duration {
         Duration::ZERO
     }
+    /// Whose `input` is, if its order counts, and whether it is worth giving between two beats.
+    fn sender_of(_input: &Self::Input) -> Option<(u64, bool)> {
+        None
+    }
+    /// The input that follows comes between two beats, or on one.
+    fn set_between_beats(&mut self, _is_between: bool) {}
     /// Whether requests should wait.
     fn is_full(&self) -> bool;
     fn poll_output(&mut self) -> Option<Self::Output>;

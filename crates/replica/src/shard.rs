@@ -194,6 +194,18 @@ impl Machine for Shard {
         Shard::beat(self)
     }
 
+    fn sender_of(input: &ShardInput) -> Option<(u64, bool)> {
+        match input {
+            ShardInput::Request { conn, request, .. } => Some((conn.0, Shard::takes_between_beats(request))),
+            ShardInput::Disconnect(conn) => Some((conn.0, false)),
+            _ => None,
+        }
+    }
+
+    fn set_between_beats(&mut self, is_between: bool) {
+        Shard::set_between_beats(self, is_between);
+    }
+
     fn is_full(&self) -> bool {
         Shard::is_full(self)
     }

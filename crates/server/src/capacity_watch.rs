@@ -20,6 +20,9 @@ use crate::shared::Shared;
 const INTERVAL: Duration = Duration::from_millis(50);
 /// The other servers are told of its room this often, unless there is news.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Each interval repeats the stamp to so many of the other servers, in turn. But each hears it several times a second, and a new one at once.
+const PEERS_PER_INTERVAL: usize = 4;
+const MOST_TURNS: usize = 5;
 const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// This has a thread to itself, since a disk may hang. So it also saves the roster, the stamp and the format, which may have to wait for room.
@@ -46,6 +49,7 @@ pub(crate) fn report(shared: &Shared, settings: &Settings) {
     let (stamps, mut has_spread_roster) = (shared.marks.stamps(), false);
     let (mut gives_way, mut has_told_clients) = (false, false);
     let (mut told, mut shards): (Option<(Report, Instant)>, _) = (None, 0);
+    let (mut turn, mut last_news) = (0, (None, false));
     while !shared.is_stopping() {
         // Only a leader relays packs, so one that alone lacks the store makes way once a recall waits for an upload.
         let must_give_way = stamps.is_left_behind() && (gives_way || shared.store.is_being_tested());
@@ -61,18 +65,22 @@ pub(crate) fn report(shared: &Shared, settings: &Settings) {
         }
         let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
         let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
-        if let Some(stamp) = stamps.for_peers() {
-            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Stamp(stamp))).collect());
+        let is_endorsed = shared.store.endorsement_stage() == Stage::Required;
+        if is_endorsed && !std::mem::replace(&mut has_told_clients, true) {
+            shared.mailboxes.announce_news(StoreNews::Endorsed);
         }
-        if shared.store.endorsement_stage() == Stage::Required {
-            if !std::mem::replace(&mut has_told_clients, true) {
-                shared.mailboxes.announce_news(StoreNews::Endorsed);
-            }
-            // A disk that has missed a restore would stop the others from endorsing.
-            if stamps.is_disk_vetted() && !stamps.has_gone_back() {
-                shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Endorsed)).collect());
-            }
-        }
+        // A disk that has missed a restore would stop the others from endorsing.
+        let news @ (stamp, is_endorsed) =
+            (stamps.for_peers(), is_endorsed && stamps.is_disk_vetted() && !stamps.has_gone_back());
+        let is_new = std::mem::replace(&mut last_news, news) != news;
+        let turns = if is_new { 1 } else { peers.len().div_ceil(PEERS_PER_INTERVAL).clamp(1, MOST_TURNS) };
+        turn = (turn + 1) % turns;
+        let frames = peers.iter().skip(turn).step_by(turns).flat_map(|&peer| {
+            let frames =
+                stamp.map(PeerFrame::Stamp).into_iter().chain(is_endorsed.then_some(PeerFrame::Endorsed));
+            frames.map(move |frame| (peer, frame))
+        });
+        shared.peers.send(&mut frames.collect());
         let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
         shared.capacity.on_report(shared.id, report);
         // Until its trees are loaded, what it said before its restart is nearer the truth.

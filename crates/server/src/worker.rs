@@ -5,6 +5,7 @@
 
 mod connection;
 mod feed;
+mod gathering;
 mod guests;
 mod home;
 
@@ -26,6 +27,7 @@ use tracing::{debug, warn};
 
 use self::connection::{Connection, Wire};
 use self::feed::Feed;
+use self::gathering::Crowd;
 use self::home::HomeShell;
 use crate::mailboxes::{Mail, conn_id, slot_of};
 use crate::shared::Shared;
@@ -58,6 +60,11 @@ pub(crate) struct Worker {
     watched: BTreeMap<usize, RouteWatch>,
     /// The connections that hold answers to renewals, by when those must leave.
     renewals_due: BTreeSet<(deputy_proto::Instant, ConnId)>,
+    /// The slots whose frames can wait, by when those must leave.
+    writes_due: BTreeSet<(Instant, usize)>,
+    /// When this turn began.
+    began: Instant,
+    crowd: Crowd,
     roster: Roster,
     scratch: Scratch,
     traffic: Traffic,
@@ -82,6 +89,9 @@ impl Worker {
             to_flush: Vec::new(),
             watched: BTreeMap::new(),
             renewals_due: BTreeSet::new(),
+            writes_due: BTreeSet::new(),
+            began: Instant::now(),
+            crowd: Crowd::new(Instant::now()),
             roster: shared.membership.roster(),
             scratch: Scratch::default(),
             traffic: Traffic::default(),
@@ -99,7 +109,8 @@ impl Worker {
         while !self.shared.is_stopping() {
             let held = self.home.as_ref().and_then(|home| home.core.deadline());
             let held = held.into_iter().chain(self.renewals_due.first().map(|&(due, _)| due));
-            let until_tick = schedule.due().saturating_duration_since(Instant::now());
+            let due = self.next_write().into_iter().fold(schedule.due(), Instant::min);
+            let until_tick = due.saturating_duration_since(Instant::now());
             let timeout = match !self.has_more_to_do() && mailbox.may_sleep() {
                 true => held.map(|due| due.since(deputy_replica_host::now())).fold(until_tick, Duration::min),
                 false => Duration::ZERO,
@@ -112,6 +123,8 @@ impl Worker {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "epoll failed: {error}");
             }
             let (began, ready) = (Instant::now(), events.iter().count());
+            self.began = began;
+            self.crowd.on_turn(began);
             for event in &events {
                 self.on_ready(event);
             }
@@ -137,6 +150,10 @@ impl Worker {
             self.release_renewals(deputy_replica_host::now());
             schedule.take(now, self.connections.capacity()).for_each(|slot| self.tick(slot));
             self.flush_as_home();
+            while let Some(&(_, slot)) = self.writes_due.first().filter(|&&(due, _)| due <= began) {
+                self.writes_due.pop_first();
+                self.flush(slot);
+            }
             while let Some(slot) = self.to_flush.pop() {
                 self.flush(slot);
             }
@@ -144,11 +161,24 @@ impl Worker {
             self.feeds.iter_mut().for_each(Feed::submit);
             sweep.on_turn(began, (ready, self.connections.len()), ready == EVENTS_PER_TURN);
             self.shared.counters.client_traffic.add(mem::take(&mut self.traffic));
-            if !self.has_more_to_do() && ready < EVENTS_PER_TURN && self.connections.len() >= CROWD {
-                let beat = self.shared.shards.iter().map(|shard| shard.beat()).max().unwrap_or_default();
-                std::thread::sleep((beat / TURNS_PER_BEAT).saturating_sub(began.elapsed()));
+            if !self.has_more_to_do() && ready < EVENTS_PER_TURN {
+                std::thread::sleep(self.pause_between_turns().saturating_sub(began.elapsed()));
             }
         }
+    }
+
+    fn pause_between_turns(&self) -> Duration {
+        let pause = self.crowd.pauses().turn;
+        if !pause.is_zero() || self.connections.len() < CROWD {
+            return pause;
+        }
+        self.shared.shards.iter().map(|shard| shard.beat()).max().unwrap_or_default() / TURNS_PER_BEAT
+    }
+
+    fn next_write(&self) -> Option<Instant> {
+        let to_homes = self.trunks.iter().filter_map(|(_, trunk)| trunk.gathering.due());
+        let to_leaders = self.home.as_ref().and_then(HomeShell::next_write);
+        to_homes.chain(to_leaders).chain(self.writes_due.first().map(|&(due, _)| due)).min()
     }
 
     fn has_more_to_do(&self) -> bool {
@@ -286,6 +316,7 @@ impl Worker {
             self.renewals_due.remove(&(due, connection.id));
         }
         connection.send(message);
+        connection.gathering.hurry(self.began);
         self.renewals_due.extend(connection.renewals_due().map(|due| (due, connection.id)));
         self.list_to_flush(slot);
         self.charge(slot);
@@ -296,6 +327,7 @@ impl Worker {
             self.renewals_due.pop_first();
             if let Some(slot) = self.find(conn) {
                 self.connections[slot].release_renewals();
+                self.connections[slot].gathering.hurry(self.began);
                 self.list_to_flush(slot);
             }
         }
@@ -349,7 +381,8 @@ impl Worker {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         connection.listed_to_flush = false;
         let mut traffic = Traffic::default();
-        let flushed = connection.flush(&mut traffic);
+        let flushed = connection.flush(self.began, &mut traffic);
+        self.writes_due.extend(connection.gathering.due().map(|due| (due, slot)));
         if traffic.sent_bytes.max(traffic.received_bytes) >= PACKET_BYTES {
             self.watched.entry(slot).or_insert_with(|| RouteWatch::new(Instant::now()));
         }
@@ -385,6 +418,7 @@ impl Worker {
         }
         self.shared.counters.refused(connection.link().and_then(|link| link.remote_address()), &refusal);
         let refusal = Reply::Refused(refusal);
+        connection.gathering.hurry(self.began);
         connection.refuse(ToClient::Reply(shard, refusal.clone()), &mut self.feeds);
         self.home.iter_mut().for_each(|home| home.core.on_disconnect(connection.id));
         if let Some(guest) = connection.as_guest() {

@@ -4,12 +4,13 @@
 //! can't know that the leader took it. So nobody hears of a batch, or of its effects, until such an entry has been applied.
 //!
 //! A shard that has a beat also *gathers* the replies of a round. What a client has sent in one packet is then answered in one.
+//! But a call waits for an early grant, so that leaves at once unless it would pass another reply to its client.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Note, Reply};
-use rustc_hash::FxHashMap;
+use deputy_proto::{Answer, Instant, Note, Reply};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::output::{ConnId, Output};
 
@@ -23,6 +24,7 @@ pub(crate) struct Outbox {
     last_held: FxHashMap<ConnId, u64>,
     /// Empty unless it `gathers_until` some time.
     gathered: VecDeque<Output>,
+    gathered_for: FxHashSet<ConnId>,
     gathers_until: Option<Instant>,
     ready: VecDeque<Output>,
 }
@@ -44,7 +46,15 @@ impl Outbox {
 
     fn pass(&mut self, output: Output) {
         match output {
-            Output::Reply { .. } if self.gathers_until.is_some() => self.gathered.push_back(output),
+            Output::Reply { conn, reply: Reply::Answer { answer: Answer::Early { .. }, .. } }
+                if !self.gathered_for.contains(&conn) =>
+            {
+                self.ready.push_back(output)
+            }
+            Output::Reply { conn, .. } if self.gathers_until.is_some() => {
+                self.gathered_for.insert(conn);
+                self.gathered.push_back(output)
+            }
             _ => self.ready.push_back(output),
         }
     }
@@ -60,6 +70,7 @@ impl Outbox {
     pub(crate) fn end_round_if_due(&mut self, now: Instant, is_in_flight: bool) {
         if self.gathers_until.take_if(|until| *until <= now || !is_in_flight).is_some() {
             self.ready.append(&mut self.gathered);
+            self.gathered_for.clear();
         }
     }
 

@@ -15,6 +15,8 @@ use crate::output::ConnId;
 const WINDOW: Duration = Duration::from_millis(250);
 /// For each request of an average client.
 const BEATS_PER_REQUEST: u32 = 12;
+/// While a crowd renews its leases, this part of a crowd is enough. A large farm spreads its work thinly over many shards.
+const PART_AT_WORK: usize = 8;
 const LONGEST_BEAT: Duration = Duration::from_micros(1 << 14);
 /// A follower only passes notes on, to a leader that has nearly always got them already. But while a link is down, each change
 /// across shards waits for the beat. So there is none unless it gathers eight notes.
@@ -26,6 +28,7 @@ pub(crate) struct Pacer {
     since: Instant,
     senders: FxHashSet<ConnId>,
     requests: u32,
+    renewals: usize,
     relays: u32,
     beat: Duration,
 }
@@ -45,6 +48,7 @@ impl Pacer {
             self.senders.insert(conn);
             self.requests = self.requests.saturating_add(1);
         }
+        self.renewals += usize::from(matches!(request, Request::RoutineRenew { .. }));
     }
 
     pub(crate) fn on_relay(&mut self) {
@@ -57,6 +61,7 @@ impl Pacer {
         if elapsed < WINDOW {
             return;
         }
+        let crowd = if std::mem::take(&mut self.renewals) >= crowd { crowd / PART_AT_WORK } else { crowd };
         let beat = match self.senders.len() {
             senders @ 1.. if senders >= crowd => elapsed * senders as u32 / self.requests / BEATS_PER_REQUEST,
             0 if self.relays >= MANY_RELAYS => RELAY_BEAT,
@@ -92,6 +97,16 @@ mod tests {
         assert_eq!(beat_after(pacer, 4000, work, 2), 8192);
         assert_eq!(beat_after(pacer, 500, work, 50), 256);
         assert_eq!(beat_after(pacer, 1, work, 100), 0);
+    }
+
+    #[test]
+    fn a_few_at_work_have_a_beat_while_a_crowd_renews_its_leases() {
+        let (pacer, work) = (&mut Pacer::default(), &Request::Query { id: QueryId(0), query: Query::Space });
+        for (renewing, working, beat) in [(100, 10, 16_384), (100, 2, 0), (50, 10, 0)] {
+            (0..renewing)
+                .for_each(|it| pacer.on_request(ConnId(it), &Request::RoutineRenew { sent: Instant(0) }));
+            assert_eq!(beat_after(pacer, working, work, 1), beat);
+        }
     }
 
     #[test]

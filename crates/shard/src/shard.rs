@@ -9,9 +9,9 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Format, Health, Ino, Instant, Mode, Moment, Note, PackHolds, PackId, PackStamp, Principal,
-    Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span, Stock, decode,
-    encode,
+    Chunk, Extent, Format, Health, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, PackStamp,
+    Principal, Query, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span,
+    Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -45,6 +45,7 @@ pub struct Shard {
     outputs: VecDeque<Output>,
     outbox: Outbox,
     pacer: Pacer,
+    is_between_beats: bool,
     audits: Audits,
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
@@ -75,6 +76,7 @@ impl Shard {
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
             pacer: Pacer::default(),
+            is_between_beats: false,
             audits: Audits::default(),
             doubt: Doubt::default(),
             prepared_at_survey: Vec::new(),
@@ -404,6 +406,25 @@ impl Shard {
         self.pacer.beat()
     }
 
+    /// Whether it may well answer `request` from memory, so that the beat would be all that its caller waited for.
+    pub fn takes_between_beats(request: &Request) -> bool {
+        matches!(
+            request,
+            Request::Query {
+                query: Query::Right {
+                    intent: Intent::Change { .. } | Intent::Lookup { creating: Some(_), .. },
+                    ..
+                },
+                ..
+            }
+        )
+    }
+
+    /// Between two beats, what it decides waits for the entry of the next.
+    pub fn set_between_beats(&mut self, is_between: bool) {
+        self.is_between_beats = is_between;
+    }
+
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.lookout.tick(now);
@@ -419,7 +440,7 @@ impl Shard {
     /// The next log entry, if there is anything to say and room in the pipeline.
     pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
         let leader = self.leader.as_mut()?;
-        let entry = leader.propose(now, &self.state, &mut self.outputs);
+        let entry = leader.propose(now, self.is_between_beats, &self.state, &mut self.outputs);
         self.outbox.pace(now, self.pacer.beat(), leader.has_entries_in_flight());
         entry.map(|entry| encode(&entry))
     }

@@ -49,7 +49,9 @@ fn said(home: &mut Home) -> Vec<String> {
             let is_hello = matches!(decode(&body), Ok((ShardId(_), Request::Hello { .. })));
             Some(format!("to {}: {}", server.0, if is_hello { "hello" } else { "request" }))
         }
-        Output::ToMount { message: Message::Forwarded(text), .. } => String::from_utf8(text).ok(),
+        Output::ToMount { message: Message::Forwarded { frame: text, .. }, .. } => {
+            String::from_utf8(text).ok()
+        }
         Output::ToMount { message: Message::Own(_, reply), .. } => Some(match *reply {
             Reply::NotLeader { hello: Some(Instant(sent)), .. } => format!("greet again after {sent}"),
             Reply::AtHome { reaches_leader, .. } => format!("reaches the leader: {reaches_leader}"),

@@ -14,7 +14,8 @@ const BUSY: usize = 8;
 const WINDOW: Duration = Duration::from_millis(250);
 /// With fewer busy links there is no beat.
 const MANY_LINKS: u32 = 8;
-const BEAT: Duration = Duration::from_millis(8);
+/// So a server makes at most 4,000 such writes a second, however many others there are. Each commit waits for two beats at most.
+const BEAT_PER_LINK: Duration = Duration::from_micros(250);
 
 /// How many of a server's links are busy.
 #[derive(Clone, Default)]
@@ -39,7 +40,8 @@ impl Beat {
             self.set_busy(self.appends >= BUSY);
             (self.since, self.appends) = (now, 0);
         }
-        if self.is_busy && self.links.0.load(Relaxed) >= MANY_LINKS { now + BEAT } else { now }
+        let links = self.links.0.load(Relaxed);
+        if self.is_busy && links >= MANY_LINKS { now + BEAT_PER_LINK * links } else { now }
     }
 
     fn set_busy(&mut self, is_busy: bool) {
@@ -67,7 +69,7 @@ mod tests {
         let mut beats = Vec::from_iter((0..9).map(|_| Beat::new(&links, start)));
         let now = start + WINDOW;
         let pauses = Vec::from_iter(beats[..8].iter_mut().map(|beat| beat.on_write(now, BUSY) - now));
-        assert_eq!((pauses[6], pauses[7]), (Duration::ZERO, BEAT));
+        assert_eq!((pauses[6], pauses[7]), (Duration::ZERO, 8 * BEAT_PER_LINK));
         assert_eq!(beats[8].on_write(now, BUSY - 1), now);
         beats.remove(0);
         assert_eq!(beats[0].on_write(now, 1), now, "a link that has ended is not busy");

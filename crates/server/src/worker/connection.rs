@@ -17,6 +17,7 @@ use deputy_replica_host::now;
 use deputy_shard::ConnId;
 
 use super::feed::Feed;
+use super::gathering::Gathering;
 use crate::budget::Reservation;
 use crate::formats::{Formats, Registration};
 use crate::shared::Shared;
@@ -39,6 +40,7 @@ pub(super) struct Connection {
     /// It is on the worker's list of connections to read, or to flush.
     pub(super) listed_to_read: bool,
     pub(super) listed_to_flush: bool,
+    pub(super) gathering: Gathering,
     shards: BTreeMap<ShardId, PerShard>,
     held_bytes: usize,
     renewals: Renewals<ToClient>,
@@ -78,6 +80,7 @@ impl Connection {
             wire,
             listed_to_read: false,
             listed_to_flush: false,
+            gathering: Gathering::default(),
             shards: BTreeMap::new(),
             held_bytes: 0,
             renewals: Renewals::default(),
@@ -260,9 +263,10 @@ impl Connection {
         }
     }
 
-    pub(super) fn flush(&mut self, total: &mut Traffic) -> Result<(), LinkError> {
+    pub(super) fn flush(&mut self, now: std::time::Instant, total: &mut Traffic) -> Result<(), LinkError> {
+        let may_write = self.gathering.may_write(now);
         let Wire::Socket { link, .. } = &mut self.wire else { return Ok(()) };
-        let drained = link.flush()?;
+        let drained = (may_write || link.is_blocked()) && link.flush()?;
         let traffic = link.take_traffic();
         if drained || traffic.sent_bytes > 0 {
             self.stalled_ticks = 0;

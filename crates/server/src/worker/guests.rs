@@ -3,7 +3,7 @@
 //! A trunk is always read. A guest's requests for a full shard are held like any connection's, so they hold up nobody else's.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use deputy_home::{Guests, Passage, ReplyKind, ToHome, ToLeader};
 use deputy_net::{Link, LinkError, StoreNews, ToClient};
@@ -13,6 +13,7 @@ use mio::Token;
 use tracing::{debug, warn};
 
 use super::connection::{Connection, MAX_FRAME_BYTES, Wire};
+use super::gathering::{FULL_BYTES, Gathering};
 use super::{ANY_SHARD, Worker};
 use crate::budget::TrunkReservation;
 use crate::mailboxes::{MAX_CONNECTIONS, conn_id};
@@ -26,6 +27,7 @@ const READS_PER_TURN: usize = 16;
 pub(super) struct Trunk {
     pub(super) link: Link,
     reservation: TrunkReservation,
+    pub(super) gathering: Gathering,
     home: ServerId,
     guests: Guests<usize>,
     beat_at: Instant,
@@ -41,6 +43,7 @@ impl Worker {
                 self.trunks.insert(Trunk {
                     link,
                     reservation: self.shared.budget.reserve_for_trunk(),
+                    gathering: Gathering::default(),
                     home,
                     guests: Guests::default(),
                     beat_at: Instant::now(),
@@ -80,7 +83,7 @@ impl Worker {
 
     /// False if no frame is whole.
     fn take_frame(&mut self, key: usize) -> Result<bool, LinkError> {
-        let Trunk { link, guests, beat_at, .. } = &mut self.trunks[key];
+        let Trunk { link, guests, beat_at, gathering, .. } = &mut self.trunks[key];
         let Some(mut body) = link.next_frame(MAX_HEADER_BYTES + MAX_FRAME_BYTES)? else { return Ok(false) };
         let header = decode_next(&mut body).map_err(io::Error::other)?;
         let late = guests.on_frame(header == ToLeader::Beat);
@@ -102,6 +105,7 @@ impl Worker {
             ToLeader::Beat => {
                 *beat_at = Instant::now();
                 link.send(&ToHome::Beat);
+                gathering.hurry(self.began);
             }
         }
         late.into_iter().for_each(|slot| self.connections[slot].report(RouteNews::Slow, &mut self.feeds));
@@ -141,7 +145,13 @@ impl Worker {
             },
             _ => ReplyKind::Other,
         };
-        self.trunks[trunk].link.send(&(ToHome::Reply { mount, kind }, message));
+        if !matches!(kind, ReplyKind::Renewed { .. }) {
+            self.crowd.on_work(self.connections[slot].id);
+        }
+        let Trunk { link, gathering, .. } = &mut self.trunks[trunk];
+        let can_wait = kind.can_wait() && link.queued_bytes() < FULL_BYTES;
+        gathering.on_queued(self.began, if can_wait { self.crowd.pauses().trunk } else { Duration::ZERO });
+        link.send(&(ToHome::Reply { mount, kind }, message));
     }
 
     /// Its slot is freed at its next tick.
@@ -169,7 +179,10 @@ impl Worker {
 
     pub(super) fn flush_trunks(&mut self) {
         for key in 0..self.trunks.capacity() {
-            let Some(Trunk { link, reservation, .. }) = self.trunks.get_mut(key) else { continue };
+            let Some(Trunk { link, reservation, gathering, .. }) = self.trunks.get_mut(key) else { continue };
+            if !gathering.may_write(self.began) && !link.is_blocked() {
+                continue;
+            }
             let flushed = link.flush();
             reservation.charge(link.queued_bytes());
             self.shared.counters.peer_traffic.add(link.take_traffic());

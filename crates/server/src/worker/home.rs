@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::{Duration, Instant};
 
-use deputy_home::{Home, Message, Output};
+use deputy_home::{Home, Message, Output, ToLeader, Urgency};
 use deputy_net::{Link, LinkError, Location, Purpose, ToClient};
 use deputy_proto::{MAX_REPLY_BYTES, ServerId, decode_next};
 use deputy_replica_host::now;
@@ -13,6 +14,7 @@ use mio::event::Event;
 use tracing::debug;
 
 use super::Worker;
+use super::gathering::{FULL_BYTES, Gathering};
 use crate::budget::TrunkReservation;
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
@@ -36,6 +38,7 @@ struct Trunk {
     is_admitted: bool,
     /// Whether what is queued is to leave in this turn.
     is_due: bool,
+    gathering: Gathering,
     /// Its last turn ended before all had been read.
     is_behind: bool,
 }
@@ -63,6 +66,10 @@ impl HomeShell {
             trunk.link.on_ready(event);
             trunk.is_due |= !trunk.is_admitted || trunk.link.is_blocked();
         }
+    }
+
+    pub(super) fn next_write(&self) -> Option<Instant> {
+        self.trunks.values().filter_map(|trunk| trunk.gathering.due()).min()
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -131,8 +138,11 @@ impl Worker {
     pub(super) fn flush_as_home(&mut self) {
         self.obey_home();
         let Some(home) = &mut self.home else { return };
-        home.with_trunks(|core, server, Trunk { link, reservation, is_due, .. }| {
-            let is_due = std::mem::take(is_due);
+        home.with_trunks(|core, server, Trunk { link, reservation, is_due, gathering, .. }| {
+            if std::mem::take(is_due) {
+                gathering.hurry(self.began);
+            }
+            let is_due = gathering.take_due(self.began);
             if is_due {
                 link.flush()?;
                 self.shared.counters.peer_traffic.add(link.take_traffic());
@@ -150,7 +160,9 @@ impl Worker {
         while let Some(output) = self.home.as_mut().and_then(|home| home.core.poll_output()) {
             match output {
                 Output::ToMount { mount, message } => match (self.find(mount), message) {
-                    (Some(slot), Message::Forwarded(frame)) => {
+                    (Some(slot), Message::Forwarded { frame, can_wait }) => {
+                        let pause = if can_wait { self.crowd.pauses().mount } else { Duration::ZERO };
+                        self.connections[slot].gathering.on_queued(self.began, pause);
                         self.connections[slot].forward(&frame);
                         self.list_to_flush(slot);
                         self.charge(slot);
@@ -163,10 +175,19 @@ impl Worker {
                 Output::Watch(mount) => {
                     self.find(mount).into_iter().for_each(|slot| self.watch_urgently(slot))
                 }
-                Output::ToLeader { server, header, body, is_urgent } => {
+                Output::ToLeader { server, header, body, urgency } => {
+                    if let (ToLeader::Request { mount }, Urgency::Now | Urgency::Soon) = (header, urgency) {
+                        self.crowd.on_work(mount);
+                    }
                     if let Some(trunk) = self.home.as_mut().and_then(|home| home.trunks.get_mut(&server)) {
                         trunk.link.send_with_body(&header, &body);
-                        trunk.is_due |= is_urgent;
+                        match urgency {
+                            Urgency::NextTick => {}
+                            Urgency::Soon if trunk.link.queued_bytes() < FULL_BYTES => {
+                                trunk.gathering.on_queued(self.began, self.crowd.pauses().trunk)
+                            }
+                            _ => trunk.is_due = true,
+                        }
                     }
                 }
                 Output::Dial(server) => self.dial(server),
@@ -194,6 +215,7 @@ impl Worker {
                     reservation: self.shared.budget.reserve_for_trunk(),
                     is_admitted: false,
                     is_due: false,
+                    gathering: Gathering::default(),
                     is_behind: false,
                 },
             )),

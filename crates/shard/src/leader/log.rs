@@ -14,6 +14,7 @@ impl Leader {
     pub(crate) fn propose(
         &mut self,
         now: Instant,
+        is_between_beats: bool,
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Entry> {
@@ -29,7 +30,7 @@ impl Leader {
             || self.is_clock_due
             || self.is_verdict_due
             || self.pipeline.needs_entry()
-            || self.arbiter.needs_entry(self.pipeline.proposed());
+            || !is_between_beats && self.arbiter.needs_entry(self.pipeline.proposed());
         if !is_needed {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_home::{Bulletin, Guests, Home, Lead, Message, Output, Passage, TICK, ToHome, ToLeader};
+use deputy_home::{Bulletin, Guests, Home, Lead, Message, Output, Passage, TICK, ToHome, ToLeader, Urgency};
 use deputy_proto::{
     ConnId, Format, Instant, Principal, Reply, Request, RouteNews, ServerId, ShardId, decode_next, encode,
 };
@@ -131,16 +131,16 @@ impl World {
         match output {
             Output::ToMount { mount, message } => {
                 let frame = match message {
-                    Message::Forwarded(frame) => frame,
+                    Message::Forwarded { frame, .. } => frame,
                     Message::Own(shard, reply) => encode(&(shard, reply)),
                 };
                 self.send(pipe_of(mount).reverse(), frame)
             }
             Output::Watch(mount) => self.watch_route(pipe_of(mount)),
-            Output::ToLeader { server: leader, header, body, is_urgent } => {
+            Output::ToLeader { server: leader, header, body, urgency } => {
                 let (_, waiting) = self.home(server).trunks.get_mut(&leader).expect("it has been dialled");
                 waiting.push([encode(&header), body].concat());
-                if is_urgent {
+                if urgency != Urgency::NextTick {
                     self.flush_trunk(server, leader);
                 }
             }

@@ -478,7 +478,13 @@ impl World {
     }
 
     fn submit(&mut self, server: ServerId, shard: ShardId, input: ShardInput) {
-        self.hosted(server, shard).gathered.push(input);
+        let time = self.now();
+        let now = self.server(server).clock.instant(time);
+        let Hosted { replica, gathered, .. } = self.hosted(server, shard);
+        if let Some(input) = gathered.push(now, input) {
+            replica.machine_mut().set_between_beats(true);
+            replica.machine_mut().on_input(now, input);
+        }
         self.feed_shard(server, shard);
         self.wake(server, shard);
     }
@@ -488,7 +494,10 @@ impl World {
         let now = self.server(server).clock.instant(time);
         let Hosted { replica, gathered, .. } = self.hosted(server, shard);
         let machine = replica.machine_mut();
-        gathered.take(now, machine.beat()).into_iter().for_each(|input| machine.on_input(now, input));
+        if let Some(inputs) = gathered.take(now, machine.beat()) {
+            machine.set_between_beats(false);
+            inputs.into_iter().for_each(|input| machine.on_input(now, input));
+        }
     }
 
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
