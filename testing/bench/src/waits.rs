@@ -18,6 +18,8 @@ pub(crate) enum Wait {
     /// A read waits for the store, or for a shard's small writes.
     Read,
     Sync,
+    /// The call has ended, and the worker waits for its turn on the generator's thread. That is no wait for the file system.
+    Generator,
 }
 
 /// How long a worker has waited for each cause.

@@ -131,10 +131,22 @@ impl Scheduler {
         (mem::take(&mut self.mishaps), numbers)
     }
 
+    /// Returns whether there was one.
+    pub(super) fn end_wait(&mut self, client: ClientKey) -> bool {
+        let now = self.pool.now().instant;
+        let Some((since, wait)) = self.state(client).waiting_since.take() else { return false };
+        *self.state(client).waited.entry(wait).or_default() += now.since(since);
+        self.tally.waits.entry(wait).or_default().record(now.since(since));
+        true
+    }
+
     fn on_event(&mut self, client: ClientKey, event: PoolEvent) {
         match event {
             PoolEvent::Done { outcome: result, .. } => {
                 self.state(client).result = Some(result);
+                if self.end_wait(client) {
+                    self.state(client).waiting_since = Some((self.pool.now().instant, Wait::Generator));
+                }
                 self.woken.push_back(client);
             }
             PoolEvent::Notice(Notice::Evicted { shard, loss }) => {

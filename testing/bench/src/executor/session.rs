@@ -188,13 +188,8 @@ impl Session {
 
     fn take_result(&self) -> Option<CallResult> {
         let mut scheduler = self.scheduler();
-        let now = scheduler.pool.now().instant;
-        let state = scheduler.state(self.client);
-        let result = state.result.take()?;
-        if let Some((since, wait)) = state.waiting_since.take() {
-            *state.waited.entry(wait).or_default() += now.since(since);
-            scheduler.tally.waits.entry(wait).or_default().record(now.since(since));
-        }
+        let result = scheduler.state(self.client).result.take()?;
+        scheduler.end_wait(self.client);
         Some(result)
     }
 }
