@@ -69,7 +69,6 @@ impl<H: Host> Filesystem<H> {
         self.call(self.for_change_of(origin, &stat), change).await
     }
 
-    /// The kernel always files this reply, and before the call returns. So that is the withdrawal.
     pub(in crate::requests) async fn claimed_setattr(
         &self,
         origin: Origin,
@@ -80,18 +79,30 @@ impl<H: Host> Filesystem<H> {
         if let Some(size) = set.size {
             self.outdate_reads(origin, ino, size..u64::MAX).await;
         }
-        self.claimed.nodes.lock().begin_change(ino);
-        let outcome = self.claimed_change(origin, ino, op::SetAttr { ino, handle, set }).await;
-        if outcome.is_ok() && set.size.is_some() {
+        let change = self.claimed_change(origin, ino, op::SetAttr { ino, handle, set });
+        let stat = self.changing_by_reply(ino, change).await?;
+        if set.size.is_some() {
             self.with_writes(ino, |file| (file.rest, file.before_writes) = Default::default());
         }
+        Ok(attr_reply(&stat))
+    }
+
+    /// Does `work`, which changes `ino` under its lock, and returns the attributes that the reply will have. The kernel always files
+    /// those, and before the call returns. So that is the withdrawal.
+    pub(super) async fn changing_by_reply(
+        &self,
+        ino: Ino,
+        work: impl Future<Output = Result<Stat>>,
+    ) -> Result<Stat> {
+        self.claimed.nodes.lock().begin_change(ino);
+        let outcome = work.await;
         let mut nodes = self.claimed.nodes.lock();
         if let Ok(stat) = outcome {
             *nodes.timeout(ino) = Timeout::None;
             nodes.get(ino).into_iter().for_each(|node| node.told = Some(stat.attr.ctime));
         }
         nodes.end_change(ino);
-        outcome.map(|stat| attr_reply(&stat))
+        outcome
     }
 
     /// Does `work`, which may change the attributes of `inodes`.

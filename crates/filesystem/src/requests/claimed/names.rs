@@ -81,8 +81,10 @@ impl<H: Host> Filesystem<H> {
         dentry: Dentry,
     ) -> Result<EntryReply> {
         let place = self.place(&dentry);
-        let found = self.changing(&[place.dir, ino], self.call(origin, op::Link { ino, place })).await?;
-        Ok(self.entry(&found.stat, None).await)
+        let dir = [place.dir];
+        let link = async { Ok(self.call(origin, op::Link { ino, place }).await?.stat) };
+        let stat = self.changing(&dir, self.changing_by_reply(ino, link)).await?;
+        Ok(self.entry(&stat, None).await)
     }
 
     pub(in crate::requests) async fn claimed_unlink(&self, origin: Origin, dentry: Dentry) -> Result<()> {
