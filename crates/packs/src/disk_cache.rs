@@ -8,6 +8,7 @@
 mod files;
 mod runs;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -195,8 +196,12 @@ impl DiskCache {
         !late.is_empty()
     }
 
-    /// All that is known of a segment, unless the disk is too slow.
-    pub(crate) async fn load(self: &Arc<DiskCache>, id: SegmentId) -> Option<Runs> {
+    /// All that is known of a segment, or of the bytes that are `wanted`, unless the disk is too slow.
+    pub(crate) async fn load(
+        self: &Arc<DiskCache>,
+        id: SegmentId,
+        wanted: Option<Range<u32>>,
+    ) -> Option<Runs> {
         let (cache, era) = (self.clone(), self.state.lock().era.filter(|_| may_keep(id.pack))?);
         if self.is_stalled() {
             return None;
@@ -207,7 +212,8 @@ impl DiskCache {
         let load = async {
             let turn = self.load_turns.clone().acquire_owned().await;
             let read = move || {
-                let mut runs = cache.excuse(cache.files.read(&cache.name(era, id))).unwrap_or_default();
+                let mut runs =
+                    cache.excuse(cache.files.read(&cache.name(era, id), wanted)).unwrap_or_default();
                 runs.extend(&runs_of(id, &queued));
                 drop((turn, under_way));
                 runs

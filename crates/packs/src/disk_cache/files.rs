@@ -4,7 +4,8 @@
 //! take no lock. Nothing is synced: after a crash the checksums say what is left.
 
 use std::fs::{self, DirBuilder, File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -27,12 +28,17 @@ pub(super) struct Files {
 }
 
 impl Files {
-    /// Counts as a use of the file. A damaged one is deleted.
-    pub(super) fn read(&self, name: &str) -> io::Result<Runs> {
+    /// All of it, or at least what it has of the bytes that are `wanted`. Counts as a use of the file. A damaged one is deleted.
+    pub(super) fn read(&self, name: &str, wanted: Option<Range<u32>>) -> io::Result<Runs> {
         self.check_privacy()?;
-        let file = File::open(self.path(name))?;
-        let mut records = Vec::with_capacity(file.metadata()?.len().min(MAX_FILE_BYTES) as usize);
-        (&file).take(MAX_FILE_BYTES).read_to_end(&mut records)?;
+        let mut file = File::open(self.path(name))?;
+        let len = file.metadata()?.len().min(MAX_FILE_BYTES);
+        let span = wanted.and_then(|it| span_of(&file, len, &it)).unwrap_or(0..MAX_FILE_BYTES);
+        if span.start > 0 {
+            file.seek(SeekFrom::Start(span.start))?;
+        }
+        let mut records = Vec::with_capacity((span.end.min(len) - span.start) as usize);
+        (&file).take(span.end - span.start).read_to_end(&mut records)?;
         let Some(runs) = Runs::decode(xxh3_64(name.as_bytes()), records.into()) else {
             fs::remove_file(self.path(name))?;
             return Err(io::Error::other(format!("{name} was damaged")));
@@ -129,16 +135,36 @@ fn open_locked(path: PathBuf) -> io::Result<File> {
     file.lock().map(|()| file)
 }
 
+/// What each whole record in the first `len` bytes claims to have, and where it is.
+fn records_of(file: &File, len: u64) -> impl Iterator<Item = (Range<u32>, Range<u64>)> {
+    let record_at = move |start: u64| {
+        let mut header = [0; HEADER_BYTES];
+        file.read_exact_at(&mut header, start).ok()?;
+        let (run, _) = parse_header(&header)?;
+        let end = start + (HEADER_BYTES + run.len()) as u64;
+        (end <= len).then_some((run, start..end))
+    };
+    std::iter::successors(record_at(0), move |(_, last)| record_at(last.end))
+}
+
 /// What the whole records claim to have, and where they end.
 fn written_runs(file: &File) -> io::Result<(RangeSet<u32>, u64)> {
-    let (len, mut runs, mut end, mut header) =
-        (file.metadata()?.len(), RangeSet::new(), 0, [0; HEADER_BYTES]);
-    while file.read_exact_at(&mut header, end).is_ok()
-        && let Some((run, _)) = parse_header(&header)
-        && end + (HEADER_BYTES + run.len()) as u64 <= len
-    {
-        end += (HEADER_BYTES + run.len()) as u64;
+    let (mut runs, mut end) = (RangeSet::new(), 0);
+    for (run, place) in records_of(file, file.metadata()?.len()) {
         runs.insert(run);
+        end = place.end;
     }
     Ok((runs, end))
+}
+
+/// From the first record that has any of the `wanted` bytes to the last, if they have all. No two have the same.
+fn span_of(file: &File, len: u64, wanted: &Range<u32>) -> Option<Range<u64>> {
+    // On a cold disk the headers then take one wait, and not one each.
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::WillNeed);
+    let (mut start, mut found) = (None, 0);
+    records_of(file, len).find_map(|(run, place)| {
+        found += (run.start.max(wanted.start)..run.end.min(wanted.end)).len();
+        start = start.or((found > 0).then_some(place.start));
+        Some(start?..place.end).filter(|_| found >= wanted.len())
+    })
 }

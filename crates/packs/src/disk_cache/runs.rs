@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) const SEGMENT_BYTES: u32 = SEGMENT_BLOCKS * BLOCK_BYTES;
 pub(super) const HEADER_BYTES: usize = 16;
+/// A record is read and checked as a whole, so a small file's should not be much longer than it.
+const MAX_RECORD_BYTES: u32 = 32 << 10;
 /// What a piece costs besides its bytes, roughly.
 const PIECE_BYTES: usize = 64;
 
@@ -68,10 +70,14 @@ impl Runs {
 
     /// Records for all that is not `written` yet. `seed` stands for the file's name.
     pub(super) fn encode(&self, seed: u64, written: &RangeSet<u32>) -> Vec<u8> {
-        let mut records = Vec::new();
-        for run in self.covered.iter().flat_map(|run| written.gaps(run)) {
+        let cut = |run: Range<u32>| {
+            let starts = run.clone().step_by(MAX_RECORD_BYTES as usize);
+            starts.map(move |start| start..run.end.min(start.saturating_add(MAX_RECORD_BYTES)))
+        };
+        let runs = Vec::from_iter(self.covered.iter().flat_map(|run| written.gaps(run)).flat_map(cut));
+        let mut records = Vec::with_capacity(runs.iter().map(|run| HEADER_BYTES + run.len()).sum());
+        for run in runs {
             let slices = Vec::from_iter(self.slices(run.clone()).expect("it is covered"));
-            records.reserve(HEADER_BYTES + run.len());
             records.put_u32_le(run.start);
             records.put_u32_le(run.end - run.start);
             records.put_u64_le(checksum(seed, run.start, &slices));

@@ -104,6 +104,30 @@ fn a_short_piece_from_the_disk_does_not_keep_its_segment_in_memory() {
 }
 
 #[test]
+fn a_first_short_read_loads_little_of_its_segment_and_the_next_miss_all() {
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    let packs = Packs::with_disk_cache(worker.site.store(), Worker::LIMIT as usize, Some(worker.settings()));
+    packs.enter_era(Some(1));
+    let loaded_kib = [MIB / 2 - 25, MIB / 2 + 25, 0, MIB - 50].map(|offset| {
+        read(&packs, pack(2), offset, 50).unwrap();
+        packs.counters().loaded_bytes >> 10
+    });
+    assert_eq!((loaded_kib, packs.counters().fetches), ([64, 64, 1088, 1088], 0));
+}
+
+#[test]
+fn a_short_read_of_a_damaged_record_costs_one_fetch() {
+    let worker = Worker::beside(1);
+    worker.fetches_to_read(1);
+    let mut bytes = fs::read(&worker.files()[0]).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&worker.files()[0], bytes).unwrap();
+    let fetches = |offset| worker.fetches(|packs| read(packs, pack(2), offset, 50).unwrap());
+    assert_eq!([0, MIB - 50, MIB - 50].map(fetches), [0, 1, 0]);
+}
+
+#[test]
 fn a_damaged_cut_or_missing_cache_costs_one_fetch() {
     let harms: [fn(&mut Vec<u8>); 4] =
         [|file| file[99] ^= 1, |file| file[5] ^= 1, |file| file.truncate(999), |file| file.fill(0)];
