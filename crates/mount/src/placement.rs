@@ -18,8 +18,6 @@ use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_proto::trial;
-use deputy_proto::trial::count;
 use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
@@ -41,14 +39,6 @@ const LOOK_INTERVAL: u64 = 8;
 /// After the reader has watched for its program in vain, so many requests pass before it does so again.
 const CALM_INTERVAL: u64 = 32;
 const NOWHERE: usize = usize::MAX;
-
-thread_local! {
-    static LAST: std::cell::Cell<Option<Instant>> = const { std::cell::Cell::new(None) };
-    static SWITCHES: std::cell::Cell<i64> = const { std::cell::Cell::new(0) };
-    /// Replies since the last move.
-    static SINCE: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-    static CHECKED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-}
 
 pub(crate) struct Placement {
     requests: AtomicU64,
@@ -107,9 +97,6 @@ impl Placement {
         thread::Builder::new().spawn(move || (tell.send(gettid()), end.recv()))?;
         let sleeper = told.recv().expect("it has started");
         set_policy(sleeper, libc::SCHED_IDLE).and(set_policy(sleeper, libc::SCHED_OTHER))?;
-        if trial!("group").is_some() {
-            let _ = std::fs::write("/proc/self/autogroup", "-20");
-        }
         let alarm = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         let guards = alarm.try_clone()?;
         thread::Builder::new().name("guard".into()).spawn(move || self.guard(device, &guards))?;
@@ -120,45 +107,8 @@ impl Placement {
     /// For the reader alone, at each request.
     pub(crate) fn count_request(&self) {
         self.requests.store(self.requests() + 1, Relaxed);
-        let now = Instant::now();
-        if let Some(last) = LAST.replace(Some(now)) {
-            let gap = (now - last).as_nanos() as u64;
-            let class = [20, 35, 70, 150, 500, 2000, 50000].iter().position(|it| gap < it * 1000).unwrap_or(7);
-            let base = if self.is_following() { 16 } else { 32 };
-            count(base + class, 1);
-            count(base + 8 + class, gap);
-        }
-        if self.requests().is_multiple_of(4096) {
-            trial::dump();
-        }
         if self.requests().is_multiple_of(MIN_PROGRESS) && self.is_following() {
             self.set_alarm();
-        }
-    }
-
-    pub(crate) fn before_reply(&self) {
-        if trial!("settle").is_none() || !self.is_following() || LAST.get().is_none() {
-            return;
-        }
-        let switches = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |it| it.voluntary_context_switches() + it.involuntary_context_switches());
-        let now = switches();
-        if now - SWITCHES.replace(now) > 1 && SINCE.get() > 0 {
-            count(6, 1);
-            if trial!("settle") == Some(1) {
-                let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1));
-                thread::sleep(Duration::from_micros(5));
-            } else {
-                (0..3).for_each(|_| thread::yield_now());
-            }
-            SWITCHES.set(switches());
-        }
-    }
-
-    pub(crate) fn after_reply(&self) {
-        SINCE.set(SINCE.get() + 1);
-        if trial!("heavy") == Some(SINCE.get()) {
-            let _ = set_policy(gettid(), libc::SCHED_OTHER);
-            let _ = rustix::process::setpriority_process(Some(gettid()), -20);
         }
     }
 
@@ -172,18 +122,16 @@ impl Placement {
 
     /// Whether the reader is to watch, after each reply, for a sign that the program has left its core.
     pub(crate) fn is_wary(&self) -> bool {
-        trial!("nowary").is_none() && trial!("heavy").is_none() && self.requests() >= self.wary_from.load(Relaxed)
+        self.requests() >= self.wary_from.load(Relaxed)
     }
 
     /// For the reader, when it has seen such a sign.
     pub(crate) fn doubt(&self) {
-        count(4, 1);
         self.is_in_doubt.store(true, Relaxed);
     }
 
     /// The program is only slow, or is waiting for something else. That may be the job's other reader, which needs this core.
     pub(crate) fn calm_down(&self) {
-        count(3, 1);
         self.wary_from.store(self.requests() + CALM_INTERVAL, Relaxed);
     }
 
@@ -191,12 +139,7 @@ impl Placement {
     pub(crate) fn keep_up_with(&self, task: Task) {
         let from = self.core.load(SeqCst);
         let is_in_doubt = self.is_in_doubt.swap(false, Relaxed) && from != NOWHERE;
-        if trial!("heavy").is_some() && from != NOWHERE {
-            if self.requests() < CHECKED.get() + if SINCE.get() < 16 { 4 } else { 24 } {
-                return;
-            }
-            CHECKED.set(self.requests());
-        } else if !is_in_doubt && !self.should_move(from) {
+        if !is_in_doubt && !self.should_move(from) {
             return;
         }
         match task.core().filter(|&to| to != from) {
@@ -247,9 +190,6 @@ impl Placement {
     fn follow(&self, from: usize, to: usize) {
         let (reader, mut only) = (*self.reader.get_or_init(gettid), CpuSet::new());
         only.set(to);
-        count(0, 1);
-        SINCE.set(0);
-        CHECKED.set(self.requests());
         if from == NOWHERE {
             self.first.store(self.requests(), Relaxed);
         }
@@ -285,8 +225,6 @@ impl Placement {
             // Each tick that a long run has gained pays for a failure.
             let earned = gain > 100 * MIN_GAIN;
             backoff = if failed && !earned { (backoff * 2).clamp(TICK, MAX_BACKOFF) } else { Duration::ZERO };
-            count(1, 1);
-            count(2, backoff.as_millis() as u64);
             thread::sleep(backoff);
             self.is_backing_off.store(false, SeqCst);
         }

@@ -522,7 +522,7 @@ impl Inner {
     async fn nearest(self: &Arc<Inner>, id: SegmentId, offset: u32, len: u32) -> Result<Held, ReadError> {
         let (era, part) = (self.state.lock().past_eras, part_in(id.index, offset, len));
         // A build reads a few small files out of most segments. Whoever comes back to one is likely to want the rest.
-        let wanted = part.clone().filter(|_| deputy_proto::trial!("whole").is_none() && self.state.lock().cache.loaded(id).is_none());
+        let wanted = part.clone().filter(|_| self.state.lock().cache.loaded(id).is_none());
         if let Some(disk) = self.disk.as_ref().filter(|_| !self.state.lock().cache.contains(id))
             && let Some(runs) = disk.load(id, wanted).await.map(Arc::new)
             && part.is_some_and(|part| runs.slices(part).is_some())

@@ -86,4 +86,3 @@ pub use time::{Instant, Timestamp};
 pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use volume::Volume;
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};
-pub mod trial;

@@ -507,12 +507,8 @@ fn watch_signals(first: &[i32], heed: impl Fn(Event) + Send + 'static) -> io::Re
 /// Out of reach of the terminal and of signals to the job's group, and without the descriptors that are meant for the job.
 #[allow(unsafe_code)]
 fn detach(daemon: &mut Command) -> &mut Command {
-    let stays = deputy_proto::trial!("session").is_some();
-    let leave_the_job = move || {
+    let leave_the_job = || {
         close_fds::set_fds_cloexec(3, &[]);
-        if stays {
-            return Ok(rustix::process::setpgid(None, None)?);
-        }
         Ok(setsid().map(drop)?)
     };
     // SAFETY: both make only system calls, and neither allocate nor lock.

@@ -18,7 +18,7 @@ use deputy_filesystem::{
     Origin, Result, SetAttrRequest, WriteRequest,
 };
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
-use deputy_proto::{trial, Ino, Kind, LockFamily, LockOwner, Name, Place, Xattrs};
+use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Place, Xattrs};
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate,
@@ -114,7 +114,6 @@ async fn send_cacheable<R: Refuse, T>(
     Cacheable { reply: outcome, receipt }: Cacheable<Result<T>>,
     send: impl FnOnce(R, T),
 ) {
-    fs.host().placement.before_reply();
     match outcome {
         Ok(value) => send(reply, value),
         Err(errno) => reply.refuse(errno),
@@ -139,13 +138,11 @@ impl Adapter {
 
     /// For an error that programs meet all the time.
     fn refuse(&self, reply: impl Refuse, errno: deputy_filesystem::Errno) {
-        self.fs.host().placement.before_reply();
         self.serve(async move { reply.refuse(errno) });
     }
 
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
-        let is_own = trial!("own").is_some() && self.fs.host().own_calls().errand(Tid(request.pid())).is_some();
-        self.fs.host().reader().note(Task(if is_own { 0 } else { request.pid() }));
+        self.fs.host().reader().note(Task(request.pid()));
         // Missing only on idmapped mounts, which we don't allow.
         let ids = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
         (self.fs, self.fs.origin(CallId(request.request_id().0), ids, Tid(request.pid())))
@@ -156,10 +153,6 @@ impl Adapter {
         let begun = self.begin(request);
         self.fs.host().reader().keep_up_with(Task(request.pid()));
         begun
-    }
-
-    fn begin_more(&self, request: &Request) -> (&'static Mount, Origin) {
-        if trial!("all").is_some() { self.begin_outside_exec(request) } else { self.begin(request) }
     }
 
     /// Does the `work` of a request that changes something, once it is sure who will save that.
@@ -249,8 +242,7 @@ impl Adapter {
         work: impl Future<Output = Result<T>> + Send + 'static,
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
-        let fs = self.fs;
-        self.serve(work.inspect(move |_| fs.host().placement.before_reply()).map(|outcome| match outcome {
+        self.serve(work.map(|outcome| match outcome {
             Ok(value) => send(reply, value),
             Err(errno) => reply.refuse(errno),
         }));
@@ -442,7 +434,7 @@ impl Filesystem for Adapter {
             // Root needs no permission.
             return run(answer_in_vain(self.fs, ino, kind, reply));
         }
-        let (fs, origin) = if ino.0 == 1 { self.begin_more(request) } else { self.begin(request) };
+        let (fs, origin) = self.begin(request);
         let attributes = Box::pin(fs.getattr(origin, NodeId(ino.0), file.map(handle)));
         let Some(create) = self.departure.creates.resume(Task(request.pid()), ino) else {
             return self.answer_cacheable(reply, attributes, send_attr);
@@ -614,7 +606,7 @@ impl Filesystem for Adapter {
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
-        let (fs, origin) = self.begin_more(request);
+        let (fs, origin) = self.begin(request);
         self.answer_entry(
             request,
             reply,
@@ -713,7 +705,7 @@ impl Filesystem for Adapter {
             // A flush would take the inode's lock, and write all its pages back.
             return reply.opened(OWN_HANDLE, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
         }
-        let ((fs, origin), opener) = (self.begin_more(request), Task(request.pid()));
+        let ((fs, origin), opener) = (self.begin(request), Task(request.pid()));
         self.answer_cacheable(
             reply,
             self.if_heard(

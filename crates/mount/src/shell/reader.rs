@@ -12,7 +12,6 @@ use std::time::Duration;
 use std::{io, thread};
 
 use async_task::Runnable;
-use deputy_proto::trial;
 use futures_timer::Delay;
 
 use super::system_call::number;
@@ -83,7 +82,7 @@ impl Reader {
     /// Has `task` polled here or by a worker. Returns when it is time to read again.
     pub(super) fn serve(&self, task: Runnable) {
         // With no core idle, no worker is awake in advance.
-        let is_pressed = (trial!("inline").is_none() || has_requests(self.device)) && self.changes.load(Relaxed).count_ones() >= MIN_CHANGES
+        let is_pressed = self.changes.load(Relaxed).count_ones() >= MIN_CHANGES
             && !self.has_one_caller()
             && (has_idle_cores() || has_requests(self.device));
         if is_pressed {
@@ -105,19 +104,11 @@ impl Reader {
     /// After any request. Returns when it is time to read again.
     pub(super) fn linger(&self) {
         let next = || has_requests(self.device).then_some(());
-        if self.placement.is_following() {
-            self.placement.after_reply();
-        }
         if !self.placement.is_following() {
-            self.workers.inspect(|_| _ = crate::load::spin_for(Duration::from_micros(trial!("spin").unwrap_or(100)), next));
+            self.workers.inspect(|_| _ = spin(next));
         } else if self.placement.is_wary() && next().is_none() {
             // On one core the program would have made its next request before the reader ran again.
-            match spin(|| {
-                if trial!("yield").is_some() {
-                    thread::yield_now();
-                }
-                next()
-            }) {
+            match spin(next) {
                 Some(()) => self.placement.doubt(),
                 None => self.placement.calm_down(),
             }

@@ -138,7 +138,6 @@ impl<H: Host> Filesystem<H> {
             }
             let _ = progress.await;
         }
-        deputy_proto::trial::count(5, 1);
         // A reply that is on its way would bring the timeout back.
         self.host.invalidate_attributes(NodeId::of(ino)).await;
         let is_withdrawn = matches!(self.host.own_stat(NodeId::of(ino)).await, Ok(_) | Err(Errno::STALE));

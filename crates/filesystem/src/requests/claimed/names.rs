@@ -81,7 +81,7 @@ impl<H: Host> Filesystem<H> {
         dentry: Dentry,
     ) -> Result<EntryReply> {
         let place = self.place(&dentry);
-        let dir = [place.dir, if deputy_proto::trial!("nolink").is_some() { ino } else { place.dir }];
+        let dir = [place.dir];
         let link = async { Ok(self.call(origin, op::Link { ino, place }).await?.stat) };
         let stat = self.changing(&dir, self.changing_by_reply(ino, link)).await?;
         Ok(self.entry(&stat, None).await)

@@ -99,7 +99,7 @@ impl Nodes {
             node.asks = node.asks.saturating_add(1);
             node.changes == 0
                 && node.told == Some(attr.ctime)
-                && (attr.kind != Kind::Dir || node.asks >= deputy_proto::trial!("asks").map_or(ASKS_OF_IDLE_DIR, |it| it as u32))
+                && (attr.kind != Kind::Dir || node.asks >= ASKS_OF_IDLE_DIR)
         })
     }
 
