@@ -66,11 +66,15 @@ pub(crate) fn has_requests(device: BorrowedFd<'_>) -> bool {
 }
 
 /// Asks until `look` finds something, but only for a moment, and only once if no core is idle.
-pub(crate) fn spin<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
+pub(crate) fn spin<T>(look: impl FnMut() -> Option<T>) -> Option<T> {
+    spin_for(MAX_SPIN, look)
+}
+
+pub(crate) fn spin_for<T>(limit: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
     if let found @ Some(_) = look() {
         return found;
     }
-    let end = has_idle_cores().then(|| Instant::now() + MAX_SPIN)?;
+    let end = has_idle_cores().then(|| Instant::now() + limit)?;
     while Instant::now() < end {
         (0..8).for_each(|_| std::hint::spin_loop());
         if let found @ Some(_) = look() {

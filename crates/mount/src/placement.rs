@@ -18,14 +18,14 @@ use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::resource::{Usage, UsageWho, getrusage};
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use crate::load::{has_idle_cores, has_requests};
+use crate::load::{has_idle_cores, has_requests, spin_for};
 use crate::task::Task;
 
 const TICK: Duration = Duration::from_millis(4);
@@ -36,8 +36,8 @@ const MIN_GAIN: u64 = 64;
 const MAX_BACKOFF: Duration = Duration::from_millis(256);
 /// How many requests pass between two looks at whether the program is still on the reader's core.
 const LOOK_INTERVAL: u64 = 8;
-/// After the reader has watched for its program in vain, so many requests pass before it does so again.
-const CALM_INTERVAL: u64 = 32;
+/// Longer than a program takes to make its next request when it has been woken on a core that was halted.
+const MAX_WATCH: Duration = Duration::from_micros(300);
 const NOWHERE: usize = usize::MAX;
 
 pub(crate) struct Placement {
@@ -57,8 +57,6 @@ pub(crate) struct Placement {
     first: AtomicU64,
     /// The program seems to have been woken on another core.
     is_in_doubt: AtomicBool,
-    /// The count of requests from which on the reader watches for that.
-    wary_from: AtomicU64,
     last_look: Mutex<Option<Look>>,
 }
 
@@ -74,7 +72,7 @@ impl Placement {
     pub(crate) fn new() -> io::Result<Placement> {
         let (requests, is_moving, is_backing_off, reader, alarm, first, last_look) = Default::default();
         let (core, allowed) = (NOWHERE.into(), sched_getaffinity(None)?);
-        let (is_in_doubt, wary_from) = Default::default();
+        let is_in_doubt = false.into();
         Ok(Placement {
             requests,
             core,
@@ -85,7 +83,6 @@ impl Placement {
             alarm,
             first,
             is_in_doubt,
-            wary_from,
             last_look,
         })
     }
@@ -120,19 +117,23 @@ impl Placement {
         self.core.load(SeqCst) != NOWHERE
     }
 
-    /// Whether the reader is to watch, after each reply, for a sign that the program has left its core.
-    pub(crate) fn is_wary(&self) -> bool {
-        self.requests() >= self.wary_from.load(Relaxed)
-    }
-
-    /// For the reader, when it has seen such a sign.
-    pub(crate) fn doubt(&self) {
-        self.is_in_doubt.store(true, Relaxed);
-    }
-
-    /// The program is only slow, or is waiting for something else. That may be the job's other reader, which needs this core.
-    pub(crate) fn calm_down(&self) {
-        self.wary_from.store(self.requests() + CALM_INTERVAL, Relaxed);
+    /// For the reader after a reply, while it is following. Returns when it is time to read again.
+    ///
+    /// The program has left if its next request comes though nobody else has had the core meanwhile. The reader keeps offering
+    /// that, since a reply does not always preempt it, and a job's other reader may be here too.
+    pub(crate) fn watch(&self, device: BorrowedFd<'_>) {
+        if has_requests(device) {
+            return;
+        }
+        let preemptions = || own_usage().map(|it| it.involuntary_context_switches());
+        let before = preemptions();
+        let next = || {
+            thread::yield_now();
+            has_requests(device).then_some(())
+        };
+        if spin_for(MAX_WATCH, next).is_some() && preemptions() == before {
+            self.is_in_doubt.store(true, Relaxed);
+        }
     }
 
     /// For the reader, when `task` has been its only caller for a while, waits for an answer, and is not in `exec`.
@@ -145,7 +146,7 @@ impl Placement {
         match task.core().filter(|&to| to != from) {
             Some(to) if to < CpuSet::MAX_CPU && self.allowed.is_set(to) => self.follow(from, to),
             Some(_) => self.stop_following(),
-            None => self.calm_down(),
+            None => {}
         }
     }
 
@@ -175,7 +176,7 @@ impl Placement {
         if last.is_some_and(|last| self.requests() < last.requests + LOOK_INTERVAL) {
             return None;
         }
-        let sleeps = getrusage(UsageWho::RUSAGE_THREAD).ok()?.voluntary_context_switches().cast_unsigned();
+        let sleeps = own_usage()?.voluntary_context_switches().cast_unsigned();
         let look = Look { at: Instant::now(), requests: self.requests(), sleeps };
         Some((last.replace(look)?, look))
     }
@@ -237,6 +238,10 @@ impl Placement {
         // The thread has ended, and the mount with it.
         restored.unwrap_or_else(|error| tracing::debug!(%error, "cannot release the reader"));
     }
+}
+
+fn own_usage() -> Option<Usage> {
+    getrusage(UsageWho::RUSAGE_THREAD).ok()
 }
 
 /// Gives the calling thread the lowest real-time priority.

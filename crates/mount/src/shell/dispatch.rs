@@ -141,8 +141,14 @@ impl Adapter {
         self.serve(async move { reply.refuse(errno) });
     }
 
+    /// The daemon's own errands are nobody's, so that they don't end a program's run of requests.
+    fn program(&self, request: &Request) -> Task {
+        let is_own = self.fs.host().own_calls().errand(Tid(request.pid())).is_some();
+        Task(if is_own { 0 } else { request.pid() })
+    }
+
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
-        self.fs.host().reader().note(Task(request.pid()));
+        self.fs.host().reader().note(self.program(request));
         // Missing only on idmapped mounts, which we don't allow.
         let ids = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
         (self.fs, self.fs.origin(CallId(request.request_id().0), ids, Tid(request.pid())))
@@ -151,7 +157,7 @@ impl Adapter {
     /// For the requests whose caller can be looked at without waiting.
     fn begin_outside_exec(&self, request: &Request) -> (&'static Mount, Origin) {
         let begun = self.begin(request);
-        self.fs.host().reader().keep_up_with(Task(request.pid()));
+        self.fs.host().reader().keep_up_with(self.program(request));
         begun
     }
 
@@ -434,7 +440,9 @@ impl Filesystem for Adapter {
             // Root needs no permission.
             return run(answer_in_vain(self.fs, ino, kind, reply));
         }
-        let (fs, origin) = self.begin(request);
+        // Every absolute path asks for the root's. In the middle of `exec` the kernel asks only for a program's.
+        let (fs, origin) =
+            if Ino(ino.0) == Ino::ROOT { self.begin_outside_exec(request) } else { self.begin(request) };
         let attributes = Box::pin(fs.getattr(origin, NodeId(ino.0), file.map(handle)));
         let Some(create) = self.departure.creates.resume(Task(request.pid()), ino) else {
             return self.answer_cacheable(reply, attributes, send_attr);
@@ -606,7 +614,7 @@ impl Filesystem for Adapter {
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
-        let (fs, origin) = self.begin(request);
+        let (fs, origin) = self.begin_outside_exec(request);
         self.answer_entry(
             request,
             reply,
@@ -705,7 +713,7 @@ impl Filesystem for Adapter {
             // A flush would take the inode's lock, and write all its pages back.
             return reply.opened(OWN_HANDLE, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
         }
-        let ((fs, origin), opener) = (self.begin(request), Task(request.pid()));
+        let ((fs, origin), opener) = (self.begin_outside_exec(request), Task(request.pid()));
         self.answer_cacheable(
             reply,
             self.if_heard(

@@ -103,15 +103,10 @@ impl Reader {
 
     /// After any request. Returns when it is time to read again.
     pub(super) fn linger(&self) {
-        let next = || has_requests(self.device).then_some(());
-        if !self.placement.is_following() {
-            self.workers.inspect(|_| _ = spin(next));
-        } else if self.placement.is_wary() && next().is_none() {
-            // On one core the program would have made its next request before the reader ran again.
-            match spin(next) {
-                Some(()) => self.placement.doubt(),
-                None => self.placement.calm_down(),
-            }
+        if self.placement.is_following() {
+            self.placement.watch(self.device);
+        } else if self.workers.is_some() {
+            spin(|| has_requests(self.device).then_some(()));
         }
     }
 
