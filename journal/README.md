@@ -334,6 +334,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A write behind another mount's cut left the size from before both](bugs/kernel/old-size-after-a-write.md)
 - [One user can exhaust a mount that others share](bugs/kernel/one-user-exhausts-a-mount.md)
 - [An open FIFO gave `ESTALE` soon after its removal](bugs/kernel/open-fifo-ends-with-its-name.md)
+- [An old kernel's overlay gave `ESTALE` for each file that it had copied up](bugs/kernel/overlay-loses-its-copies.md)
 - [A library that was overwritten after an eviction kept its old pages](bugs/kernel/overwritten-library-keeps-its-pages.md)
 - [The mount's own `stat` gave a starved reader zeros](bugs/kernel/own-stat-brings-zeros.md)
 - [A plain append gave `EBUSY`](bugs/kernel/plain-append-gives-ebusy.md)

@@ -29,7 +29,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 
 use super::edge::{self, Remover};
-use super::host::Mount;
+use super::host::{Mount, is_trial_of_old_overlay};
 use super::leaving::Departure;
 use super::replies::{
     Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
@@ -1055,6 +1055,9 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
+        if is_trial_of_old_overlay(flags.0, mode.bits()) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
         let dentry = Dentry { parent: NodeId(dir.0), name: Place::nameless(Ino(dir.0)).name };
         self.create_file(request, dentry, [mode, umask], (flags, false), reply);
     }

@@ -38,6 +38,8 @@ use crate::placement::{Placement, become_real_time};
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
+/// The first whose overlay is known to go by a file's new name once it has copied that up through `O_TMPFILE`.
+const OVERLAY_FOLLOWS_LINKS: [u32; 2] = [7, 3];
 /// The first whose `munmap` waits until its write-backs have been answered.
 const AWAITS_WRITE_BACKS: [u32; 2] = [6, 16];
 /// So many reads for pages may soon be all that the kernel lets be under way.
@@ -308,6 +310,14 @@ fn kernel_version() -> [u32; 2] {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let mut numbers = release.split(|it: char| !it.is_ascii_digit());
     [(); 2].map(|()| numbers.next().and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
+/// Whether an `O_TMPFILE` looks like the trial of an overlay that is being mounted, and that must do without. It would go on
+/// revalidating each copy under its placeholder of a name, and give `ESTALE`.
+pub(super) fn is_trial_of_old_overlay(flags: i32, perm: u16) -> bool {
+    flags & libc::O_ACCMODE == libc::O_WRONLY
+        && perm & 0o7777 == 0
+        && kernel_version() < OVERLAY_FOLLOWS_LINKS
 }
 
 pub(super) fn this_thread() -> Tid {
