@@ -160,6 +160,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Spreading directories over shards](decisions/shards/spreading-over-shards.md)
 - [Times and hashes on the wire](decisions/shards/times-and-hashes.md)
 - [Shards take no client's word for each other](decisions/shards/vetting.md)
+- [The wait for a name in a shared directory](decisions/shards/waits-for-shared-names.md)
 - [Taking back half a batch](decisions/shards/whole-batches.md)
 
 ### Testing

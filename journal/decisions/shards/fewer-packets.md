@@ -18,7 +18,7 @@ Of the first 65, 24 only renewed, 13 asked for a random name, 11 had a small bat
 
 - **Riders.** Nobody waits for a batch of removed temporary files, or for the release of a name. Each now leaves with the next query or renewal for its server. Holding sealed batches back would have been more general,
   but then everything that waits for a batch would have to hurry it. Sealing sooner is safe whoever waits. A directory's last name is still released on time, since that brings back its true times.
-- **Gathered replies.** A query, a renewal and a batch in one packet were answered at once, after one commit and after two. A shard with a beat now lets them go together. An early grant there takes up to 12 ms longer.
+- **Gathered replies.** A query, a renewal and a batch in one packet were answered at once, after one commit and after two. A shard with a beat now lets them go together. An early grant there took up to 12 ms longer, and [now leaves at once](waits-for-shared-names.md).
 - **Beats from 64 clients on, of up to 16 ms.** With many shards most had under 256 at work, and so no beat. With `--empty --sessions 600 --rate 60` on 12 servers with 16 shards, shards woke 959 times for 1,000 changes in place of 1,274,
   and segments went from 1,776 to 1,585. Processor time did not change beyond the noise. A sync in such a crowd waits 8 ms on average, where it waited 4 or none.
 - **Delayed acknowledgements.** A link between servers carries data one way, so Linux answered nearly each read with a packet.

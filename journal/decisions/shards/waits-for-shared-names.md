@@ -1,0 +1,65 @@
+# The wait for a name in a shared directory
+
+**Problem.** On [real machines](../../measurements/where-the-time-goes.md) a worker waited 41 to 78 ms for a name in a scratch directory, where the round trips take 5. Servers took about 50,000 TCP segments a second, near their limit.
+
+## Where the time went
+
+A build with temporary timestamps followed each query on one machine. It had 9 servers, 9 shards and 200 workers, who asked 1,500 times a second. Clients were 4 ms away, and each write to the log took 3 ms more. The four cores were nearly full. Each column is one run, with means in ms.
+
+| An early grant | Before | With queries between beats |
+|---|---|---|
+| From the mount, through its home, to the leader's server | 3.4 | 2.9 |
+| In the shard's inbox, until its beat | 4.5 | 0.6 |
+| Deciding | 0.1 | 0.1 |
+| In the outbox, for a verdict or the round's end | 1.2 | 2.0 |
+| Back, with all of the 4 ms and the generator's turn | 9.9 | 10.6 |
+
+A grant that is logged first took 6 to 8 ms more for its commit, and 3 for the verdict. No name waited for another holder's recall in any run that we read, and no queue of batches showed. So the wait was a sum of beats: up to 16 ms in the inbox, 12 in the outbox, 4 in each of four turns of the workers, and 8 each way for each commit.
+
+**The rest was the generator.** It counted a call as waiting until its worker next ran, and all workers that had just been answered shared one queue. With one full thread and 80 workers it reported 128 ms, where the trace showed 14. A farm with no cap on its rate fills that queue until something is saturated, and most of its sleeps begin at a scratch name.
+How much of the 78 ms was this is not known. The report now has it apart, as `generator`.
+
+## What was done
+
+- **A query for a name to change waits for no beat,** and its early grant is not gathered. It passes nothing from its own connection: if it passed a `Restate`, its grant's higher id would make the leader drop the restated ones. A grant that must be logged waits for the next beat's entry, so there are no more entries than before.
+- **Frames that no call waits for share packets.** In a crowd, a home keeps batches and confirmations until the next query or answer, or for a pause after its last write. The crowd is the worker's own. It used to go by the beats of the server's shards, so a home that led none had no pauses at all. Workers turn every 2 ms in place of 4.
+- **A busy link's beat is 0.25 ms for each busy link,** in place of 8 ms. That is 4 ms with 16 servers, and a server's writes no longer grow with their number.
+- **In a large farm, eight busy clients give a shard a beat.** In the traced run, 61% of all entries were those of shards with under 64 busy clients, and so with no beat.
+- **Stamps go to four servers in each 50 ms,** in turn, and not to all. An idle server among 16 took 930 segments a second, of which we count about half for stamps.
+- **The client core looks only at the sessions that an input concerns** (`client/src/session/table.rs`). Each change went through all shards' streams once, and each write twice more. Each timer polled them all, and a round of renewals took their number squared. With 64 shards, such loops were about a fifth of the load thread in a build without inlining.
+
+## What it gained
+
+`scripts/bench-packets DEPUTY 16 32 21 --sessions 1000 --files 20000 --rate 70 --scratch-percent 40 --threads 8`, in turn on 32 cores, with disks in memory. A worker then asks for names about as often as at the farm's pace. Both builds count the generator's queue. No answer was wrong, and nobody was evicted.
+
+| | 63f6efdc | With all the steps |
+|---|---|---|
+| A shared name, median, ms | 25.6; 25.3; 25.3 | **11.0; 11.0; 11.0** |
+| Slowest 1% | 130; 113; 111 | 76; 75; 76 |
+| A sync, median | 186; 164; 162 | **262; 172; 199** |
+| Segments into a server, a second | 7,530; 6,830; 7,350 | 6,030; 6,150; 5,960 |
+| From mounts: data; acknowledgements (the last run) | 810; 730 | 780; 560 |
+| On trunks | 2,500; 760 | 2,260; 570 |
+| On Raft's links | 1,710; 840 | 1,200; 590 |
+| Servers, µs for a change | 206; 187; 192 | 185; 181; 175 |
+| Clients | 62; 58; 58 | 56; 56; 54 |
+
+The floor for the wait is 4 ms there. Syncs pay for it, since each of their stages may now wait for a pause. **Only the first step was measured by itself,** in the first table, where the other switches that were on had next to no effect.
+
+With three servers there are no homes. `scripts/bench-case farm --sessions 4000 --files 2000 --seconds 12` saved 491,000, 487,000 and 446,000 a second before, and 505,000, 435,000 and 485,000 after. Servers took 19 to 20 µs for a change, and then 20 to 22. **So the goals of 1,100,000 and 8 µs are no nearer.**
+
+## Not built
+
+| Option | |
+|---|---|
+| Early grants that pass the wait for a verdict | It would need the names that unchecked batches have freed. Between beats that wait is rare |
+| All requests taken at once, and only entries on a beat | A verdict's entry would take new batches along, and need another. A busy shard would then log as fast as it commits |
+| Shared directories on few servers | A query costs a packet on its trunk however few leaders there are, until a trunk has several in one turn. The busiest directory's leader would take more |
+| No acknowledgements on trunks | As we read it, Linux sends one at every second read with no write between them, whatever the socket's options |
+
+## What is left
+
+- Over a third of a server's segments are still data on trunks, about four for each query. With 62 mounts on a home, a trunk seldom has two frames for one packet. With 250 it should gather more, which was not measured: the generator allows one process no more sessions with 16 servers.
+- On the real machines, segments out grew by one for about 1,450 bytes. If their packets were that small, a third of the servers' segments were bytes, which no gathering spares.
+- An idle server took 4,000 segments a second there, and 930 here. That is not traced.
+- No function has 5% of the clients' load thread. Hashing and copying contents are the largest items in the other threads.
