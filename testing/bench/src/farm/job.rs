@@ -123,7 +123,7 @@ impl Builder {
                 Err(Fault::TimeUp) => break,
                 Err(fault) => self.recover(fault).await,
             }
-            if farm.once || self.session.recently() >= farm.end {
+            if farm.once || farm.has_ended(self.session.recently()) {
                 break;
             }
         }
@@ -297,6 +297,6 @@ impl Builder {
                 session.sleep_until(self.paced.min(farm.end)).await;
             }
         }
-        if session.recently() < farm.end { Ok(()) } else { Err(Fault::TimeUp) }
+        if farm.has_ended(session.recently()) { Err(Fault::TimeUp) } else { Ok(()) }
     }
 }

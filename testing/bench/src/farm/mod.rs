@@ -12,6 +12,7 @@ mod zipf;
 
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use deputy_driver::now;
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_store::Store;
+use signal_hook::consts::SIGUSR1;
 
 use self::inspect::Sample;
 use self::job::Builder;
@@ -48,7 +50,7 @@ pub(crate) struct Args {
     /// Workers, each a client of its own
     #[arg(long, value_name = "N", default_value = "256")]
     sessions: NonZero<u32>,
-    /// When this time is up, every worker stops where it is and syncs
+    /// When this time is up, or at SIGUSR1, every worker stops where it is and syncs
     #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
     seconds: Duration,
     /// Files in a source tree; the farm's full size is 200000
@@ -104,14 +106,23 @@ struct Farm {
     rate: Option<NonZero<u32>>,
     start: Instant,
     end: Instant,
+    is_cut_short: Arc<AtomicBool>,
     scheduler: Option<Sender<Command>>,
     inspectors: Sender<Sample>,
+}
+
+impl Farm {
+    fn has_ended(&self, now: Instant) -> bool {
+        now >= self.end || self.is_cut_short.load(Relaxed)
+    }
 }
 
 /// A job's name, and where to send the number of its new directory.
 type Command = (Name, Sender<Result<Ino, Fault>>);
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let is_cut_short = Arc::<AtomicBool>::default();
+    signal_hook::flag::register(SIGUSR1, is_cut_short.clone())?;
     let testbed = Testbed::open(&args.options)?;
     let sessions = args.sessions.get() as usize;
     let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
@@ -164,6 +175,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         rate: args.rate,
         start,
         end: start + args.seconds,
+        is_cut_short,
         scheduler: args.scheduler.then(|| mailbox.clone()),
         inspectors: samples,
     });
@@ -198,7 +210,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if args.start_at.is_some() && before.is_some() {
         let is_over =
             || args.once && workers[0].run(async move |it| it.list(jobs).await).is_ok_and(|it| it.is_empty());
-        while now().instant < farm.end && !is_over() {
+        while !farm.has_ended(now().instant) && !is_over() {
             sleep(farm.end.since(now().instant).min(STRAGGLERS));
         }
         sleep(STRAGGLERS.min((farm.end + STRAGGLERS).since(now().instant)));
