@@ -346,6 +346,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A user could overwrite a file that it might only read](bugs/kernel/reader-overwrites-a-file.md)
 - [Merely reading a program kept other mounts from writing it](bugs/kernel/reading-a-program-refuses-writers.md)
 - [Readings of `/proc/locks` piled up, a thread each](bugs/kernel/readings-of-the-lock-table-pile-up.md)
+- [On Linux 6.18 a refused write left a mapping with `SIGBUS`](bugs/kernel/refused-write-voids-a-held-page.md)
 - [The owning group got in while an ACL was taken away](bugs/kernel/removed-acl-lets-the-group-in.md)
 - [A valid rename of a directory gave `ENOENT`](bugs/kernel/removed-ancestor-fails-a-rename.md)
 - [A directory that its own mount had removed gave `ESTALE`](bugs/kernel/removed-directory-gives-estale.md)

@@ -3,7 +3,7 @@
 //! A drop writes back one page at a time. So one thread does this for all, and keeps its file open between those.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -164,8 +164,24 @@ impl PageHold for Hold {
         let Window { pipe, bytes, null } = &mut *self.shared.window.lock();
         tee(&self.pipe, &pipe.entrance, part.end, SpliceFlags::NONBLOCK)?;
         let skipped = splice(&pipe.exit, None, null, None, part.start, SpliceFlags::NONBLOCK).unwrap_or(0);
-        pipe.exit.read_exact(&mut bytes[skipped..part.end]).map_err(|_| Errno::IO)?;
-        look(&bytes[part]);
+        let mut end = skipped;
+        while end < part.end {
+            match rustix::io::read(&pipe.exit, &mut bytes[end..part.end]) {
+                Ok(count @ 1..) => end += count,
+                Err(Errno::INTR) => {}
+                failure => {
+                    // Nothing takes such a page out of a pipe.
+                    let fresh = Pipe::new().map_err(|_| Errno::IO)?;
+                    fcntl_setpipe_size(&fresh.entrance, bytes.len())?;
+                    *pipe = fresh;
+                    if failure != Err(Errno::NODATA) {
+                        return Err(Errno::IO);
+                    }
+                    break;
+                }
+            }
+        }
+        look(&bytes[part.start..end.max(part.start)]);
         Ok(())
     }
 }
