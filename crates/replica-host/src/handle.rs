@@ -40,6 +40,11 @@ impl<M: Machine> Handle<M> {
         self.inbox.offer_input(input, bytes);
     }
 
+    /// Hands over the result of work that the machine has asked for. It is never lost, and waits neither for requests nor for a beat.
+    pub fn answer(&self, input: M::Input) {
+        self.inbox.answer(Event::Input(input));
+    }
+
     pub fn on_message(&self, from: ServerId, message: PeerMessage) {
         let bytes = message.approximate_bytes();
         self.inbox.offer(Event::Message(from, message), bytes);

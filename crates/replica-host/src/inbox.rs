@@ -167,7 +167,7 @@ impl<M: Machine> Inbox<M> {
         });
     }
 
-    /// For the disk's answers. There are no more of them than the replica has asked for.
+    /// For the answers of the disk and the store. There are no more of them than the replica has asked for.
     pub(crate) fn answer(&self, event: Event<M>) {
         self.put(|queues| queues.events.push(event));
     }

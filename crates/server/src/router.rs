@@ -79,6 +79,15 @@ impl Router {
         let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
         move |result| siblings[index].submit([input(result)], 0)
     }
+
+    /// The same for the index. All shards' writers wait for that, so it must not wait behind this shard's own backlog.
+    fn answer_index<T, F: FnOnce(T) -> ShardInput + Send>(
+        &self,
+        input: F,
+    ) -> impl FnOnce(T) + Send + use<T, F> {
+        let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
+        move |result| siblings[index].answer(input(result))
+    }
 }
 
 impl Sink<Shard> for Router {
@@ -100,23 +109,24 @@ impl Sink<Shard> for Router {
             Output::Index(IndexJob::Copy { from, to: pack }) => self.sharer.copy(
                 from,
                 pack,
-                self.report(move |copied: Option<_>| {
+                self.answer_index(move |copied: Option<_>| {
                     let (list, stamp) = copied.unzip();
                     ShardInput::Listed { pack, list, stamp }
                 }),
             ),
-            Output::Index(IndexJob::ReadList(pack)) => self
+            Output::Index(IndexJob::ReadList(pack)) => self.sharer.read_list(
+                pack,
+                self.answer_index(move |list| ShardInput::Listed { pack, list, stamp: None }),
+            ),
+            Output::ListSharedPacks => self.sharer.list_packs(self.answer_index(ShardInput::SharedPacks)),
+            Output::Check(checkup @ Checkup { pack, .. }) => self
                 .sharer
-                .read_list(pack, self.report(move |list| ShardInput::Listed { pack, list, stamp: None })),
-            Output::ListSharedPacks => self.sharer.list_packs(self.report(ShardInput::SharedPacks)),
-            Output::Check(checkup @ Checkup { pack, .. }) => {
-                self.sharer.check(checkup, self.report(move |health| ShardInput::Checked { pack, health }))
-            }
-            Output::RollCall(deputy_proto::RollCall { number, packs }) => {
-                self.sharer.call_roll(packs, self.report(move |stamps| ShardInput::Called { number, stamps }))
-            }
+                .check(checkup, self.answer_index(move |health| ShardInput::Checked { pack, health })),
+            Output::RollCall(deputy_proto::RollCall { number, packs }) => self
+                .sharer
+                .call_roll(packs, self.answer_index(move |stamps| ShardInput::Called { number, stamps })),
             Output::TimeStore { number, bytes } => {
-                self.tester.test(bytes, self.report(move |_| ShardInput::Timed { number }))
+                self.tester.test(bytes, self.answer_index(move |_| ShardInput::Timed { number }))
             }
             Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,

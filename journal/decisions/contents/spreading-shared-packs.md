@@ -51,3 +51,9 @@ The load was a tenth of the trees: `--sessions 100 --files 20000 --rate 300 --se
 | Stored at the end, after 97 and 145 jobs | 3.1 GB | 2.4 GB |
 
 The waits that are left are in the first 110 s, while all sources are new and four capped nodes carry them. Of 1,109 errands, one was made again.
+
+## After a cold start
+
+On 16 servers with 3,900 workers, writes waited for the index 0.03% of the time. But after all servers had lost power, it was 11 to 42% for 40 s. Roll calls then took a second on average, while the store's nodes were idle.
+Their results stood in the queue of shard 0's requests, which waits while that shard is full. They now pass it. That this was the cause is read from the code, and has not been measured.
+Two other things add to the index's load just then. Each client repeats its last 256 offers, two a second. And for 30 s each question also takes a detour, and is answered twice.
