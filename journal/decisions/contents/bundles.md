@@ -24,4 +24,4 @@ A shard bundles only while it has 64 resident packs. Otherwise a lone small file
 
 ## Measured
 
-In the simulator twelve such files make one object, which goes with the last of them. Two thirds of the leaders in its random runs bundle every small pack. It has not been measured on a farm.
+In the simulator twelve such files make one object, which goes with the last of them. Two thirds of the leaders in its random runs bundle every small pack. On real servers with MinIO, 80 small files of 80 jobs and a short farm's leftovers made 4 bundles and 36 single objects. All 80 were read back right, and `fsck` was clean. No farm has yet run long enough to need bundles.
