@@ -26,3 +26,13 @@ No worker was evicted, no call failed and no answer was wrong. In `crowd`, three
 - **`crowd`** has too few servers for homes. `statfs` now opens one session, but a new mount opens that with the first shard, and renews it for as long as it stays. So one leader gets 15,000 renewals a second:
   the busiest server takes 30,000 to 69,000 packets a second, and the cores are full. That cause is by reading. To spread those sessions would help only the benchmark, since a real mount needs the first shard for its root.
   The cure is a lease that the leader renews for a whole home at once, with homes for small clusters too. The case was not run with six servers or more.
+
+## With cores to spare
+
+These are single runs of fe4b623d on 32 cores, with 16 servers, 32 shards and no caps. The host kept the machine waiting for up to a sixth of its processor time. Nobody was evicted.
+
+| Case | Workers, and changes a second | |
+|---|---|---|
+| `shards` | 2,000; 200,000 | Never under 98%, and 93% in a later build. So the miss above was for want of processors |
+| `power` | 4,000; 200,000 | Back after 4 s |
+| `choke` | 1,000; 200,000 | 91% for as long as it lasted. [Slow servers now lose their mounts.](../decisions/rights/leaving-a-home.md#slow-servers) |

@@ -14,7 +14,7 @@ const CHANGES_PER_QUERY: u64 = 20;
 const BUSY_SERVER_FACTOR: u64 = 2;
 /// For how many rounds in a row a server must be slow, or the busiest by enough.
 const SLOW_ROUNDS: u32 = 5;
-/// A round counts as so many if the server lags, since the homes have watched it for over a second by then.
+/// A round counts as so many if the server's answers or its disk lag, since each has been seen several times by then.
 const ROUNDS_PER_LAG: u32 = 3;
 /// Lag counts only while fewer than one in so many servers are passed over. It may come of load, which would follow the leads.
 const SERVERS_PER_LAGGARD: usize = 4;
@@ -97,7 +97,9 @@ impl Leaders {
             other != server && it.times_slow > 0 && it.passed_over_until > self.round
         };
         let most = view.running.len().div_ceil(SERVERS_PER_LAGGARD);
-        self.lagging.contains(&server) && self.servers.iter().filter(is_passed_over).count() < most
+        let has_slow_disk = view.shards.iter().any(|it| it.leader == server && it.is_disk_lagging);
+        (has_slow_disk || self.lagging.contains(&server))
+            && self.servers.iter().filter(is_passed_over).count() < most
     }
 
     fn leave_slow_servers<'a>(&self, view: &View<'a>, work: &mut Work) -> Vec<(&'a ShardReport, ServerId)> {

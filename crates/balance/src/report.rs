@@ -29,6 +29,7 @@ pub struct ShardReport {
     pub answering: Vec<ServerId>,
     /// Those that are [fit to lead](deputy_replica::FollowerStatus::is_fit_to_lead).
     pub fit: Vec<ServerId>,
+    pub is_disk_lagging: bool,
     /// What a replica takes in memory.
     pub bytes: u64,
     pub load: Load,
@@ -47,6 +48,7 @@ impl ShardReport {
             answering: followers.clone().filter(|it| it.is_answering).map(|it| it.server).collect(),
             fit: followers.filter(|it| it.is_fit_to_lead).map(|it| it.server).collect(),
             members: status.membership,
+            is_disk_lagging: replica.is_disk_lagging(),
             bytes: shard.namespace().usage().tree_bytes + shard.resident_bytes(),
             load,
         })

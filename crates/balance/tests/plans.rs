@@ -23,7 +23,17 @@ impl Cluster {
             let placement = initial_placement(shard, &Vec::from_iter((0..servers).map(ServerId)), 3);
             let (leader, voters, (answering, load)) = (placement[0], placement.clone(), Default::default());
             let members = Membership { voters, placement, ..Membership::default() };
-            ShardReport { shard, leader, term: 1, members, answering, fit: Vec::new(), bytes: 1000, load }
+            ShardReport {
+                shard,
+                leader,
+                term: 1,
+                members,
+                answering,
+                fit: Vec::new(),
+                is_disk_lagging: false,
+                bytes: 1000,
+                load,
+            }
         };
         let report = Report { speed: 100, room_bytes: 1 << 30, roster: 0, shards: Vec::new() };
         Cluster {

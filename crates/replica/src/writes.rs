@@ -23,6 +23,10 @@ const STALL_TICKS: u64 = 60;
 const SLOW_SYNC_MEMORY_TICKS: u64 = 200;
 /// A disk that has been quick so many times in a row has recovered. An unevenly slow one is often quick once.
 const LATEST_WRITES: usize = 8;
+/// A sync that spans so many ticks has lagged, since it has taken at least one.
+pub(crate) const LAG_TICKS: u64 = 2;
+/// So many of those show a slow disk. A quick one makes up for two.
+const STEADY_LAGS: u8 = 3;
 /// A commit index that no other write has carried is written out this often.
 const COMMIT_WRITE_TICKS: u64 = 10;
 
@@ -50,6 +54,8 @@ pub(crate) struct Writes {
     latest: [u64; LATEST_WRITES],
     /// When its last two stalls ended, the later first. A write may have met only half of one.
     stalls: [Option<u64>; 2],
+    /// How many syncs have lately lagged, and when the last ended. Other writes that end then have shared it.
+    lags: (u8, u64),
 }
 
 struct Unsynced {
@@ -77,6 +83,7 @@ impl Writes {
             slowest: VecDeque::new(),
             latest: [0; LATEST_WRITES],
             stalls: [None; 2],
+            lags: (0, 0),
         }
     }
 
@@ -114,6 +121,11 @@ impl Writes {
         }
         let under_way = if self.is_idle() { 0 } else { self.tick - self.began_at };
         self.latest.into_iter().fold(under_way, u64::max).min(self.sync_ticks())
+    }
+
+    /// Whether most of its last few syncs have lagged. One long stall does not show that.
+    pub(crate) fn keeps_lagging(&self) -> bool {
+        self.lags.0 >= STEADY_LAGS
     }
 
     pub(crate) fn state(&self) -> &HardState {
@@ -255,6 +267,11 @@ impl Writes {
         let took = self.tick - std::mem::replace(&mut self.began_at, self.tick);
         self.latest.rotate_right(1);
         self.latest[0] = took;
+        if took >= LAG_TICKS {
+            self.lags = ((self.lags.0 + 1).min(2 * STEADY_LAGS), self.tick);
+        } else if self.lags.1 != self.tick {
+            self.lags.0 = self.lags.0.saturating_sub(2);
+        }
         if took > STALL_TICKS / 2 {
             self.stalls = [Some(self.tick), self.stalls[0]];
         }

@@ -121,15 +121,21 @@ With `DEPUTY_HOME=yes`, 17 of the first 466 of the simulator's 607 scenarios fai
 | 2 | Their staging depends on timing: a poll for a lock crosses an unlock, and a `stat` gets a glimpse in place of a grant |
 | 1 | Among disks that take 2 s to sync, the leader changed after 43 s. That is not traced |
 
+## Why small clusters still have no homes
+
+With `DEPUTY_HOME=yes`, 246 scenarios of waits, evictions and outages were run again, and 12 failed that pass on the direct path. Two have been mended since.
+Two are the evictions below. The other eight assume the direct path, or wait longer when they pause half of the servers, by their messages.
+With three servers, each server's hang would cost a third of the mounts 0.75 s on every shard, and would shorten the pause that they survive. The end-to-end suite has not run through homes as a whole.
+One lease for each mount would change the watchdog, whose deadlines are each shard's own. So neither was done.
+
 ## What is left
 
 - **Leases are still one for each session.** A mount's renewals share a packet and a round, but each leader handles each. That kept the watchdog as it was. It is no cost that has shown yet, since sessions that hold nothing are quiet.
 - **The direct path stays,** and with it the search, the poll and the sentries' notes. Small clusters, far mounts and servers' own clients use it. To delete it, a home must serve its own shards with no hop, and far mounts need a cure.
-- **A mount that becomes far away changes homes too slowly.** A ping and a hello take a round trip and a half after the silence has shown, and a real connection two more. In the simulator 0.4 s is survived and 1.4 s is not.
-  With `DEPUTY_HOME=yes`, five of its scenarios of far holders fail, some with no fault of the home's own but a pause of all servers. So a mount that is far away when it starts takes no home.
+- **A mount that has only just become far away** is still evicted if two leaders stall in turn, and one is its home. On the direct path its hellos reach the other servers, and that restarts its timeout. [Other far mounts now leave in time.](leaving-a-home.md#far-mounts)
+  With `DEPUTY_HOME=yes`, that fails two of the 24 scenarios of healthy and distant holders. A third finds no leader where its script expects one.
 - **Three of 2,000 seeds with homes failed at c6adf44c.** In 500001800 a mount was 1.2 s away while its home was cut off, as above. In 500001427 and 500001687 a mount hung for [a cause that has nothing to do with homes](../../bugs/kernel/exchange-with-itself-shuts-a-directory.md).
-- **A home that hangs counts as an election does.** A holder that dies with it costs up to 3.7 s, so two in turn can pass the 5 s. A holder that died just after two homes and a shard had hung was evicted after 5.0 s.
-- **An old hello that opens a session is not refused,** only one that resumes. It can take the session back until the mount's next request.
+- **A home that hangs** [earns its mounts 0.4 s](leaving-a-home.md), where the tables above say 1.2.
 - **A change of home is a reconnection,** so a waiter for a lock loses its place in line.
 - **Trunks are outside a server's budget for buffers.** Each end of each holds up to 256 MiB, and a home takes no more long requests for one past 64 MiB.
 - **A client polls every shard's session at each timer.** With 256 shards that is most of a slow client's processor time.

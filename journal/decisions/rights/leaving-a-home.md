@@ -53,6 +53,10 @@ Every worker uses every scratch directory, so one slow leader slows the whole fa
 With 25 ms more each way, each of six servers has lost its mounts and its leads within 5 s. On 32 cores, `scripts/bench-collapse choke` halves the packets that one of 16 servers can carry.
 The farm stayed at 90% of its rate before, and now was back at 96% in 2 s. That is one run each, of the first version.
 
+**A slow disk** shows in no round trip. A leader applies no entry before its own disk has it, and gave way only after a stall of 3 s. It now tells the balancer when most of its syncs take 0.1 s or more, and three times its followers'.
+A plain transfer would not do, since the lead goes back to the preferred server unless its syncs take a second. The first try went by the quickest of four writes, and never fired: writes that share a sync seem to take no time.
+With syncs of 0.45 s the lead has moved after 5 to 8 s, which misses the goal of 5: three syncs must show it, and the new placement needs more.
+
 Load can make a server slow, and follows its mounts and leads. So at most one server in eight sends its mounts away in a minute, and one in four loses its leads in ten.
 
 ## After a restart of all servers

@@ -188,6 +188,31 @@ fn a_slow_server_loses_its_leads_and_does_not_get_them_back_by_looking_well() {
 }
 
 #[test]
+fn a_server_whose_disk_alone_is_slow_loses_its_leads_within_eight_seconds() {
+    for (lag, slow, is_kept) in [(200, 0..1, false), (450, 0..1, false), (30, 0..1, true), (450, 0..3, true)]
+    {
+        let (mut world, clients, dirs) = scratch_dirs(sharded(1));
+        let mut names = (0..).map(|number| format!("n{number}"));
+        let mut work_for = |world: &mut World, tenths| {
+            for name in names.by_ref().take(tenths) {
+                for (client, &dir) in clients.into_iter().zip(&dirs) {
+                    let place = place(dir, name.clone());
+                    world.spawn(client, async |fs| {
+                        fs.make(place, NewInode::File).await.and(fs.syncfs().await).unwrap()
+                    });
+                }
+                world.run_for(millis(100));
+            }
+            world.leader(ShardId(0)) == Some(ServerId(0))
+        };
+        assert!(work_for(&mut world, 50));
+        slow.for_each(|server| world.set_disk_lag(ServerId(server), millis(lag)));
+        assert_eq!([80, 200].map(|tenths| work_for(&mut world, tenths)), [is_kept; 2], "{lag} ms");
+        assert_nobody_is_evicted(world);
+    }
+}
+
+#[test]
 fn a_second_server_can_be_lost_once_the_first_has_been_replaced_unasked() {
     let (mut world, clients, _) = scratch_dirs(Settings { servers: 4, ..sharded(4) });
     world.crash(ServerId(1));

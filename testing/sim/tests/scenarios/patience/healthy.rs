@@ -354,7 +354,10 @@ fn a_holder_half_a_second_away_that_pauses_for_under_two_seconds_keeps_its_work(
 
 /// The first stall begins at that `moment` of the recall.
 fn assert_survives_two_stalls(beat: Duration, moment: Duration, stall: Duration) {
-    let mut farm = Farm::new(1, 2, beat);
+    stall_two_leaders(Farm::new(1, 2, beat), moment, stall);
+}
+
+fn stall_two_leaders(mut farm: Farm, moment: Duration, stall: Duration) {
     work(&mut farm.world, farm.holders[0], farm.dirs[0], "unsaved");
     farm.world.set_distance(farm.holders[0], FAR);
     let walk = farm.walk();
@@ -376,6 +379,22 @@ fn assert_survives_two_stalls(beat: Duration, moment: Duration, stall: Duration)
 fn a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn() {
     for (beat, stall) in beats().flat_map(|beat| [1400, 1500, 1600, 1700].map(|it| (beat, millis(it)))) {
         assert_survives_two_stalls(beat, FAR, stall);
+    }
+}
+
+/// One of those is its home, which holds its hello. So no other server hears that it is looking for the leader.
+#[test]
+#[should_panic(expected = "known issue: a far holder's home stalls between two elections")]
+fn so_does_a_suddenly_far_holder_whose_home_is_one_of_those_leaders() {
+    let story = std::panic::catch_unwind(|| {
+        for (beat, stall) in beats().flat_map(|beat| [1400, 1500, 1600, 1700].map(|it| (beat, millis(it)))) {
+            stall_two_leaders(Farm::with(Settings { has_homes: true, ..sharded(1) }, 2, beat), FAR, stall);
+        }
+    });
+    if let Err(story) = story {
+        let story = story.downcast::<String>().unwrap();
+        assert!(story.contains("was healthy, and shard 0 evicted it"), "{story}");
+        panic!("known issue: a far holder's home stalls between two elections");
     }
 }
 
