@@ -59,6 +59,10 @@ With syncs of 0.45 s the lead has moved after 5 to 8 s, which misses the goal of
 
 Load can make a server slow, and follows its mounts and leads. So at most one server in eight sends its mounts away in a minute, and one in four loses its leads in ten.
 
+## A home that has been removed
+
+A mount stopped using it within a second, but kept the connection for as long as that server ran. Each reply counted as a use, and a home that reaches no leader refers its mounts twice a second. Referrals no longer count.
+
 ## After a restart of all servers
 
 The first server that was up got most mounts, and kept them for 10 to 20 s. Each then greeted all its shards again. A mount now tries its first choice every second while its home knows no leader.

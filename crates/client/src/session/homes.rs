@@ -153,7 +153,8 @@ impl Sessions {
                 homes.distance.on_home_heard();
                 homes.doubt.take().inspect(|_| rt.set_timer(rt.now() + LATE));
             }
-        } else {
+        } else if !matches!(reply, Reply::Try { .. } | Reply::SlowHome) {
+            // A former home repeats those for as long as it has the connection.
             homes.visit(rt, server);
         }
         let is_own_server = self.sessions[usize::from(shard.0)].link.server() == server;

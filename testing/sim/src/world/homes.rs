@@ -66,6 +66,11 @@ impl World {
             .collect()
     }
 
+    /// As a new roster does.
+    pub fn tell_of_servers(&mut self, client: ClientId, servers: Vec<ServerId>) {
+        self.drive(client, |core, _| core.set_servers(servers));
+    }
+
     fn plan_home(&mut self, server: ServerId, due: Time, event: HomeEvent) {
         let life = self.server(server).life;
         self.agenda.at(due, Event::Home { server, life, event });

@@ -180,6 +180,19 @@ fn nor_does_one_that_wakes_with_a_first_hello() {
     farm.assert_unharmed(0);
 }
 
+/// As after its removal. It goes on referring the mount to others.
+#[test]
+fn a_mount_ends_its_connection_to_a_former_home_that_hears_no_other_server() {
+    let (mut farm, home) = farm(Duration::ZERO);
+    let (holder, others) = (farm.holders[0], farm.world.servers().into_iter().filter(|&it| it != home));
+    others.clone().for_each(|other| farm.world.cut(other, home));
+    farm.world.run_for(secs(3));
+    farm.world.tell_of_servers(holder, others.collect());
+    farm.world.run_for(secs(7));
+    assert!(!farm.world.connections_of(holder).contains(&home));
+    farm.assert_unharmed(0);
+}
+
 /// Servers that start later have no leader yet either.
 #[test]
 fn mounts_spread_over_restarted_servers_before_there_is_a_leader() {
