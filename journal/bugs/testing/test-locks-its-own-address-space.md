@@ -26,6 +26,7 @@ The stacks also showed that the write was never under way: the test's own fault 
 | `sizes`, which pauses a mount many times | The same eviction | No timeouts, and each call begins when the other waits |
 | `order` | A stall of 1.3 s evicted a mount | A recall timeout of 10 s. The wait that must evict nobody grows with it |
 | `a_file_that_is_renamed_over…`, `a_directory_that_is_moved_away…` | Any page fault passed for the one that holds the lock, even one in the test's own code | They look for the call in the stack |
+| The two expected failures of `munmap` on old kernels | They stored first and lowered the limit afterwards. A write-back in between made the known issue seem gone. On Linux 6.12, 15 of 40 stores were written back within 0.3 s, unasked | The limit is lowered first |
 | Killed writes in `mapped_pages`, split appends in `vectors` | A sleep ended before the other party had got there | They wait for its stack |
 
 ## A whole job took 1,592 s on Linux 6.1

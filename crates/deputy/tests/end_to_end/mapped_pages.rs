@@ -727,9 +727,10 @@ fn is_read_after_munmap(then: fn(&TestCluster)) -> bool {
     let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
     drop(file);
     let mut limit = control(&cluster.mount(0), "max_background");
-    mapping.store(0, 1);
-    // The write-back is slow to come.
+    mapping.lock_first_page();
+    // The write-back is slow to come. The kernel may begin it as soon as the store is made.
     limit.write_all(b"0").unwrap();
+    mapping.store(0, 1);
     drop(mapping);
     then(&cluster);
     let first_byte = || fs::read(cluster.mount(1).join("f")).unwrap()[0];
