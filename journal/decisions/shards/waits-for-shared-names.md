@@ -48,6 +48,20 @@ The floor for the wait is 4 ms there. Syncs pay for it, since each of their stag
 
 With three servers there are no homes. `scripts/bench-case farm --sessions 4000 --files 2000 --seconds 12` saved 491,000, 487,000 and 446,000 a second before, and 505,000, 435,000 and 485,000 after. Servers took 19 to 20 µs for a change, and then 20 to 22. **So the goals of 1,100,000 and 8 µs are no nearer.**
 
+## On real machines
+
+With 16 servers and 3,900 workers, the farm went from 1.5 million changes a second to between 1.7 and 2.0 million, and to 2.2 to 2.4 with a higher cap. That build had other changes too. The kernel still counted about 48,000 segments a second on each server.
+
+**Only a third of those are Deputy's.** Two readings of `ss`, 5 s apart, gave 16,300 to 18,100 on its connections on four servers. The rest belong to the tunnels that carry those machines' packets, which use TCP themselves. So earlier figures of 50,000 count both as well.
+
+| Into one server, a second | With data | Acknowledgements |
+|---|---|---|
+| From its mounts | 3,900 | 2,700 |
+| On trunks | 4,300 | 1,200 |
+| On Raft's links | 3,100 | 1,400 |
+
+**Wrong guess.** Segments out grew by one for about 1,450 bytes, so we took Deputy's packets to be that small. They may have 60,000 bytes, and only the tunnels' are small.
+
 ## Not built
 
 | Option | |
@@ -59,7 +73,5 @@ With three servers there are no homes. `scripts/bench-case farm --sessions 4000 
 
 ## What is left
 
-- Over a third of a server's segments are still data on trunks, about four for each query. With 62 mounts on a home, a trunk seldom has two frames for one packet. With 250 it should gather more, which was not measured: the generator allows one process no more sessions with 16 servers.
-- On the real machines, segments out grew by one for about 1,450 bytes. If their packets were that small, a third of the servers' segments were bytes, which no gathering spares.
-- An idle server took 4,000 segments a second there, and 930 here. That is not traced.
+- A name still took 41 to 47 ms on the real machines, without the generator's queue. That is not traced there.
 - No function has 5% of the clients' load thread. Hashing and copying contents are the largest items in the other threads.
