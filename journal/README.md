@@ -53,6 +53,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [A job claims its directory](decisions/jobs/claims.md)
 - [Doubts in a claim](decisions/jobs/doubts-in-a-claim.md)
 - [`deputy run`, and `syncfs` on old kernels](decisions/jobs/jobs.md)
+- [Hard links, small reads, and a program that leaves the reader's core](decisions/jobs/links-loads-and-following.md)
 - [Quotas: shards count, and clients refuse](decisions/jobs/quotas.md)
 - [A sealed tree is a volume, and the right on its top covers what kernels keep](decisions/jobs/sealed-trees.md)
 - [Seeing the jobs](decisions/jobs/seeing-jobs.md)
