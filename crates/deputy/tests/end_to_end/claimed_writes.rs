@@ -23,6 +23,14 @@ fn an_append_by_its_flag_alone_is_seen_whole_from_outside_a_claimed_tree() {
 }
 
 #[test]
+fn an_append_of_a_thousand_pieces_by_its_flag_alone_is_seen_whole_from_outside_a_claimed_tree() {
+    watch_appends(
+        "O_WRONLY",
+        "os.pwritev(log, [line[n:n + 3] for n in range(0, 3000, 3)], 0, os.RWF_APPEND)",
+    );
+}
+
+#[test]
 fn a_hidden_append_is_seen_whole_from_outside_a_claimed_tree() {
     watch_appends("O_WRONLY", "by_mixed_submit(log, line, 0, os.RWF_APPEND)");
 }
