@@ -50,3 +50,15 @@ Outside a claim it saw none, on the same kernel.
 Taking a file's growth only once the inode's lock has been free does not mend it. An append of 1,096 bytes and one of 3,000 that is cut there send the same first request, and the lock is free only after the answer.
 Beside a watcher the first must be saved and announced before that answer, and the second must not. With no watcher, a write could return before the client core had it, so another mount's read could be stale, and `EDQUOT` would come too late.
 Either is worse than the part. So only a direct descriptor or a refusal would do. That was weighed against the source of `fuse_perform_write`, and not built.
+
+## Many pieces, by the flag alone
+
+A direct write of over 256 pieces comes in several requests. Its first looks like any other write of 256 bytes or more, so only the call in `/proc` shows `RWF_APPEND`.
+The commit "Join a direct append of many pieces that has only RWF_APPEND" read that call for each such write at a file's end, and its test passed. But nearly all of `tar`'s writes are such.
+
+| `tar` of 30,000 files in a job, four runs each in turn, on 32 cores with Linux 6.18 | Median | Range |
+|---|---|---|
+| Without it | 16.2 s | 15.9 to 17.0 |
+| With it | 18.2 s | 17.6 to 19.4 |
+
+It was reverted. Outside a claim the same call comes in parts too, so programs could still not rely on it, and `O_APPEND` avoids both. Looking only beside a watcher would cost nothing, but a recall or a timer can also end the batch between two parts.
