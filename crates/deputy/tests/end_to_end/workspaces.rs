@@ -417,7 +417,7 @@ fn a_move_through_a_public_mount_waits_until_its_copy_is_saved_and_can_be_killed
     let cluster = cluster_with("mkdir -m 777 in; echo saved | tee in/f >in/g; mkdir job; chown 4321 job");
     on_the_worker(&cluster, "as 4321 deputy job start mnt0/job; cat mnt0/in/*");
     without_store(&cluster, || {
-        let script = "cp mnt0/in/f mnt0/job; status timeout --signal KILL 1 rm mnt0/in/f";
+        let script = "cp mnt0/in/f mnt0/job; rm mnt0/in/f & sleep 1; kill -KILL $!; status wait $!";
         assert_eq!(on_the_worker(&cluster, script), "137\n");
     });
     on_the_worker(&cluster, "mv mnt0/in/f mnt0/job; as 4321 deputy job exec mnt0/job -- mv ../in/g .");
