@@ -119,7 +119,10 @@ impl Builder {
             let dirs = if is_cut { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };
             self.job = name(format_args!("job{}.{number}", self.id));
             match self.run_job(checkout, dirs).await {
-                Ok(()) => self.counts.jobs += 1,
+                Ok(()) => {
+                    self.counts.jobs += 1;
+                    self.counts.workers_with_a_whole_job |= u64::from(!is_cut);
+                }
                 Err(Fault::TimeUp) => break,
                 Err(fault) => self.recover(fault).await,
             }

@@ -26,6 +26,7 @@ use crate::waits::Wait;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Counts {
     pub(super) jobs: u64,
+    pub(super) workers_with_a_whole_job: u64,
     pub(super) samples: u64,
     pub(super) private_changes: u64,
     pub(super) scratch_changes: u64,
@@ -36,6 +37,7 @@ pub(super) struct Counts {
 impl Counts {
     pub(super) fn merge(&mut self, other: &Counts) {
         self.jobs += other.jobs;
+        self.workers_with_a_whole_job += other.workers_with_a_whole_job;
         self.samples += other.samples;
         self.private_changes += other.private_changes;
         self.scratch_changes += other.scratch_changes;
@@ -73,6 +75,8 @@ struct Figures<'a> {
     #[serde(flatten)]
     throughput: Throughput,
     jobs_finished: u64,
+    /// A first job, whose tree is cut short, is not a whole one.
+    workers_with_a_whole_job: u64,
     samples_read_back: u64,
     scratch_share: f64,
     scratch_rename_share: f64,
@@ -132,7 +136,8 @@ impl Measurement {
     }
 
     pub(super) fn print(&self, is_part: bool, json: bool) -> anyhow::Result<()> {
-        let Counts { jobs, samples, private_changes, scratch_changes, imports, ref unpacked } = self.counts;
+        let Counts { jobs, samples, private_changes, scratch_changes, imports, ref unpacked, .. } =
+            self.counts;
         let repeated_bytes = unpacked.repeated_bytes(Seed(self.projects.0), self.projects.1);
         let new_bytes = self.tally.sealed_bytes.saturating_sub(repeated_bytes);
         let store_requests = self.work.as_ref().map(|work| work.store_requests + self.store_requests);
@@ -141,6 +146,7 @@ impl Measurement {
             sessions: self.sessions,
             throughput: Throughput::new(&self.tally, self.elapsed, self.work.as_ref()),
             jobs_finished: jobs,
+            workers_with_a_whole_job: self.counts.workers_with_a_whole_job,
             samples_read_back: samples,
             scratch_share: ratio(scratch_changes as f64, changes),
             scratch_rename_share: ratio(imports as f64, changes),
