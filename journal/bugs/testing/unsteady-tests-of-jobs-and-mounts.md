@@ -14,3 +14,8 @@ A stop is of no use for the tests of terminals, since a shell takes it for Ctrl-
 | `a_job_that_is_killed_with_its_cgroup…` | Reading | `find -lname` fails on a descriptor that is closed meanwhile | The test reads the links itself |
 | Two tests that assert that a job's processes have ended | Reading | A busy machine uses all 32,768 process ids in seconds | They hold pidfds |
 | All that find a job's daemon by its command line | Reading | They read every process's, which waits while that faults on a paused mount | They read its name first |
+
+## Not traced
+
+`behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` failed in one run of two in a starved guest with Linux 6.18: a lookup waited for over 60 s. It passed all 9 runs on 7.3 beside busy cores.
+One guess is that the mount's look at the caller's path gave up, which it does after 2 s, so that the change waited with its directory locked.
