@@ -14,6 +14,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [The first version: commit 9bdb540](measurements/first-version.md)
 - [Do the judges see the worst bugs?](measurements/fixes-taken-out.md)
 - [The farm at full size](measurements/full-size.md)
+- [The farm and the Linux job, in turn with 73338cdf](measurements/in-turn-with-73338cdf.md)
 - [The farm with contents on many machines](measurements/many-machines.md)
 - [The farm under overload, with homes](measurements/overload.md)
 - [Which S3 services keep what they confirm](measurements/power-cuts-of-s3-services.md)
