@@ -28,3 +28,56 @@ All 421 jobs that ended on real mounts gave 0. The 180,000 calls that were recor
 **The generator fetched what a mount would not.** It kept the shared parts of its files in memory, as a mount's disk cache does, but not what it had uploaded itself. Four workers with full trees fetched 65 GB, while the one with a real disk cache fetched nothing. It now keeps both.
 
 **The next question:** with those mended, and the work on shared packs spread over the servers, does the full size hold its rate for whole jobs, and through the same faults?
+
+## Small trees again, with one change at a time
+
+The machines were like those before, with 4 cores for the marks and no real mounts. Each row is one run, on the same cluster, in this order. The rate is what it reached after its first 30 s.
+
+| Build | Cap for a worker | Million a second | A shared name, median, ms | `syncfs` p50; p99, s |
+|---|---|---|---|---|
+| With the store's changes, and the slow servers' | 580 | 1.4 to 1.6, and once 1.8 | 73 | Its run had a power cut |
+| And with [quicker shared names](../decisions/shards/waits-for-shared-names.md) | 580 | 1.7 to 2.0 | 41 | 0.45; 1.7 |
+| The same | 900 | 2.2 to 2.4 | 47 | 0.37; 0.86 |
+
+The node for the marks now used 0.6 cores. A worker that waits does not make up for it, so a cap of 580 can't give 2.26 million: each shared name costs about half of the time that the 53 changes around it may take.
+
+**All servers lost their power for 5 s** in the first of those, and dropped what they had not synced. All shards had leaders within 10 s of the restart, but the rate was back only after 47 s, since writers waited for the new leader's index. No answer was wrong, and nobody was evicted.
+`fsck --quick` later found 54 million inodes sound, in 24 s.
+
+## The full size: 2c5bb1b
+
+[The manual](../../docs/PERFORMANCE.md#the-farm-on-many-machines) has the set-up, the plot and the faults. The generators had 4 cores and 16 GiB each. The servers' data was too large for the disks that drop unsynced writes, so **these power cuts only killed the processes and their connections.**
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 | 16 | 17 | 18 | 19 | 20 | 21 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Million a second | 1.8 | 2.2 | 2.4 | 2.4 | 2.3 | 2.4 | 2.3 | 2.3 | 2.7 | 2.8 | 2.4 | 2.3 | 1.9 | 2.2 | 2.0 | 2.1 | 1.8 | 1.4 | 1.1 | 0.9 | 0.8 |
+
+Those are means of the readings in `docs/data/whole-farm.csv`. A reading leaves out the shards that have changed leaders since the one before.
+
+**The limit was the cap,** 3.1 million a second, at which a whole job takes 690 s. The farm ran at 71 to 90% of that while it was well, and no machine was full:
+
+| The median machine: seconds 60 to 370; 540 to 620; 1,130 to 1,280 | Server, 8 cores | Generator, 4 | Store, 2 |
+|---|---|---|---|
+| Cores computing | 1.6; 1.9; 1.4 | 1.2; 1.2; 0.5 | 0.2; 0.3; 0.3 |
+| In the kernel, mostly for packets | 2.1; 2.1; 2.0 | 0.8; 0.8; 0.7 | 0.4; 0.5; 0.5 |
+| Waiting for the disk | 0.1; 0.1; 0.1 | 0 | 0; 0.1; 0.1 |
+| Withheld by the host (the most) | 1.0 (4.2); 0.7 (4.1); 1.2 (2.8) | 0.4; 0.3; 0.3 | 0.2 |
+| Idle | 2.9; 2.7; 2.8 | 1.6; 1.5; 2.2 | 1.2; 1.0; 0.8 |
+| MB in; out, in the first span | 42; 34 | 2; 37 | 32; 1 |
+
+There are no times of phases, and no waits of single calls, since the generators' reports were lost.
+
+**It collapsed at second 1,047,** after sagging for a minute or two. Shard 0, which has the index, then changed leaders every 20 to 50 s. Writers uploaded what they had shared before, and the shared packs were read again and again.
+The balancer runs there too, and had not replaced the destroyed server after 670 s, where it waits 600. The four new shards had a twentieth of the others' load after four minutes.
+
+**A wrong guess.** Some store nodes' disks were nearly full just then, which looked like the cause. On one, 15.5 GB was MinIO's trash and 8 GB was objects, nearly all under eight minutes old. So the collector keeps up. Emptying the trash did not bring the rate back, though a full disk may have begun the sag.
+`scripts/bench-machines` now has MinIO empty it every 10 s, which is untested.
+
+**The last power cut** came while the destroyed server still had its replicas, so seven shards rightly waited for it. `deputy override` then took 8 s for each, one after another.
+
+**What was checked.** Eleven kept trees were right from another machine after the override. The judge of the five recording mounts, whose records end before the last power cut, found **two violations of progress,** which are waits that were too long, and none of any other promise.
+
+**Mistakes in the running of it.**
+
+- The generators give up after 120 s without an answer, with no report. That lost the reports of two runs. End them with SIGUSR1 before any fault that may need an operator; `scripts/bench-machines` now lets them wait 900 s.
+- The machine that had the judge's text and the verdict of `fsck --quick` was given up before those were fetched. **So the two violations are untraced, and nothing is known of that `fsck`.**

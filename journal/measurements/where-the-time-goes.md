@@ -148,4 +148,5 @@ No answer was wrong. Three sessions were evicted; two are in the servers' logs, 
 One store node's disk filled at second 1,471. Clients sent 1.31 times the new bytes, in packs of 720 KB on average.
 
 **What stands in the way,** in order: the reading and copying of shared packs on one server; shelving many small packs as one object; the 78 ms for a scratch name, where 2 million a second allows 117 on average and the round trips take 5; and 122 MB of the generator's memory for each worker.
+[A later run](the-farm-through-failures.md) found the store's node for the marks full, which may be what those writes waited for, and has the next table.
 The next run needs client machines of 16 GiB or more, and counters for what a waiting `write` waits for.

@@ -26,6 +26,9 @@ pub(crate) struct Options {
     /// Threads to run the sessions on [default: half the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// Give up, with no report, once a call has had no answer for this long
+    #[arg(long, value_name = "S", default_value = "120", value_parser = parse_seconds)]
+    longest_call: Duration,
     // Gains a baseline without delegation, and no speed; we have no figure for it with these sessions. Off since the
     // farm delegates. Turn it on to compare. See journal/decisions/testing/load-generator.md for the benchmarks.
     /// Answer no change until it is saved, as `deputy mount --sync` does
@@ -55,6 +58,7 @@ pub(crate) struct Testbed {
     pub(crate) credentials: Credentials,
     pub(crate) store: Store,
     threads: usize,
+    longest_call: Duration,
     synchronous: bool,
 }
 
@@ -68,6 +72,7 @@ impl Testbed {
             store: Store::open_as(&cluster, &credentials)?,
             credentials,
             threads: options.threads.map_or(half_the_cores, NonZero::get),
+            longest_call: options.longest_call,
             synchronous: options.sync,
             cluster,
         })
@@ -92,7 +97,8 @@ impl Testbed {
             needed as u64 <= limit,
             "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
         );
-        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool(packs()?)).collect::<Result<_, _>>()?)
+        let pools = (0..self.threads.min(sessions)).map(|_| self.pool(packs()?));
+        Executor::new(pools.collect::<Result<_, _>>()?, self.longest_call)
     }
 
     pub(crate) fn packs(&self, cache_bytes: usize) -> Packs {

@@ -30,6 +30,7 @@ use crate::tally::{Mishaps, Tally};
 pub(crate) struct Executor {
     threads: Vec<Mailbox>,
     workers: Vec<Worker>,
+    longest_call: Duration,
     /// What the process had used when counting began.
     cpu: Cell<Duration>,
 }
@@ -47,9 +48,9 @@ pub(crate) struct Pending<T>(mpsc::Receiver<T>);
 
 impl Executor {
     /// Starts a thread for each pool.
-    pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Executor> {
-        let threads = pools.into_iter().map(spawn).collect::<Result<_, _>>()?;
-        Ok(Executor { threads, workers: Vec::new(), cpu: Cell::default() })
+    pub(crate) fn new(pools: Vec<Pool>, longest_call: Duration) -> anyhow::Result<Executor> {
+        let threads = pools.into_iter().map(|pool| spawn(pool, longest_call)).collect::<Result<_, _>>()?;
+        Ok(Executor { threads, workers: Vec::new(), longest_call, cpu: Cell::default() })
     }
 
     /// Adds workers, and waits until each has a session with every shard.
@@ -62,7 +63,7 @@ impl Executor {
 
     /// The same for one with a thread of its own. No others may be added after it.
     pub(crate) fn add_last_worker(&mut self, pool: Pool, config: Config) -> anyhow::Result<Worker> {
-        let worker = Worker { mailbox: spawn(pool)?, client: ClientKey(0) };
+        let worker = Worker { mailbox: spawn(pool, self.longest_call)?, client: ClientKey(0) };
         worker.mailbox.send(Command::AddClient(config));
         self.threads.push(worker.mailbox.clone());
         self.workers.push(worker.clone());
@@ -125,8 +126,8 @@ impl Executor {
     }
 }
 
-fn spawn(pool: Pool) -> anyhow::Result<Mailbox> {
-    thread::spawn(pool).context("cannot start a load thread")
+fn spawn(pool: Pool, longest_call: Duration) -> anyhow::Result<Mailbox> {
+    thread::spawn(pool, longest_call).context("cannot start a load thread")
 }
 
 fn greet_shards(workers: Vec<Worker>) -> anyhow::Result<Vec<Worker>> {

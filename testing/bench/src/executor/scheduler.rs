@@ -28,6 +28,7 @@ pub(super) struct Scheduler {
     pub(super) mishaps: Mishaps,
     pub(super) tally: Tally,
     pub(super) start: Instant,
+    longest_call: Duration,
     /// The totals that `tally` has taken account of, and when they were read.
     sampled: (Instant, Totals),
 }
@@ -60,7 +61,7 @@ struct Totals {
 }
 
 impl Scheduler {
-    pub(super) fn new(pool: Pool) -> Scheduler {
+    pub(super) fn new(pool: Pool, longest_call: Duration) -> Scheduler {
         let start = pool.now().instant;
         Scheduler {
             pool,
@@ -72,6 +73,7 @@ impl Scheduler {
             mishaps: Mishaps::default(),
             tally: Tally::default(),
             start,
+            longest_call,
             sampled: (start, Totals::default()),
         }
     }
@@ -88,7 +90,6 @@ impl Scheduler {
     /// Lets the clients talk to the servers, and wakes the tasks that can go on.
     pub(super) fn turn(&mut self) -> anyhow::Result<()> {
         const LONGEST_SLEEP: Duration = Duration::from_millis(100);
-        const LONGEST_CALL: Duration = Duration::from_secs(120);
 
         let sleep = match self.sleepers.peek() {
             _ if !(self.woken.is_empty() && self.busy.is_empty()) => Duration::ZERO,
@@ -109,8 +110,8 @@ impl Scheduler {
         if now.since(self.start).as_secs() > self.sampled.0.since(self.start).as_secs() {
             self.sample();
             let oldest = self.clients.iter().filter_map(|state| state.waiting_since).min().map(|it| it.0);
-            let is_stuck = oldest.is_some_and(|oldest| now.since(oldest) > LONGEST_CALL);
-            anyhow::ensure!(!is_stuck, "a call has had no answer for {LONGEST_CALL:?}");
+            let is_stuck = oldest.is_some_and(|oldest| now.since(oldest) > self.longest_call);
+            anyhow::ensure!(!is_stuck, "a call has had no answer for {:?}", self.longest_call);
         }
         Ok(())
     }

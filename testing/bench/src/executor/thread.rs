@@ -55,12 +55,12 @@ impl Wake for TaskWaker {
     }
 }
 
-pub(super) fn spawn(pool: Pool) -> io::Result<Mailbox> {
+pub(super) fn spawn(pool: Pool, longest_call: Duration) -> io::Result<Mailbox> {
     let (sender, inbox) = channel();
     let mailbox = Mailbox { sender, waker: pool.dialer().waker() };
     let own = mailbox.clone();
     std::thread::Builder::new().name("load".into()).spawn(move || {
-        if let Err(error) = run(&Rc::new(RefCell::new(Scheduler::new(pool))), &own, &inbox) {
+        if let Err(error) = run(&Rc::new(RefCell::new(Scheduler::new(pool, longest_call))), &own, &inbox) {
             tracing::error!("{error:#}");
         }
     })?;
