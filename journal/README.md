@@ -261,6 +261,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A job's listing did not show one moment](bugs/jobs/listings-in-a-claim.md)
 - [A move across a claim's edge lost a saved file](bugs/jobs/move-across-a-claims-edge.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
+- [A job that was put out could change its successor's tree](bugs/jobs/ousted-job-changes-its-successors-tree.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bugs/jobs/outer-job-kills-an-inner-daemon.md)
 - [A quota missed directories that had just moved](bugs/jobs/quota-misses-moved-directories.md)
 - [A user's overlay gave root's rights, and a run that was cut short published its cache](bugs/jobs/rights-and-caches-on-a-second-reading.md)

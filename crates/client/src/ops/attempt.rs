@@ -185,7 +185,12 @@ impl<'a> Attempt<'a> {
     /// No change is made without a right, and each right says what volume its inode is in.
     #[inline]
     pub(super) fn refuse_if_claimed(&mut self, ino: Ino) -> OpResult<()> {
-        self.wb.cache.get(ino).and_then(Node::volume).map_or(Ok(()), |volume| self.ensure_may_change(volume))
+        let volume = self.wb.cache.get(ino).and_then(Node::volume);
+        // A client whose claim has been ended changes nothing, though a later claim may have stamped the tree anew.
+        if let Some(own) = self.wb.cache.claims().own.filter(|&own| Some(own) != volume) {
+            self.ensure_may_change(own)?;
+        }
+        volume.map_or(Ok(()), |volume| self.ensure_may_change(volume))
     }
 
     /// Fails while `volume` is another client's claim, and once it has ceased to be this one's. So it does for a seal.

@@ -132,6 +132,31 @@ fn a_claim_outlasts_its_clients_eviction_and_a_restart_and_ends_by_force() {
 }
 
 #[test]
+fn a_job_that_was_put_out_changes_nothing_after_its_successor_has_ended() {
+    let (mut world, other, job) = cluster();
+    assert_eq!(try_claim(&mut world, job, "d"), None);
+    must(&mut world, other, async |fs| fs.call(op::EndClaim { dir: fs.stat("d").await?.ino }).await);
+    assert_eq!(try_claim(&mut world, other, "d"), None);
+    must(&mut world, other, async |fs| {
+        fs.put("d/result", "saved").await?;
+        fs.call(op::Unclaim {}).await?;
+        fs.put("d/later", "saved").await.and(fs.syncfs().await)
+    });
+    must(&mut world, job, async |fs| {
+        let outcomes = [
+            fs.touch("d/late").await.map(drop),
+            fs.put("d/result", "stale").await,
+            fs.chmod("d/later", 0o600).await,
+            fs.unlink("d/old").await,
+        ];
+        assert_eq!(outcomes, [LOST; 4]);
+        Ok(())
+    });
+    assert_eq!(ls(&mut world, other, "d"), ["later", "old", "result"]);
+    must(&mut world, other, async |fs| fs.cat("d/result").await.map(|it| assert_eq!(it, "saved")));
+}
+
+#[test]
 fn what_has_left_a_tree_between_two_claims_is_free() {
     let (mut world, other, job) = cluster();
     assert_eq!(try_claim(&mut world, job, "d"), None);
