@@ -19,6 +19,9 @@ Two dead holders take 4.6 s with their evictions, so the home can earn at most 0
 Two dead holders beside a hung home now fit in the 5 s. **The price** is paid by a holder that stops just after the hang, before it has found that out. It has 2.6 s for both, where it had 3.4.
 One that stops 0.7 s after the hang survives a pause of 1.5 s, and not one of 2 s. By count, the worst moment leaves 0.85 s. No shard can tell it from a dead one, so the two bounds can't both hold. The reader's is the promise.
 
+**So the goal that no healthy mount has less patience is missed,** in clusters of six servers or more. Without a home, the hang of a server that leads none of a mount's shards cost it nothing, and a leader's hang earned it 1.5 s more.
+A hang alone still evicts nobody, and nor does a pause of 2 s alone. Only the two together do.
+
 ## The reader's own home
 
 The test that had shown 5.7 s had a reader with the same home, which nobody had noticed. That reader takes 0.75 s to leave, and then two dead holders make it 5.3 s.
@@ -58,6 +61,7 @@ A plain transfer would not do, since the lead goes back to the preferred server 
 With syncs of 0.45 s the lead has moved after 5 to 8 s, which misses the goal of 5: three syncs must show it, and the new placement needs more.
 
 Load can make a server slow, and follows its mounts and leads. So at most one server in eight sends its mounts away in a minute, and one in four loses its leads in ten.
+By reading, the second limit has a gap. The balancer keeps that count in memory, and moves with the first shard's lead. So it forgets a slow server that led that shard, and disks that lag in turn can pass the lead round every few seconds. The cure is to put each server's record into the reports.
 
 ## A home that has been removed
 
