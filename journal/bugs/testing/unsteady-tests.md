@@ -30,6 +30,13 @@ So the test now tries *variations* of one seed for each defence: the same kind o
 
 After dozens more changes to the cores, all 18 were found in about 800 runs, 300 of them for the last. To choose a seed, try fifty variations of each that fails without the defence.
 
+That went stale too for two defences, and the test took 434 s of a run on 32 cores. On one core `AwaitCuts` was not found in 100 s, nor `AwaitSizeForPages` in 130 s on a few. Each of the other 16 took 1 to 31 s.
+Those two are now shown by the script that changes a file's mode beside another client's appends. Of 100 runs, 79 fail without the first and 4 without the second, and the test may try 1,000.
+
+The search for the planted `RestartRecallTimeout` took 790 s of one core, and could have missed with all its 2,000 seeds. The fault that aims at it makes its first handover 3 s after it has paused a holder, and a patience is 2.2 s.
+So a script in `scenarios/judges.rs` now has the oracle catch it. Its first two forms caught nothing, since no handover passes an absent client for 5 s after the first election.
+The test of the defences now takes 133 s of processor time, and each script under 3 s. The price is that no test shows that random seeds would find these three.
+
 ## A guardian that was killed while it started
 
 `subdir::only_an_existing_directory_is_mounted` hung once on Linux 6.1. The daemon had been killed, and its thread `finder` was waiting for an answer from it. The guardian should have aborted that connection.

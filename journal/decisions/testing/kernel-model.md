@@ -48,7 +48,7 @@ Each is in [the semantics](../../../docs/SEMANTICS.md), with its reason. All are
 
 ## Has it teeth?
 
-`a_mount_without_any_one_of_its_defences_is_caught` leaves each `Defence` out in turn, and finds a seed that fails without it and passes with it.
+`a_mount_without_any_one_of_its_defences_is_caught` leaves each `Defence` out in turn, and finds a seed that fails without it and passes with it. [Two have a script instead.](../../bugs/testing/unsteady-tests.md#seeds-that-need-a-defence)
 To count them: `DEPUTY_PLANTED_BUG='Without(SettlePages)' deputy-sim --mounts --count 100`. These counts were taken while the model was still growing.
 
 | Seeds that fail | Without |

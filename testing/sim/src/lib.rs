@@ -37,6 +37,7 @@ mod workload;
 mod world;
 
 pub use history::{Episode, run_episodes};
+pub use mount::SCRIPTED_DEFENCES;
 pub use network::{Cap, ClientId, Node};
 pub use oracle::{OpenMiss, Promise};
 pub use process::{Fs, FsResult, Signal, place};

@@ -2,8 +2,8 @@
 
 use deputy_proto::probe::{self, Bug, Defence};
 use deputy_sim::{
-    FIRST_SEED_WITH_QUOTAS, Promise, SECOND_SERIES, SEEDS_WITH_HOMES, has_mounts, run_seed, run_seeds,
-    try_seed, try_variation,
+    FIRST_SEED_WITH_QUOTAS, Promise, SCRIPTED_DEFENCES, SECOND_SERIES, SEEDS_WITH_HOMES, has_mounts,
+    run_seed, run_seeds, try_seed, try_variation,
 };
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -218,11 +218,6 @@ fn a_name_that_is_granted_early_twice_is_caught() {
 }
 
 #[test]
-fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
-    assert_caught(Bug::RestartRecallTimeout, Promise::Progress);
-}
-
-#[test]
 fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
 }
@@ -257,9 +252,6 @@ fn a_collector_that_misses_an_extent_is_caught() {
     assert_caught(Bug::HideGainedExtents, Promise::Saved);
 }
 
-/// These have needed the rarer defences. They only shorten the search, until the simulator changes.
-const TRIED_FIRST: [u64; 9] = [999, 1027, 1655, 1943, 2327, 2359, 4839, 29_883, 35_715];
-
 /// A seed whose variations need `defence` far more often than seeds do, whatever changes the luck of each. It only shortens the search.
 fn likely_seed(defence: Defence) -> Option<u64> {
     use Defence::*;
@@ -276,8 +268,8 @@ fn likely_seed(defence: Defence) -> Option<u64> {
         UpdateOvertakenAnswers => Some(1943),
         RecountLinks | HideTargets => Some(2167),
         AwaitReaders => Some(2359),
-        AwaitCuts | NoMoveIntoItself | DecoyTargets => Some(10_679),
-        SettlePages | AwaitSizeForPages => Some(29_883),
+        NoMoveIntoItself | DecoyTargets => Some(10_679),
+        SettlePages => Some(29_883),
         _ => None,
     }
 }
@@ -292,13 +284,8 @@ fn assert_needed(defence: Defence) {
     let is_caught =
         |&run: &(u64, u64)| fails_with(Some(Bug::Without(defence)), run) && !fails_with(None, run);
     let likely = likely_seed(defence).into_iter().flat_map(|seed| (0..1000).map(move |it| (seed, it)));
-    let run = TRIED_FIRST
-        .map(|seed| (seed, 0))
-        .into_iter()
-        .chain(likely)
-        .chain(seeds(true).take(20_000).map(|seed| (seed, 0)))
-        .par_bridge()
-        .find_any(is_caught);
+    let others = seeds(true).take(20_000).map(|seed| (seed, 0));
+    let run = likely.chain(others).par_bridge().find_any(is_caught);
     let (seed, variation) = run.unwrap_or_else(|| panic!("no seed needs {defence:?}"));
     println!("{defence:?} is needed by seed {seed}, in variation {variation}");
 }
@@ -308,6 +295,6 @@ fn a_mount_without_any_one_of_its_defences_is_caught() {
     Defence::ALL
         .iter()
         .copied()
-        .filter(|defence| !Defence::RARELY_NEEDED.contains(defence))
+        .filter(|defence| !Defence::RARELY_NEEDED.contains(defence) && !SCRIPTED_DEFENCES.contains(defence))
         .for_each(assert_needed);
 }

@@ -26,6 +26,11 @@ mod thread;
 mod vfs;
 mod walk;
 
+use deputy_proto::probe::Defence;
+
 pub(crate) use machine::{Mount, Output};
 pub(crate) use programs::Mix;
 pub(crate) use scheduler::{Side, TaskId};
+
+/// Random seeds seldom need these, so a script of this module's tests shows that each is needed.
+pub const SCRIPTED_DEFENCES: [Defence; 2] = [Defence::AwaitSizeForPages, Defence::AwaitCuts];

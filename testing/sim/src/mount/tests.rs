@@ -1,5 +1,6 @@
 //! Scripted races between a mount's kernel and another client. The oracle judges these too.
 
+mod defences;
 mod old_pages;
 mod sealed;
 mod starved_readers;
@@ -779,7 +780,10 @@ fn assert_no_zeros(machine: &Machine, file: &super::files::File) {
         return;
     }
     let (page, size) = (file.inode().page.bytes.borrow(), file.inode().attr().size);
-    assert!(page.as_ref().is_none_or(|bytes| bytes.len() as u64 >= size), "{page:?} of {size} bytes");
+    assert!(
+        page.as_ref().is_none_or(|bytes| bytes.len() as u64 >= size),
+        "{page:?} would show zeros, in a file of {size} bytes"
+    );
 }
 
 /// One thread of the mount keeps changing a file's mode and two keep using its page, while another client appends.

@@ -29,6 +29,34 @@ fn a_saved_file_that_waits_for_the_store_is_caught() {
     assert!(story.starts_with("Progress: ClientId(1) has waited"), "{story}");
 }
 
+/// The first handover must come within the holder's patience, which random faults seldom manage.
+#[test]
+fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
+    let faults: [Trouble; 2] = [DIES, |world, client| world.pause(client)];
+    for (fault, term) in faults.into_iter().flat_map(|fault| [(fault, secs(2)), (fault, secs(3))]) {
+        let list_through_handovers = || {
+            let (mut world, holder, reader) = cluster();
+            // A handover waits for an absent client just after an election, and for one that has just been heard.
+            world.run_for(secs(6));
+            must(&mut world, holder, async |fs| fs.touch("d/new").await.and(fs.syncfs().await));
+            fault(&mut world, holder);
+            world.run_for(secs(2));
+            let listing = world.spawn(reader, async |fs| fs.ls("d").await);
+            world.run_for(millis(100));
+            for _ in 0..10 {
+                world.rotate_leader(ShardId(0));
+                world.run_for(term);
+            }
+            assert_eq!(world.join(listing).unwrap(), ["new", "old"]);
+        };
+        probe::plant(None);
+        list_through_handovers();
+        probe::plant(Some(Bug::RestartRecallTimeout));
+        let story = violation(list_through_handovers);
+        assert!(story.starts_with("Progress: ClientId(1) has waited"), "{term:?}: {story}");
+    }
+}
+
 #[test]
 fn the_write_back_of_a_stale_page_is_caught() {
     assert_a_stale_page_is_caught(|_, _, _| ());
