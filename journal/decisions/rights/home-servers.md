@@ -137,5 +137,5 @@ One lease for each mount would change the watchdog, whose deadlines are each sha
 - **Three of 2,000 seeds with homes failed at c6adf44c.** In 500001800 a mount was 1.2 s away while its home was cut off, as above. In 500001427 and 500001687 a mount hung for [a cause that has nothing to do with homes](../../bugs/kernel/exchange-with-itself-shuts-a-directory.md).
 - **A home that hangs** [earns its mounts 0.4 s](leaving-a-home.md), where the tables above say 1.2.
 - **A change of home is a reconnection,** so a waiter for a lock loses its place in line.
-- **Trunks are outside a server's budget for buffers.** Each end of each holds up to 256 MiB, and a home takes no more long requests for one past 64 MiB.
-- **A client polls every shard's session at each timer.** With 256 shards that is most of a slow client's processor time.
+- **Trunks were outside a server's budget for buffers.** [They count now.](../../bugs/rights/trunks-outside-the-budget.md)
+- **A client polled every shard's session at each timer.** With 256 shards that was most of a slow client's processor time. Since 074cc381 it looks only at those that an input concerns.
