@@ -36,3 +36,14 @@ These are single runs of fe4b623d on 32 cores, with 16 servers, 32 shards and no
 | `shards` | 2,000; 200,000 | Never under 98%, and 93% in a later build. So the miss above was for want of processors |
 | `power` | 4,000; 200,000 | Back after 4 s |
 | `choke` | 1,000; 200,000 | 91% for as long as it lasted. [Slow servers now lose their mounts.](../decisions/rights/leaving-a-home.md#slow-servers) |
+
+## Six cases at d552b967
+
+Each ran once, with seed 1 and its default shape, alone on 32 cores. [The manual](../../docs/PERFORMANCE.md#overload-and-faults) has the results. The host withheld under 3% of the processor time.
+
+- **`power`** was back after 6 s, where fe4b623d had taken 4. One run of each can't tell those apart. On real machines and with contents, it [takes much longer](the-farm-through-failures.md).
+- **`slow`** left the cores more than half idle, so a fifth of its time may have been nearly enough for that server. It does not show what happens near the peak.
+- **`shards`** meets its goal in the shape that missed it on eight cores.
+- **`crowd`** no longer stays down, but that may be the cores and not the build. They were half idle throughout the dip. None of the crowd's five generators reported, so its calls were not judged, and it is not known how many of its mounts had started.
+- **`mounts-20000`** did not reach its size. Of its generators, 19 gave no report. The last eight of those were not ready until about 55 s after the start, and the others' messages were not kept. The rest saved 3,900 changes a second with the cores 93% busy.
+  Of their calls 74 failed, and the examples that were kept said `too many sessions`. A guess is that they met the limit of 16,384 sessions for one certificate on a shard. What takes the processors is not traced.
