@@ -16,6 +16,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [The farm at full size](measurements/full-size.md)
 - [The farm and the Linux job, in turn with 73338cdf](measurements/in-turn-with-73338cdf.md)
 - [The farm with contents on many machines](measurements/many-machines.md)
+- [The promises of format 10, checked from outside](measurements/new-promises-under-faults.md)
 - [The farm under overload, with homes](measurements/overload.md)
 - [Which S3 services keep what they confirm](measurements/power-cuts-of-s3-services.md)
 - [On separate machines](measurements/separate-machines.md)
@@ -236,6 +237,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Appends in a claim: in parts, and covered after a kill](bugs/jobs/appends-in-a-claim.md)
 - [A chrooted process outlived its killed job](bugs/jobs/chrooted-process-outlives-its-job.md)
 - [Another mount's rename detached a job's claim](bugs/jobs/claim-is-detached.md)
+- [A job can give 0 and leave its claim](bugs/jobs/claim-outlasts-a-job-that-succeeds.md)
 - [A directory kept its new name after another mount had taken it](bugs/jobs/claimed-directory-keeps-its-name.md)
 - [Ctrl-C missed a command that had left its process group](bugs/jobs/ctrl-c-misses-a-command.md)
 - [No job started while a dead FUSE mount had another below it](bugs/jobs/dead-fuse-mount-stops-jobs.md)
@@ -249,6 +251,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [`deputy run --user` could give that user root's directory](bugs/jobs/job-gives-away-anothers-directory.md)
 - [Another user's job could hand root's terminal to a process outside the job](bugs/jobs/job-hands-on-roots-terminal.md)
 - [A btrfs mount below the machine's vanished in a job](bugs/jobs/job-loses-a-btrfs-mount.md)
+- [A job does not start if its directory expires at that moment](bugs/jobs/job-starts-as-its-directory-expires.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bugs/jobs/job-succeeds-in-unusual-places.md)
 - [A job succeeded though another mount had lost its lock](bugs/jobs/job-succeeds-over-a-lost-lock.md)
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bugs/jobs/job-succeeds-over-work-elsewhere.md)
@@ -388,6 +391,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Two changes of servers that began together did not see each other](bugs/operating/changes-of-servers-at-once.md)
 - [An option could have no comma, and a long label could not be evicted](bugs/operating/commas-and-long-labels.md)
 - [`deputy down` succeeded over lost work](bugs/operating/down-is-silent-over-a-loss.md)
+- [`replace-server` fails when it is run again after its last step](bugs/operating/finished-replacement-is-refused.md)
 - [Formats changed, and their version did not](bugs/operating/formats-changed-under-one-version.md)
 - [A cluster could be formed twice (L5)](bugs/operating/formed-twice.md)
 - [A hang-up ended a mount under `nohup`](bugs/operating/hang-up-ends-a-mount-under-nohup.md)

@@ -1,0 +1,129 @@
+# The promises of format 10, checked from outside
+
+**The check found one way to lose saved data, which needed no fault:** [a job that `--force` had put out could change its successor's tree](../bugs/jobs/ousted-job-changes-its-successors-tree.md). That is fixed in f37b6410, and did not come again in three runs of the new load.
+Nothing else that was saved was lost. The check also found three needless errors, which are open, and met three known issues.
+
+## How it was checked
+
+The check was written from the manual, by somebody who wrote none of the product. It extends [the earlier outside check](../decisions/testing/promises.md), whose load and rules know nothing of claims and what came after them.
+Servers have ext4 on loop devices, and each of five mounts has a network and a disk cache of its own. Nodes are killed, paused and cut off, disks lose their power or come back old or empty, and the store fails.
+
+The new load plays *episodes*: each takes one tree of ten files through one feature, on mounts that it draws. Nineteen run at a time, and record every answer. Half of the trees are below a quota that nothing reaches.
+At the end all mounts are killed and all servers lose their power. Every tree is then read again, and `fsck` runs. An error is excused only by a failure of the caller's own machine.
+
+The new code is in commit 92d91ffb, in `testing/check/outside`, and the next commit reverts it. It needs the earlier check's harness, which is not in this repository.
+Its `outside.py` says how to run it, also on six servers and with the earlier load.
+
+## The promises
+
+A rule's name is a function in that commit's `rules.py`. "Nothing" means nothing in this check. [PROMISES.md](../../docs/PROMISES.md#the-other-promises) lists the product's own tests.
+
+| Area | Promise | Checked by |
+|---|---|---|
+| Claims | Other mounts can't create, remove, rename, truncate, `chmod`, lock or open for writing in a job's directory, or rename that. They get `EBUSY` | `guards`, `errors` |
+| | They see the tree fresh, with right bytes, in the order written. What they have seen stays | `contents` |
+| | A second job does not start there | `guards` |
+| | The claim outlasts evictions, restarts of servers and the death of the job's daemon | `guards` |
+| | It has ended when `deputy run` returns 0 | `errors` |
+| | A job that `--force` has put out saves nothing more, and gives 125 | `guards` |
+| | `remove --force` removes a dead job's tree | `contents` |
+| | `--keep` removes a tree after its time and no sooner, and `--keep none` cancels that | `contents`, `expiry` |
+| | A move across the directory's edge leaves the file on one side at least | Nothing |
+| | Appends, mappings, locks and killed calls in a claim behave as on a local disk | Nothing |
+| | A tree with an outside link, lock or writer can't be claimed | Nothing |
+| Workspaces | `job finish` gives 0 only if the work of steps and of outside programs is saved, and its `saved` agrees | `contents`, `guards` |
+| | Other machines can't change the directory between steps | `guards` |
+| | A descriptor that outlives the job gives `ENOTCONN`, and never an old answer | `fixed_answers` |
+| | Jobs without root, containers, the keeper's death, jobs inside jobs | Nothing |
+| Seals | `seal` returns once the tree is saved. Every change then gives `EROFS`, on every mount | `contents`, `guards`, `errors` |
+| | After `remove` no mount shows the tree by its name, and a new tree of that name is seen | `contents` |
+| | An open file keeps its bytes through that removal | `fixed_answers` |
+| | Who may seal and remove; an interrupted seal; paths that begin inside a removed tree | Nothing |
+| Clones | A copy by `clone` or `copy_file_range` keeps its bytes when the original is removed, even before the copy is saved. So does a clone of a clone, or of a sealed or unsaved tree | `contents` |
+| | What `unpack` and `remove` do is saved by a sync | `contents` |
+| | A clone moves no bytes, and its bytes go with its last copy. `unpack` does as tar does with odd archives | Nothing |
+| Caches | A job gets one whole version of a shared cache | `caches` |
+| | Only a job that succeeds publishes, the last to finish wins, and that is saved | `caches` |
+| | A disk cache gives no wrong byte when its files are overwritten or deleted | `contents`, under the storm `disk-cache` |
+| | A stalled or full disk cache; `deputy warm` | Nothing |
+| Quotas | One writer stops exactly at the limits of files and of bytes, and can use what it frees at once | `fixed_answers` |
+| | The listed use is what a walk finds, also after losses, clones, seals, caches and expiries | `fixed_answers` |
+| | Nothing is refused while there is room | `errors` |
+| | The margin of several writers at a limit; changes of limits; `EXDEV` at the edge; `statfs` | Nothing |
+| Homes | All promises hold through home servers, and the failure of one evicts no healthy mount | All old and new rules, on six servers and with `DEPUTY_HOME=yes` |
+| | The 0.4 s and 0.75 s that a hung home adds to waits; packets that don't grow with the servers | Nothing |
+| Moves | A busy shared directory keeps just its saved names as it moves to another shard | `crowded_directories` |
+| | Shards are added under load, though the command or a server is killed | All rules, under the storm `growth` |
+| | Replicas move off a full server, or one that has been silent for ten minutes | Nothing |
+| Upgrades | Neighbouring formats work together, and can go back until `--finish`. Formats 6, 7 and 8 open whole | Nothing: it takes a second build |
+| Others | A revoked certificate saves nothing more; `jobs`, `du` and `who` tell the truth | Nothing |
+
+The new rules judge no waits, except that every episode must end within a minute of the last fault. The earlier rules judge those of their own load.
+
+## The runs
+
+Storms lasted 130 to 150 s, and two to five runs shared eight cores of a busy machine. "Before" is a release build with the program of d552b967. "After" is a test build with the fix of f37b6410.
+Clusters of six servers use home servers. The S3 service was one node of Garage 2.5.0.
+
+### The earlier load and rules
+
+No rule was changed. Each machine got a disk cache of its own, and each job a directory of its own, since it now claims that.
+
+| Seed | Build | Cluster | Calls | Faults | Losses | Broken |
+|---|---|---|---|---|---|---|
+| 13001 | Before | Three servers, no jobs | 132,784 | 39 | 8 | - |
+| 13002 | Before | Three servers | 128,658 | 41 | 8 | - |
+| 13003 | Before | Three servers, S3 | 103,615 | 44 | 9 | A `SIGBUS`; a wait of 5.8 s |
+| 13004 | Before | Three servers, `DEPUTY_HOME=yes` | 126,401 | 44 | 8 | - |
+| 13008 | Before | Six servers | 152,127 | 52 | 6 | A directory's times |
+| 13014 | After | Three servers | 145,956 | 52 | 13 | - |
+| 13015 | After | Six servers, S3 | 147,167 | 55 | 6 | - |
+
+All three fit [known issues](../../docs/KNOWN_ISSUES.md):
+
+- **The `SIGBUS`** was for the page in whose middle the file ended, during an extension on the same mount that took 0.57 s. It is known for a new size that needs over 250 ms. The record fits that, and the cause was not traced further.
+- **The wait** was an `open` beside a mount 1.32 s away.
+- **The directory** showed the present and one link, 119 s after its last change. A job had tried a create there, and was killed 35 ms later. Nobody listed the directory until the end, when that job was evicted.
+
+### The new load and rules
+
+| Seed | Build | Cluster | Episodes | Faults | Orders to move a directory | Broken |
+|---|---|---|---|---|---|---|
+| 13005 | Before | Six servers, 6 s with no storm | 48 | 7 | 0 | Late change (2) |
+| 13006 | Before | Three servers | 860 | 38 | 1 | Expiry (1) |
+| 13007 | Before | Six servers | 862 | 54 | 0 | Late change (4), expiry (2), replacement (1) |
+| 13009 | Before | Six servers, four times the busy writers | 703 | 54 | 17 | Late change (1) |
+| 13010 | Before | Six servers, S3 | 628 | 44 | 3 | Late change (4), claim stays (1) |
+| 13011 | Before | Three servers, mostly faults of mounts | 615 | 37 | 1 | Late change (4), expiry (1) |
+| 13012 | After | Three servers | 814 | 36 | 6 | - |
+| 13013 | After | Six servers | 922 | 40 | 6 | - |
+| 13016 | After | Six servers, three times the busy writers | 649 | 54 | 9 | Expiry (1), claim stays (1) |
+
+| In the table | What happened |
+|---|---|
+| Late change | A job that had been put out made a file, which was saved though its `fsync` failed. In a script of its own, its `rm` removed a result that its successor had saved, in two tries of two. After the fix, all six of that script's changes were refused. |
+| Expiry | [A job did not start, because its directory expired just then.](../bugs/jobs/job-starts-as-its-directory-expires.md) |
+| Claim stays | [A job gave 0, and left its claim.](../bugs/jobs/claim-outlasts-a-job-that-succeeds.md) |
+| Replacement | [`replace-server` failed when it was run again, though its work was done.](../bugs/operating/finished-replacement-is-refused.md) |
+
+Two more jobs of 13016 failed by a mistake in running the check: their script was missing for a moment. The first three runs had only three busy directories, which hardly ever moved, so the later ones take turns among many.
+
+Without 13005, these answers were judged:
+
+| Answers | Count |
+|---|---|
+| Changes that a claim, a workspace or a seal had to refuse | 8,343 |
+| Saved trees that were read after the last power cut | 2,145 |
+| Removed trees that had to be gone | 1,752 |
+| Versions of a shared cache | 899 |
+| Jobs that had to stop exactly at their limits | 902 |
+| Descriptors that outlived a job or a sealed tree | 974 |
+| Listings of busy shared directories | 2,371 |
+
+To show that the rules can fail, `forge.py` spoiled the record of 13007 in 14 ways, and they caught each. No bug was planted in the product.
+
+**This is a light load.** The trees are small, and a machine's own mount seldom has unsaved work when it fails. The count of moves is that of the balancer's orders, and nothing checked that each was carried out. Nor was it counted how many reads met a spoiled disk cache.
+
+### Dead log files
+
+An older script had given no verdict on busy cores. It fills the shared log beside a quiet shard, under a `--disk-bytes` of 800 MiB. On eight free cores, before the fix, the fullest server took 528 MiB.
