@@ -2,7 +2,7 @@
 //!
 //! Once a [`ROUND`], each server sends a [`Report`] to the one that leads shard 0, whose [`Balancer`] answers with [`Order`]s.
 //! An order is only advice: a shard carries it out through its own log, as it would an operator's. So two balancers, or one
-//! with wrong figures, can cost time and nothing else. None of this is stored, and a new balancer begins by waiting.
+//! with wrong figures, can cost time and nothing else. None of this is stored, and a new balancer begins by waiting. It keeps only its server's [`Absences`].
 //!
 //! | Part | What it moves | Why that does not flap |
 //! |---|---|---|
@@ -11,6 +11,7 @@
 //! | `replicas` | The replicas of a server that has long been silent | They don't move back |
 //! | `spreading` | Followers, off the fullest server | A move must gain a tenth, for a minute |
 
+mod absences;
 mod directories;
 mod leaders;
 mod order;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use deputy_proto::{ServerId, ShardId};
 
+pub use self::absences::Absences;
 use self::directories::Directories;
 use self::leaders::Leaders;
 pub use self::order::Order;
@@ -67,6 +69,12 @@ impl Balancer {
     pub fn new(config: Config) -> Balancer {
         let (servers, calm_rounds, yields_for, directories, leaders, spreading) = Default::default();
         Balancer { config, servers, calm_rounds, yields_for, directories, leaders, spreading }
+    }
+
+    /// Counts the servers that this one has been unable to reach as silent for that long. A report from one ends that.
+    pub fn after(config: Config, absences: &Absences) -> Balancer {
+        let heard = |(&server, &silent_rounds)| (server, Heard { report: None, silent_rounds });
+        Balancer { servers: absences.rounds.iter().map(heard).collect(), ..Balancer::new(config) }
     }
 
     pub fn set_shards(&mut self, shards: u16) {

@@ -16,7 +16,7 @@ const MANY: usize = 3;
 
 /// A new placement.
 pub(crate) fn plan(view: &View) -> Option<(ShardId, Vec<ServerId>)> {
-    let are_many_silent = MANY * view.silent.len() > view.running.len() + view.silent.len();
+    let are_many_silent = are_many(view.silent.len(), view.running.len() + view.silent.len());
     if are_many_silent || view.shards.iter().any(|shard| view.is_moving(shard)) {
         return None;
     }
@@ -27,6 +27,10 @@ pub(crate) fn plan(view: &View) -> Option<(ShardId, Vec<ServerId>)> {
         probe::reached("balancer: began to replace a replica");
         Some((shard.shard, placement.filter(|&server| server != gone).chain([newcomer]).collect()))
     })
+}
+
+pub(crate) fn are_many(silent: usize, all: usize) -> bool {
+    MANY * silent > all
 }
 
 fn is_gone(view: &View, shard: &ShardReport, server: &ServerId) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_balance::{Balancer, Config, Order, Report, ShardReport};
+use deputy_balance::{Absences, Balancer, Config, Order, Report, ShardReport};
 use deputy_proto::{Ino, ServerId, ShardId};
 use deputy_replica::{Membership, initial_placement};
 
@@ -177,6 +177,50 @@ fn replicas_are_replaced_after_ten_minutes_one_at_a_time_where_there_is_room() {
     let orders = cluster.run(5000);
     assert_eq!((orders.len(), held(&cluster, 2), held(&cluster, 5)), (by_dead, 0, by_full));
     assert!(cluster.shards.iter().all(|it| it.members.placement.len() == 3));
+}
+
+/// The round of the first order, if shard 0 has a new leader every 30. `trouble` may change what that server sees of the roster and its links.
+fn first_order_under_changing_leaders(
+    trouble: impl Fn(u32, &mut u64, &mut [(ServerId, bool)]),
+) -> Option<u32> {
+    let (mut cluster, mut absences) = (Cluster::new(6, 1), Absences::default());
+    let config =
+        Config { shards: 1, replace_after: Config::REPLACE_AFTER, busy_queries: Config::BUSY_QUERIES };
+    cluster.servers[2] = None;
+    (1..2000).find(|&round| {
+        if round % 30 == 15 {
+            cluster.balancer = Balancer::after(config, &absences);
+        }
+        let (mut roster, mut links) = (0, [1, 2, 3, 4, 5].map(|it| (ServerId(it), it != 2)));
+        trouble(round, &mut roster, &mut links);
+        absences.round(roster, &links);
+        !cluster.round().is_empty()
+    })
+}
+
+#[test]
+fn the_wait_for_a_dead_server_goes_on_across_changes_of_leader() {
+    assert_eq!(first_order_under_changing_leaders(|_, _, _| {}), Some(600));
+}
+
+#[test]
+fn a_new_leader_counts_from_the_last_link_or_change_of_servers_or_partition() {
+    let linked = first_order_under_changing_leaders(|round, _, links| links[1].1 = round == 400);
+    let changed = first_order_under_changing_leaders(|round, roster, _| *roster = (round >= 400).into());
+    let cut_off = first_order_under_changing_leaders(|round, _, links| {
+        links.iter_mut().for_each(|(_, is_linked)| *is_linked &= round > 400)
+    });
+    assert_eq!([linked, changed, cut_off], [Some(1000); 3]);
+}
+
+#[test]
+fn a_server_that_reports_is_not_replaced_for_want_of_a_link_to_it() {
+    let (mut cluster, mut absences) = (Cluster::new(4, 4), Absences::default());
+    let config =
+        Config { shards: 4, replace_after: Config::REPLACE_AFTER, busy_queries: Config::BUSY_QUERIES };
+    (0..1000).for_each(|_| absences.round(0, &[1, 2, 3].map(|it| (ServerId(it), it != 2))));
+    cluster.balancer = Balancer::after(config, &absences);
+    assert_eq!(cluster.run(1000), []);
 }
 
 /// No setting says how many there should be, so an old description of the cluster can erase none.

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_balance::{Balancer, Config, Order, ROUND, Report, ShardReport};
+use deputy_balance::{Absences, Balancer, Config, Order, ROUND, Report, ShardReport};
 use deputy_client::op;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Role;
@@ -23,14 +23,14 @@ pub(crate) const MAX_REPORTS: usize = 1024;
 
 pub(crate) fn run(shared: &Shared, config: Config, reports: &Receiver<(ServerId, Report)>) {
     let (mut balancer, mut speedometer, mut reported_at) = (None, Speedometer::default(), Instant::now());
-    let mut led = BTreeMap::new();
+    let (mut led, mut absences) = (BTreeMap::new(), Absences::default());
     while speedometer.sleep(ROUND, || shared.is_stopping()) {
         let elapsed = std::mem::replace(&mut reported_at, Instant::now()).elapsed();
         let (own, others) =
             (report(shared, &mut speedometer, &mut led, elapsed), Vec::from_iter(reports.try_iter()));
         match shared.shards[0].status().leader {
             Some(leader) if leader == shared.id => {
-                let balancer = balancer.get_or_insert_with(|| Balancer::new(config));
+                let balancer = balancer.get_or_insert_with(|| Balancer::after(config, &absences));
                 if let Ok(count) = shared.on_replica(ShardId(0), |first| first.machine().shard_count()) {
                     balancer.set_shards(count.open);
                 }
@@ -45,6 +45,7 @@ pub(crate) fn run(shared: &Shared, config: Config, reports: &Receiver<(ServerId,
                 shared.peers.send(&mut Vec::from_iter(leader.map(|leader| (leader, PeerFrame::Load(own)))));
             }
         }
+        absences.round(shared.membership.roster().generation, &shared.peers.links());
     }
 }
 

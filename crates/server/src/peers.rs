@@ -90,6 +90,11 @@ impl Peers {
         frames.clear();
     }
 
+    /// Each other server, and whether this one is connected to it.
+    pub(crate) fn links(&self) -> Vec<(ServerId, bool)> {
+        self.senders.read().unwrap().iter().map(|(&peer, it)| (peer, it.urgent.is_connected())).collect()
+    }
+
     pub(crate) fn ids(&self) -> Vec<ServerId> {
         self.senders.read().unwrap().keys().copied().collect()
     }

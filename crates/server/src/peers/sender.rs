@@ -43,6 +43,7 @@ struct State {
     /// The last that was to be sent.
     stamp: Option<Stamp>,
     report: Option<Report>,
+    is_connected: bool,
     closed: bool,
 }
 
@@ -90,6 +91,10 @@ impl Sender {
         self.0.changed.notify_one();
     }
 
+    pub(super) fn is_connected(&self) -> bool {
+        self.0.state.lock().unwrap().is_connected
+    }
+
     /// The latest is also the first frame on each new connection, since a server that has restarted knows none.
     pub(super) fn report(&self, report: Report) {
         self.0.state.lock().unwrap().report = Some(report);
@@ -118,10 +123,12 @@ impl Queue {
             let Err(error) = dialled.and_then(|link| {
                 last_complaint = None;
                 info!(%peer, address, "connected to a server");
+                self.state.lock().unwrap().is_connected = true;
                 self.pump(link)
             }) else {
                 return;
             };
+            self.state.lock().unwrap().is_connected = false;
             let complaint = Some(error.to_string());
             if complaint != last_complaint {
                 warn!(%peer, address, %error, "cannot reach a server");
