@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deputy_proto::{Instant, ServerId};
-use deputy_replica::{Action, Config, Machine, PeerMessage, Replica, Status, Stored, Waiting};
+use deputy_replica::{Action, Config, Machine, PeerMessage, Replica, Status, Stored, Transfer, Waiting};
 use parking_lot::Mutex;
 
 use crate::clock::now;
@@ -16,6 +16,8 @@ use crate::workers::Workers;
 
 /// Closures beyond this many are dropped while the disk loads.
 const MAX_DEFERRED_CLOSURES: usize = 1024;
+/// A leader logs a round that takes so many ticks. It sends no heartbeat meanwhile, and after twice as long it is replaced.
+const LONG_ROUND_TICKS: u32 = 8;
 
 pub(crate) struct Runner<M: Machine> {
     inbox: Arc<Inbox<M>>,
@@ -40,13 +42,22 @@ impl<M: Machine> Runner<M> {
         else {
             return;
         };
+        let (shard, long_round) = (config.shard, LONG_ROUND_TICKS * config.limits.tick);
         let mut replica = Replica::start(now(), config, machine_config, stored);
         closures.into_iter().for_each(|closure| closure(&mut replica));
         let mut published = (Instant::default(), false);
+        let (mut began, mut for_inputs) = (now(), Duration::ZERO);
         loop {
             let has_more = replica.work(now());
             self.dispatch(&mut replica);
             self.sink.attend(replica.machine_mut());
+            let (took, has_led) = (now().since(began), published.1);
+            if has_led && took >= long_round {
+                tracing::info!(%shard, ?took, ?for_inputs, "a leader's thread has been too busy to send heartbeats");
+            }
+            if let Some(Transfer { to, reason }) = replica.take_transfer() {
+                tracing::info!(%shard, to = to.0, reason, "transferring leadership");
+            }
             if published != (replica.deadline(), replica.is_leading()) {
                 published = (replica.deadline(), replica.is_leading());
                 let status = replica.status();
@@ -57,7 +68,9 @@ impl<M: Machine> Runner<M> {
             let deadline = if has_more { Instant::default() } else { replica.deadline() };
             let deadline = std::time::Instant::now() + deadline.since(now());
             let Some(delivery) = self.inbox.take(!replica.machine().is_full(), deadline) else { return };
+            began = now();
             self.deliver(&mut replica, delivery);
+            for_inputs = now().since(began);
         }
     }
 

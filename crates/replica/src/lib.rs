@@ -71,6 +71,7 @@ extern crate self as deputy_replica;
 pub use config::{Config, Limits};
 pub use entry::{Entry, Payload, Position};
 pub use era::{Cut, Mark, era_start};
+pub use leadership::Transfer;
 pub use machine::Machine;
 pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
