@@ -14,8 +14,9 @@
 //! Damage to a shared pack would spread to every new file with those bytes. So `roll_calls` has it listed before each answer,
 //! `soundness` has it read through unless that was lately done, and `repairs` has it mended.
 //!
-//! A busy index leaves the copying and reading to other servers, as `errands`.
+//! A busy index leaves the copying and reading to other servers, as `errands`. It answers a burst of questions over several ticks, from its `backlog`.
 
+mod backlog;
 mod catalogue;
 mod config;
 mod copy;
@@ -30,7 +31,7 @@ mod sightings;
 mod soundness;
 mod uploaders;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
@@ -39,6 +40,7 @@ use deputy_proto::{
     Stock, Whereabouts,
 };
 
+use self::backlog::Backlog;
 use self::catalogue::Catalogue;
 pub use self::config::{Config, Times};
 pub use self::copy::{CopyOutput, IndexCopy};
@@ -76,6 +78,7 @@ pub struct Index {
     catalogue: Catalogue,
     roll_calls: RollCalls,
     deferrals: Deferrals,
+    backlog: Backlog,
     repairs: Repairs,
     jobs: Vec<Job>,
     errands: Errands,
@@ -117,6 +120,7 @@ impl Index {
             catalogue: Catalogue::new(config),
             roll_calls: RollCalls::new(leader),
             deferrals: Deferrals::default(),
+            backlog: Backlog::default(),
             repairs: Repairs::default(),
             jobs: Vec::new(),
             errands: Errands::default(),
@@ -165,6 +169,7 @@ impl Index {
             Event::Inherited { .. } => {}
             Event::Tick => {
                 self.uploaders.forget_the_silent(now);
+                self.backlog.on_tick();
                 self.answer_deferred(now, None);
             }
             Event::Stock { stock, retired } => self.take_stock(now, stock, retired),
@@ -231,7 +236,7 @@ impl Index {
         packs.dedup();
         if packs.is_empty() {
             self.answer(now, question);
-        } else if self.roll_calls.is_full() {
+        } else if self.roll_calls.is_full(self.backlog.weight()) {
             self.put_off(question);
         } else {
             self.roll_calls.hold(question, packs);
@@ -284,10 +289,12 @@ impl Index {
         let Some((packs, time, questions)) = self.roll_calls.end(now, number) else { return };
         self.counts.roll_calls.add(time, stamps.as_ref().map(|_| 0));
         let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
-        let mut unread = BTreeSet::new();
         for (pack, stamp) in packs.into_iter().zip(stamps) {
+            self.backlog.unread.remove(&pack);
             match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
-                Some(stamp) => unread.extend(self.catalogue.on_present(pack, number, stamp).then_some(pack)),
+                Some(stamp) => {
+                    self.backlog.unread.extend(self.catalogue.on_present(pack, number, stamp).then_some(pack))
+                }
                 None if self.catalogue.should_be_in(pack, number) => {
                     probe::reached("a roll call missed a shared pack");
                     self.repairs.suspect(pack);
@@ -296,8 +303,14 @@ impl Index {
                 None => {}
             }
         }
-        for question in questions {
-            let hashes = if unread.is_empty() { &[] } else { &question.hashes[..] };
+        self.backlog.add(questions, true);
+        self.answer_backlog(now);
+    }
+
+    fn answer_backlog(&mut self, now: Instant) {
+        while let Some((question, may_defer)) = self.backlog.take() {
+            let unread = &self.backlog.unread;
+            let hashes = if may_defer && !unread.is_empty() { &question.hashes[..] } else { &[] };
             let packs = hashes.iter().filter_map(|hash| self.catalogue.pack_of(hash));
             let awaited = packs.filter(|pack| unread.contains(pack)).collect();
             if let Some(question) = self.deferrals.defer(now, question, awaited) {
@@ -307,7 +320,9 @@ impl Index {
     }
 
     fn answer_deferred(&mut self, now: Instant, read: Option<PackId>) {
-        self.deferrals.take_due(now, read).into_iter().for_each(|question| self.answer(now, question));
+        read.inspect(|pack| _ = self.backlog.unread.remove(pack));
+        self.backlog.add(self.deferrals.take_due(now, read), false);
+        self.answer_backlog(now);
     }
 
     fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {

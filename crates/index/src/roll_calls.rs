@@ -87,8 +87,9 @@ impl RollCalls {
         self.last_number
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.weight >= MAX_HASHES
+    /// The questions that have had their roll call, and are still to be answered, weigh `beyond`.
+    pub(crate) fn is_full(&self, beyond: usize) -> bool {
+        self.weight + beyond >= MAX_HASHES
     }
 
     pub(crate) fn hold(&mut self, question: Question, packs: Vec<PackId>) {
