@@ -220,6 +220,9 @@ impl Index {
         if let Origin::Copy { shard, number, .. } = origin {
             self.errands.on_asked(self.catalogue.real_time, shard, number >> LEADER_SHIFT);
         }
+        if self.roll_calls.has_twin(origin) {
+            return;
+        }
         self.counts.questions += 1;
         self.counts.hashes += hashes.len() as u64;
         let question =

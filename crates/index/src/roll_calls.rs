@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{ChunkHash, Instant, PackId, RollCall};
+use deputy_proto::{ChunkHash, Instant, PackId, RollCall, ShardId};
 
 use crate::Origin;
 
@@ -36,6 +36,8 @@ pub(crate) struct RollCalls {
     /// Oldest first.
     questions: VecDeque<Question>,
     weight: usize,
+    /// Those of them that were sent by two routes.
+    detoured: BTreeSet<(ShardId, u64)>,
     /// The packs that they wait for, each with the last question that does.
     awaited: BTreeMap<PackId, u64>,
     under_way: BTreeMap<u64, (Vec<PackId>, Instant)>,
@@ -74,6 +76,7 @@ impl RollCalls {
             last_number: leader << LEADER_SHIFT,
             questions,
             weight: 0,
+            detoured: BTreeSet::new(),
             awaited,
             under_way,
             latest: None,
@@ -92,11 +95,17 @@ impl RollCalls {
         self.weight + beyond >= MAX_HASHES
     }
 
+    /// Whether this question has come by another route already, and waits.
+    pub(crate) fn has_twin(&self, origin: Origin) -> bool {
+        detoured(origin).is_some_and(|it| self.detoured.contains(&it))
+    }
+
     pub(crate) fn hold(&mut self, question: Question, packs: Vec<PackId>) {
         self.askers.truncate(LATEST_QUESTIONS - 1);
         self.askers.push_front(question.client());
         self.awaited.extend(packs.into_iter().map(|pack| (pack, question.number)));
         self.weight += question.weight();
+        self.detoured.extend(detoured(question.origin));
         self.questions.push_back(question);
     }
 
@@ -131,8 +140,17 @@ impl RollCalls {
         let before = self.questions.partition_point(|question| question.number < number);
         let questions = Vec::from_iter(self.questions.drain(..before));
         self.weight -= questions.iter().map(Question::weight).sum::<usize>();
+        questions.iter().filter_map(|it| detoured(it.origin)).for_each(|it| _ = self.detoured.remove(&it));
         self.awaited.retain(|_, last| *last > number);
         Some((packs, self.times[0], questions))
+    }
+}
+
+fn detoured(origin: Origin) -> Option<(ShardId, u64)> {
+    if let Origin::Copy { shard, number, takes_detour: true, .. } = origin {
+        Some((shard, number))
+    } else {
+        None
     }
 }
 

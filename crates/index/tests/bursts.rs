@@ -112,3 +112,12 @@ fn nobody_is_sent_to_a_pack_that_is_found_damaged_while_the_question_waits_for_a
     let rest = rig.tick();
     assert!(rest.len() == 32 && rest.iter().all(|(_, answer)| answer.pack().is_none()), "{rest:?}");
 }
+
+#[test]
+fn a_question_that_comes_by_two_routes_is_answered_once_unless_its_answer_has_left() {
+    let mut rig = Rig::new(true);
+    for _ in 0..2 {
+        assert_eq!([rig.ask(1, true), rig.ask(2, true), rig.ask(1, true)].concat(), []);
+        assert_eq!(rig.end_roll_call(), [(1, rig.shared()), (2, rig.shared())]);
+    }
+}
