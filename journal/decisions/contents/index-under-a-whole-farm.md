@@ -14,7 +14,7 @@ The evidence is the servers' logs and each machine's load. No counter of the ind
 The other five gave the lead back to server 0, which the placement prefers, 2 to 26 s later. Server 0 led shards 16 and 32 throughout, over the same links and disk. So it was shard 0's thread that fell silent, for 0.8 to 1.3 s.
 
 **Measured: one event can take that long.** The index holds up to a million hashes for a roll call, and answered them all when that ended. Heartbeats leave from the same thread, between events.
-A program timed the thread's processor time with 4,000 packs of 350 chunks, and a million hashes in questions of 256. It is `crates/index/examples/bursts.rs` in commit HISTORY. These are three alternating runs of each, in release builds, on a machine that was very busy.
+A program timed the thread's processor time with 4,000 packs of 350 chunks, and a million hashes in questions of 256. It is `crates/index/examples/bursts.rs` in commit 4360b36c. These are three alternating runs of each, in release builds, on a machine that was very busy.
 
 | The longest event, ms | Before | After |
 |---|---|---|
@@ -91,7 +91,7 @@ Longer election timeouts for shard 0 would slow every real failover, and a large
 
 ## How to reproduce it on one machine
 
-The long event: `cargo run --release -p deputy-index --example bursts`, at HISTORY. The tests in `crates/index/tests/bursts.rs` count the same in answers for each tick.
+The long event: `cargo run --release -p deputy-index --example bursts`, at 4360b36c. The tests in `crates/index/tests/bursts.rs` count the same in answers for each tick.
 
 The rest has not been tried. Use `LOCAL=1 scripts/bench-machines` as in [spreading shared packs](spreading-shared-packs.md#measured), with `REVISION_INTERVAL` in `farm/projects.rs` at one second, so that every file has been edited after 100 s.
 Record the index's counters from `deputy status` every five seconds. If the guess is right, its hashes for each saved file rise severalfold over those 100 s. They should rise again when the collector finds the first packs mostly dead.
