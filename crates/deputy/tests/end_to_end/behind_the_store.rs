@@ -117,10 +117,17 @@ fn lookups_pass(changes: &[fn(&Path) -> io::Result<()>], patience: Duration) -> 
                 });
                 let ((answer, answered), saved) = (channel(), here.join(format!("link/old{number}")));
                 scope.spawn(move || answer.send(fs::metadata(saved).unwrap()).is_ok());
-                answered.recv_timeout(patience).is_ok()
+                answered.recv_timeout(patience).inspect_err(|_| print_waiting_calls()).is_ok()
             })
         })
     })
+}
+
+/// The kernel's stack of each of this test's threads that is in a call on a mount.
+fn print_waiting_calls() {
+    let threads = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let stacks = threads.filter_map(|it| fs::read_to_string(it.path().join("stack")).ok());
+    stacks.filter(|it| it.contains("fuse") || it.contains("lookup")).for_each(|it| eprintln!("{it}"));
 }
 
 #[test]

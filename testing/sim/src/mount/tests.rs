@@ -549,6 +549,38 @@ fn a_path_through_the_old_parent_does_not_wait_for_a_starved_thread_that_renames
     assert_eq!(races.find(|race| race.machine.linux.drops_names_at_once()).unwrap().end().0, Ok(()));
 }
 
+/// Another client makes a symbolic link just before the create, and begins to remove it just after.
+#[test]
+fn an_open_that_has_lost_the_race_for_its_name_has_that_kept_for_half_a_second() {
+    for (pause, is_kept) in [(millis(400), true), (millis(700), false)] {
+        let step = Rc::new(Cell::new("start"));
+        let ours = Rc::clone(&step);
+        let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
+            let (machine, key) = (Rc::clone(&thread.machine), root.child_key(&name("f")));
+            assert!(matches!(thread.fuse_lookup(key.clone()).await?, LookupReply::Absent));
+            ours.set("looked");
+            while ours.get() != "made" {
+                machine.scheduler.sleep(millis(1)).await;
+            }
+            let created = thread.fuse_create(key.clone(), Opening(libc::O_CREAT)).await.map(drop);
+            assert_eq!(created, Err(Errno::STALE));
+            ours.set("lost");
+            machine.scheduler.sleep(pause).await;
+            assert_eq!(!matches!(thread.fuse_lookup(key).await?, LookupReply::Absent), is_kept);
+            Ok(())
+        };
+        let mut race = Race::new(async |_| Ok(()), program);
+        race.world.await_that("it has looked", |_| step.get() == "looked");
+        let (place, inode) = (crate::place(Ino::ROOT, "f"), NewInode::Symlink("target".into()));
+        let make = async move |fs: Fs| fs.call(op::Make { place, perm: 0o777, inode }).await.map(drop);
+        race.world.run(race.other, make).unwrap();
+        step.set("made");
+        race.world.await_that("it has lost", |_| step.get() == "lost");
+        race.world.run(race.other, async |fs| fs.unlink("f").await).unwrap();
+        assert_eq!(race.end(), (Ok(()), Vec::new()));
+    }
+}
+
 /// Its thread gets no processor for two seconds after each reply. Meanwhile another client makes or removes a symbolic link there.
 #[test]
 #[should_panic(expected = "known issue: a starved open loses twice")]
