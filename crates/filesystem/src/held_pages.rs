@@ -221,8 +221,7 @@ impl HeldPages {
         let part = (first - key.offset) as usize..(last - key.offset) as usize + end.saved.len();
         batch.hold.show(part, &mut |all| {
             for (&offset, page) in wanted() {
-                let start = (offset - first) as usize;
-                let Some(bytes) = all.get(start..start + page.saved.len()) else { break };
+                let bytes = &all[(offset - first) as usize..][..page.saved.len()];
                 if bytes != page.saved {
                     changes.push(Change { key, offset, bytes: Bytes::copy_from_slice(bytes), seen_at });
                 }

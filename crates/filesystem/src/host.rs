@@ -156,7 +156,6 @@ pub trait Kernel {
 /// Some of the kernel's pages. They stay in memory, even after their file has dropped them.
 pub trait PageHold: Send {
     /// Gives `look` the bytes that they have now in `part`. It never blocks.
-    /// They end before a dropped page that the kernel has declared void, as some kernels do after a write that has failed there.
     fn show(&self, part: Range<usize>, look: &mut dyn FnMut(&[u8])) -> Result<()>;
 }
 

@@ -18,7 +18,7 @@
 
 ## The design
 
-Taking hold of a page makes it dirty, so a write-back comes before any drop. The daemon then puts that very page into a pipe, and keeps the bytes that were sent.
+Taking hold of a page makes it dirty, so a write-back comes before any drop. The daemon then puts that very page into a pipe, [by way of a socket](../../bugs/kernel/refused-write-voids-a-held-page.md), and keeps the bytes that were sent.
 A store makes the page dirty again. So if the bytes differ, and asking for the file's stores brings no write-back of that page, a read has changed them.
 They are looked for before a fill, a `read`, a `close`, a sync, and the last release. They are refused, as a loss, wherever a store would be.
 

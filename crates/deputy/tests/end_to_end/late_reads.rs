@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, accept_loss, bash, fsync, syncfs};
-use crate::jobs::{Job, job_arguments};
+use crate::jobs::{Job, job};
 use crate::kernel::errno;
 use crate::mapped_pages::{READ, after_a_read, after_a_read_in, keeps_a_read, map_again};
 use crate::open_files::Mapping;
@@ -113,11 +113,40 @@ if os.path.ismount('.'): os.pwrite(os.open('f', os.O_WRONLY | os.O_DIRECT), byte
 os.ftruncate(file, 60 << 10); assert pages[600] == 0
 print(flush=True); reader.join(); pages[:6] = b'header'";
     let cluster = three_mounts();
+    let (status, said) = read_in_a_job(&cluster, dir, &[], PROGRAM);
+    let saved = std::fs::read(cluster.mount(1).join("out/f")).unwrap();
+    assert_eq!((&saved[..6], saved[600]), (&[0; 6][..], 0));
+    assert!(status == Some(125) && said.contains("a direct read into a mapping"), "{status:?} {said}");
+}
+
+/// The refusal drops the file's last page, and some kernels then mark that as not up to date.
+#[test]
+fn a_read_outlasts_a_refused_write_to_one_of_its_pages() {
+    const PROGRAM: &str = "
+import errno, mmap, os, threading, time
+source, file = os.open(os.environ['SOURCE'], os.O_RDONLY), os.open('f', os.O_RDWR)
+os.ftruncate(file, 6000); pages = mmap.mmap(file, 0); pages[0] = 0
+print(flush=True); input()
+reader = threading.Thread(target=os.readv, args=(source, [memoryview(pages)[512:]])); reader.start()
+stack = lambda: open(f'/proc/thread-self/../{reader.native_id}/stack').read()
+while not ('fuse_direct_io' in stack() and 'request_wait' in stack()): time.sleep(0.01)
+try: assert not os.pwrite(file, b'!' * 70000, 6000)
+except OSError as error: assert error.errno == errno.EDQUOT
+print(flush=True); reader.join(); pages.flush()";
+    let cluster = three_mounts();
+    let (status, said) = read_in_a_job(&cluster, "out", &["--bytes=6000"], PROGRAM);
+    assert_eq!(status, Some(0), "{said}");
+    let [saved, source] = ["out/f", "in/source"].map(|it| std::fs::read(cluster.mount(1).join(it)).unwrap());
+    assert!(saved[512..] == source[..6000 - 512]);
+}
+
+/// A job in `dir` runs the Python `program` in `out`. Its reads of `$SOURCE` wait from its first line until its second.
+fn read_in_a_job(cluster: &TestCluster, dir: &str, options: &[&str], program: &str) -> (Option<i32>, String) {
     bash(&cluster.mount(2), "mkdir in out; truncate -s 64K out/f; seq 20000 >in/source; sync -f .");
+    let plain = job(&cluster.mount(0).join(dir), r#"cd ../out; python3 -c "$PROGRAM""#);
     let mut command = Command::new(DEPUTY);
-    command.env("PROGRAM", PROGRAM).env("SOURCE", cluster.mount(1).join("in/source"));
-    job_arguments(&mut command, &cluster.mount(0).join(dir), r#"cd ../out; python3 -c "$PROGRAM""#);
-    let mut job = Job::start(&mut command);
+    command.env("PROGRAM", program).env("SOURCE", cluster.mount(1).join("in/source"));
+    let mut job = Job::start(command.arg("run").args(options).args(plain.get_args().skip(1)));
     job.line();
     // Whoever reads the source must now wait for the third mount.
     bash(&cluster.mount(2), "touch in/source; sync -f .");
@@ -125,10 +154,7 @@ print(flush=True); reader.join(); pages[:6] = b'header'";
     job.go_on();
     job.line();
     cluster.resume(&[Node::Mount(2)]);
-    let (status, said) = job.end();
-    let saved = std::fs::read(cluster.mount(1).join("out/f")).unwrap();
-    assert_eq!((&saved[..6], saved[600]), (&[0; 6][..], 0));
-    assert!(status == Some(125) && said.contains("a direct read into a mapping"), "{status:?} {said}");
+    job.end()
 }
 
 #[test]

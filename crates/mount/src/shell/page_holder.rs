@@ -1,11 +1,15 @@
 //! Takes hold of a file's very pages, by splicing them from the mount into a pipe.
 //!
+//! They go there through a socket, which copies nothing either. A pipe that has a page straight from its file refuses to show it
+//! once the kernel has marked it as not up to date, as it may after a write that has failed there.
+//!
 //! A drop writes back one page at a time. So one thread does this for all, and keeps its file open between those.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -17,6 +21,7 @@ use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
+use rustix::fs::sendfile;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
 use rustix::process::{Resource, getrlimit};
 
@@ -26,6 +31,8 @@ const KEEPS_OPEN: Duration = Duration::from_millis(1);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Holds get at most one in so many of the daemon's descriptors.
 const SHARE_OF_DESCRIPTORS: u64 = 4;
+/// So many are in the socket at a time.
+const PASSING_BYTES: usize = 64 << 10;
 
 pub(super) fn most_holds() -> usize {
     (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARE_OF_DESCRIPTORS) as usize
@@ -147,8 +154,14 @@ impl Shared {
         }
         let pipe = Pipe::new()?;
         fcntl_setpipe_size(&pipe.entrance, len)?;
-        if splice(file, Some(&mut offset), &pipe.entrance, None, len, SpliceFlags::NONBLOCK)? < len {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let ((entrance, exit), mut left) = (UnixStream::pair()?, len);
+        entrance.set_nonblocking(true)?;
+        while left > 0 {
+            let sent = sendfile(&entrance, file, Some(&mut offset), left.min(PASSING_BYTES))?;
+            if sent == 0 || splice(&exit, None, &pipe.entrance, None, sent, SpliceFlags::NONBLOCK)? < sent {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            left -= sent;
         }
         let mut window = self.window.lock();
         if window.bytes.len() < len {
@@ -164,24 +177,8 @@ impl PageHold for Hold {
         let Window { pipe, bytes, null } = &mut *self.shared.window.lock();
         tee(&self.pipe, &pipe.entrance, part.end, SpliceFlags::NONBLOCK)?;
         let skipped = splice(&pipe.exit, None, null, None, part.start, SpliceFlags::NONBLOCK).unwrap_or(0);
-        let mut end = skipped;
-        while end < part.end {
-            match rustix::io::read(&pipe.exit, &mut bytes[end..part.end]) {
-                Ok(count @ 1..) => end += count,
-                Err(Errno::INTR) => {}
-                failure => {
-                    // Nothing takes such a page out of a pipe.
-                    let fresh = Pipe::new().map_err(|_| Errno::IO)?;
-                    fcntl_setpipe_size(&fresh.entrance, bytes.len())?;
-                    *pipe = fresh;
-                    if failure != Err(Errno::NODATA) {
-                        return Err(Errno::IO);
-                    }
-                    break;
-                }
-            }
-        }
-        look(&bytes[part.start..end.max(part.start)]);
+        pipe.exit.read_exact(&mut bytes[skipped..part.end]).map_err(|_| Errno::IO)?;
+        look(&bytes[part]);
         Ok(())
     }
 }
