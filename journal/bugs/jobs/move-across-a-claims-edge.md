@@ -14,3 +14,11 @@ The job's listings of that directory wait too. Reads of its files do not, nor do
 
 A log on the other side makes that the cost of every removal. `rm -rv` of 2,000 saved files took 0.23 s into `/dev/null`, and 6.3 s a line at a time into such a log
 (one run, 0.5 ms from the servers, on a busy machine). Appends can't be exempt, since `cat f >> ../all; rm f` is a move too.
+
+## Two removals waited for each other
+
+The kernel has a file's lock throughout its `unlink`, and the other side's save made an `fsync` of each mapped file there, which takes that file's lock. So two removals of mapped files, one on each side, could wait until one was killed.
+That went for a job's two connections, and for the mounts of a worker. Such a save now uses `sync_file_range`, which takes no lock. The test is `workspaces::removals_of_mapped_files…`.
+
+Before Linux 6.16 that call [misses what a truncation keeps back](../kernel/fsync-of-a-directory-skips-mapped-stores.md#later), so the `fsync` stays there, and the wait with it.
+A cure would note which files' removals are waiting, and use `sync_file_range` for those: no truncation can have their locks.

@@ -426,6 +426,32 @@ fn a_move_through_a_public_mount_waits_until_its_copy_is_saved_and_can_be_killed
     assert_eq!(bash(&cluster.mount(1), "ls in; cat job/f job/g"), "saved\nsaved\n");
 }
 
+/// Each has its file's lock while the other side saves the stores of all its mapped files.
+#[test]
+fn removals_of_mapped_files_on_both_sides_of_a_jobs_edge_do_not_wait_for_each_other() {
+    const PROGRAM: &str = "
+import mmap, os, threading
+sides = [[f'{side}/{n}' for n in range(20)] for side in ('.', '../out')]
+mappings = [mmap.mmap(os.open(name, os.O_RDWR), 0) for names in sides for name in names]
+start = threading.Barrier(2)
+def remove(names):
+    for name in names:
+        for it in mappings: it[0] = 1
+        start.wait(); os.unlink(name)
+threads = [threading.Thread(target=remove, args=[names]) for names in sides]
+for it in threads: it.start()
+for it in threads: it.join()
+print(os.listdir('.') + os.listdir('../out'))";
+    if !hears_all() {
+        return;
+    }
+    for run in ["deputy run mnt0/job --", "deputy job start mnt0/job; env --chdir mnt0/job"] {
+        let cluster = cluster_with("mkdir job out; truncate -s 1 {job,out}/{0..19}");
+        let script = format!(r#"{run} python3 -c "$PROGRAM"; status deputy job finish mnt0/job >/dev/null"#);
+        assert_eq!(succeed(worker(&cluster, &script).env("PROGRAM", PROGRAM)), "[]\n", "{run}");
+    }
+}
+
 #[test]
 fn a_job_whose_directory_has_been_removed_by_force_is_finished_with_a_loss() {
     let cluster = cluster_with("true");

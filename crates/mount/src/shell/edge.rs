@@ -86,7 +86,7 @@ pub(super) async fn before_removal(
         return Ok(());
     }
     if let Some((other, its_origin)) = sibling {
-        Box::pin(other.host().save_all(its_origin, remover.thread)).await?;
+        Box::pin(other.host().save_all_past_locks(its_origin, remover.thread)).await?;
     }
     Box::pin(remover.save_at(mount, links)).await
 }
@@ -102,7 +102,7 @@ pub(crate) async fn before_removal_of_tree(mount: &Mount, remover: Remover) -> R
 /// For any command, on a thread of its own.
 pub(crate) async fn save_for_command(mount: &Mount, process: Tid) -> Result<()> {
     let id = CallId(1 << 60 | u64::from(this_thread().0));
-    mount.host().save_all(mount.origin(id, [0, 0], process), process).await
+    mount.host().save_all_past_locks(mount.origin(id, [0, 0], process), process).await
 }
 
 /// For a removal on another side, on a thread of its own.

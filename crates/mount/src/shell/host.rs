@@ -195,8 +195,20 @@ impl Linux {
 
     /// What a `syncfs` by `thread` does for this connection.
     pub(super) async fn save_all(&self, origin: Origin, thread: Tid) -> Result<()> {
-        let fs = self.mount.wait();
         self.write_stores_back(thread).await?;
+        self.save_what_is_sent(origin).await
+    }
+
+    /// The same, but it waits for no file's lock, unless the kernel writes back copies. A removal has its file's while it waits for
+    /// another connection's save, so two could wait for each other.
+    pub(super) async fn save_all_past_locks(&self, origin: Origin, thread: Tid) -> Result<()> {
+        let call = if self.writes_back_copies { File::sync_all } else { sync_pages };
+        self.write_pages_back(self.files_with_stores(), call, Unopened::Drop, thread).await?;
+        self.save_what_is_sent(origin).await
+    }
+
+    async fn save_what_is_sent(&self, origin: Origin) -> Result<()> {
+        let fs = self.mount.wait();
         // A drop does not wait for the write-backs that had begun.
         fs.follow_write_backs(origin).await?;
         fs.syncfs(origin).await
