@@ -23,7 +23,6 @@ fn an_append_by_its_flag_alone_is_seen_whole_from_outside_a_claimed_tree() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a part of an append")]
 fn an_append_of_a_thousand_pieces_by_its_flag_alone_is_seen_whole_from_outside_a_claimed_tree() {
     watch_appends(
         "O_WRONLY",
@@ -103,11 +102,7 @@ assert set(open('log', 'rb')) == {{line}}"
     let mut sizes = BTreeSet::new();
     while sizes.len() < 200 {
         let size = log.metadata().unwrap().len();
-        let known = if calls.starts_with("by_long_submit") || calls.contains("for n in") {
-            "known issue: "
-        } else {
-            ""
-        };
+        let known = if calls.starts_with("by_long_submit") { "known issue: " } else { "" };
         assert_eq!(size % 3000, 0, "{known}a part of an append");
         sizes.insert(size);
     }

@@ -62,7 +62,8 @@ impl<H: Host> Filesystem<H> {
         // These bytes have gone with the append's first part.
         let Some(write_backs) = write_backs else { return Ok(all) };
         let has_flag = write.flags.has(libc::O_APPEND);
-        let may_be_part = !is_direct || has_flag && write.data.len() >= self.host.pages_of_a_request();
+        // A direct write is cut only after many pieces. Nothing but its call shows that, or `RWF_APPEND`.
+        let may_be_part = !is_direct || write.data.len() >= self.host.pages_of_a_request();
         let mut is_whole = has_flag || self.may_append_across_chunks(thread, &write).await;
         let before = self.call(origin, op::GetAttr { ino }).await?;
         let origin = self.for_change_of(origin, &before);
