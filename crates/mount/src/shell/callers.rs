@@ -41,7 +41,7 @@ impl Linux {
     /// The kernel names it only once the thread has gone to sleep, as it is about to.
     async fn try_system_call(&self, thread: Tid) -> io::Result<String> {
         loop {
-            match self.call_reader.read(Task::from(thread))? {
+            match Task::from(thread).call()? {
                 Some(call) => return Ok(call),
                 None => self.sleep(LOOK_INTERVAL).await,
             }
