@@ -61,4 +61,13 @@ The commit "Join a direct append of many pieces that has only RWF_APPEND" read t
 | Without it | 16.2 s | 15.9 to 17.0 |
 | With it | 18.2 s | 17.6 to 19.4 |
 
-It was reverted. Outside a claim the same call comes in parts too, so programs could still not rely on it, and `O_APPEND` avoids both. Looking only beside a watcher would cost nothing, but a recall or a timer can also end the batch between two parts.
+It was reverted for that, and then brought back, since a wrong answer goes before speed. No cheaper form was found.
+
+| Option | Verdict |
+|---|---|
+| Look only beside a watcher | A recall or a timer can also end the batch between two parts |
+| Tell by the request | It has the descriptor's flags, and no count of pieces |
+| Keep the batch open until the kernel's size shows that the call has ended | Not built. Beside a watcher a write is saved before it is answered |
+| Keep the thread's file in `/proc` open | A look at a sleeping thread took 2.3 to 2.9 µs in place of 10.7 to 11.3, in five runs of 5,000 on a busy machine. That is little of the 66 µs for each file, and `tar` was not timed with it. `an_append_through_a_claims_page_cache_whose_call_cannot_be_read…` would need another way to make the look fail. It is the commit "Keep the file open that shows a caller's system call", which was reverted |
+
+Where the rest of those 66 µs goes is not known. Outside a claim the same call still comes in parts.
