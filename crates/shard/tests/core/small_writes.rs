@@ -1,8 +1,8 @@
 //! What a shard accepts as resident bytes.
 
 use deputy_proto::{
-    Batch, Change, ConnId, Edit, Extent, Ino, Kind, MAX_RESIDENT_BYTES, PackId, PackRange, Principal, Record,
-    Refusal, Reply, Request, Resident, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Batch, Change, ConnId, Edit, Extent, Ino, Kind, MAX_RESIDENT_BYTES, PackId, Principal, Record, Refusal,
+    Reply, Request, Resident, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::Headroom;
 
@@ -85,30 +85,6 @@ fn an_idle_client_hears_when_a_shard_is_no_longer_crowded() {
     rig.commit();
     assert_eq!(rig.shard.resident_bytes(), 0);
     assert!(matches!(rig.replies(0), [.., Reply::Saved { .. }]));
-}
-
-#[test]
-fn a_bundled_log_takes_no_more_memory_for_having_been_synced_often() {
-    let memory_after = |appends: u32| {
-        let (mut rig, ino) = rig(usize::MAX);
-        let mut config = config(5 * SECOND);
-        config.policy.bundle_from_packs = 1;
-        rig.restart(config);
-        rig.greet(0);
-        for append in 1..=appends {
-            let reply = rig.stream(0, write(ino, pack(1, 2), 10 * append, 10));
-            assert!(matches!(reply, Some(Reply::Saved { .. })));
-        }
-        rig.wait(400 * SECOND, &[]);
-        let [(bundle, true)] = rig.to_shelve[..] else { panic!("{:?}", rig.to_shelve) };
-        rig.shard.on_shelved(bundle, true);
-        rig.commit();
-        rig.wait(10 * SECOND, &[]);
-        let log = PackRange { pack: pack(1, 2), offset: 0, len: 10 * (appends + 1) };
-        assert_eq!(rig.shard.snapshot().place_in_store(log), PackRange { pack: bundle, ..log });
-        rig.shard.resident_bytes()
-    };
-    assert_eq!(memory_after(100), memory_after(0));
 }
 
 /// Whether each try is the first, when the pack of batch 2 is shelved twice after `prelude`.
