@@ -200,7 +200,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A SeaweedFS node that was away gave EIO for healthy files](bugs/contents/absent-node-passes-for-damage.md)
 - [W4: an acknowledgement passed a batch that then bounced](bugs/contents/acknowledgement-passes-a-bounce.md)
 - [A distant mount was evicted while its batches bounced in turn](bugs/contents/batches-bounce-in-turn.md)
-- [A bundled log kept memory for every sync](bugs/contents/bundled-log-keeps-every-sync.md)
+- [A bundled log keeps memory for every sync](bugs/contents/bundled-log-keeps-every-sync.md)
 - [A census of a history that was given up deleted live shared packs](bugs/contents/census-outlives-its-history.md)
 - [A damaged shared pack was never mended after an election, or a refused write](bugs/contents/damaged-pack-is-never-mended.md)
 - [An empty bucket in the store's place took uploads](bugs/contents/empty-bucket-takes-uploads.md)
