@@ -7,7 +7,7 @@ A pack that is shelved alone leaves only its extent, and a log has one of those 
 
 ## The cure
 
-It is open. The commit "Join the parts of a bundled log as its extents are joined" has this cure. It was reverted only because three long runs of seeds had not ended; the other 948 tests of the shard and the simulator passed.
+It is open. Commit a7330687 has this cure. It was reverted only because three long runs of seeds had not ended; the other 948 tests of the shard and the simulator passed.
 
 When the log takes a bundle, neighbouring parts are joined if they continue each other in their only file, as their extents do. A part whose batch may yet be applied stays by itself, since a rescue finds it by that batch.
 A joined part lives while its file has any of it. That keeps at most 64 KiB of dead bytes in the store for each pack.

@@ -34,6 +34,6 @@ A new mount read all 1,005 files right, and so it did a clone of them. After 92%
 ## What is left
 
 - **`fsck` names the wrong object for a bundle that is missing or damaged.** It finds the files, but names their resident packs, which never were in the store. `find_harm` in `server/src/audit.rs` has the place in the bundle, and should put that in the extent that it reports.
-- **The simulator's audit takes a shard's word for which bundles are needed,** so it would not see one that is kept for no file. Its check of the files' bytes is as strict as before. The commit "Have the simulator's audit go by files in telling which bundles are needed" closes that gap, and was reverted, since by reading a seed could fail it: a part that lives only because its batch may yet be applied dies with its session, and that starts no sweep until the tree next changes. `tree_version` should count ended sessions too.
+- **The simulator's audit takes a shard's word for which bundles are needed,** so it would not see one that is kept for no file. Its check of the files' bytes is as strict as before. Commit 0e5c0b9a closes that gap, and was reverted, since by reading a seed could fail it: a part that lives only because its batch may yet be applied dies with its session, and that starts no sweep until the tree next changes. `tree_version` should count ended sessions too.
 - **While a bundle is being written, each tick walks all small packs that are due.** By reading, that is many only if the store is slow or a server is full. It should stop after a few thousand.
 - **Each read of a bundled file asks its shard's leader.** A client remembers that a pack is shelved, but not a place in a bundle.
