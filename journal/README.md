@@ -37,8 +37,8 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Clones hold their packs at the keeper, under a loan from the borrower](decisions/contents/clones.md)
 - [Collecting packs by mark and sweep](decisions/contents/collection.md)
 - [A cache on the worker's disk](decisions/contents/disk-cache.md)
-- [One index, with a copy at each shard](decisions/contents/one-index-with-copies.md)
 - [The index under a whole farm](decisions/contents/index-under-a-whole-farm.md)
+- [One index, with a copy at each shard](decisions/contents/one-index-with-copies.md)
 - [One key for each try](decisions/contents/one-key-for-each-try.md)
 - [A store that is too slow](decisions/contents/pacing.md)
 - [Packs: blocks that prove where they belong](decisions/contents/pack-format.md)
