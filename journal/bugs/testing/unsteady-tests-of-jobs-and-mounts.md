@@ -15,7 +15,10 @@ A stop is of no use for the tests of terminals, since a shell takes it for Ctrl-
 | Two tests that assert that a job's processes have ended | Reading | A busy machine uses all 32,768 process ids in seconds | They hold pidfds |
 | All that find a job's daemon by its command line | Reading | They read every process's, which waits while that faults on a paused mount | They read its name first |
 
-## Not traced
+## A test of lookups that lasts too long
 
-`behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` failed in one run of two in a starved guest with Linux 6.18: a lookup waited for over 60 s. It passed all 9 runs on 7.3 beside busy cores.
-One guess is that the mount's look at the caller's path gave up, which it does after 2 s, so that the change waited with its directory locked.
+`behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` fails if its lookups take more than about 45 s in all. They usually take under 5 s. That is [an open bug](../rights/path-waits-late-in-an-outage.md).
+
+## What libfaketime leaves behind
+
+A killed process leaves a semaphore and a segment in `/dev/shm`, named for its id. A later process with that id starts well beside both, or beside the semaphore alone. It fails only beside the segment alone, and the checker removes that first.

@@ -55,7 +55,7 @@ Each ran with three times as many others as there were cores, and again while on
 
 **A wrong guess.** Tests share one ext4 disk in memory, so one that writes gigabytes could stall the others' syncs. Beside three such writers the slowest sync took 0.09 to 0.17 s, with the journal or without it. That stays as it is.
 
-**Not mended.** `a_leader_that_no_mount_reaches…` fails if its leader stops for 0.8 s during the 15 s in which it watches for a change of leader. It did so once, under a stop of 0.9 s.
+**Not mended.** `a_leader_that_no_mount_reaches…` fails if its leader stops for 0.8 s during the 15 s in which it watches for a change of leader. It did so once, under a stop of 0.9 s. So `make test` runs it alone.
 `silent_strangers…` gets EINTR if its own process is stopped, which nothing does in `make test`.
 
 **What found nothing.** About 1,500 runs in which single threads of servers and mounts were stopped for 20 to 400 ms, several times a second. Fifteen runs of the checker's three tests on shared cores. The property tests with 20,000 new cases each.
