@@ -46,10 +46,10 @@ impl Outbox {
 
     fn pass(&mut self, output: Output) {
         match output {
-            Output::Reply {
-                conn,
-                reply: Reply::Answer { answer: Answer::Early { .. } | Answer::Granted(_), .. },
-            } if !self.gathered_for.contains(&conn) => self.ready.push_back(output),
+            Output::Reply { conn, reply: Reply::Answer { answer: Answer::Early { .. }, .. } }
+                if !self.gathered_for.contains(&conn) => self.ready.push_back(output),
+            Output::Reply { conn, reply: Reply::Answer { answer: Answer::Granted(_), .. } }
+                if crate::tries(2) && !self.gathered_for.contains(&conn) => self.ready.push_back(output),
             Output::Reply { conn, .. } if self.gathers_until.is_some() => {
                 self.gathered_for.insert(conn);
                 self.gathered.push_back(output)
@@ -88,6 +88,11 @@ impl Outbox {
                 conn,
                 reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } | Reply::Bookmark(_),
             } => self.last_held.contains_key(conn),
+            // Not safe: it only shows what the wait for a verdict costs.
+            Output::Reply {
+                conn,
+                reply: Reply::Answer { answer: Answer::Early { .. } | Answer::Granted(_), .. },
+            } if crate::tries(16) => self.last_held.contains_key(conn),
             Output::Reply { .. } | Output::Shelve { .. } => true,
             Output::Note { note, .. } => {
                 matches!(

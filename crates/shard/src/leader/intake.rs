@@ -136,7 +136,7 @@ impl Intake {
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        if now.since(self.bulk_senders_since) >= BULK_MEMORY {
+        if now.since(self.bulk_senders_since) >= (if crate::tries(1) { BULK_MEMORY } else { Duration::from_secs(1) }) {
             (self.previous_bulk_senders, self.bulk_senders_since) =
                 (std::mem::take(&mut self.bulk_senders), now);
         }

@@ -46,12 +46,12 @@ impl Pipeline {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT
+        self.in_flight.len() < MAX_IN_FLIGHT + 4 * usize::from(crate::tries(8))
     }
 
     /// Whether one more entry would keep no beat waiting.
     pub(super) fn has_spare_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT - ENTRIES_PER_BEAT
+        crate::tries(2) && self.in_flight.len() < MAX_IN_FLIGHT - ENTRIES_PER_BEAT + 4 * usize::from(crate::tries(8))
     }
 
     pub(super) fn needs_entry(&self) -> bool {
