@@ -34,10 +34,3 @@ pub use output::{ConnId, EvictionReason, IndexCounts, IndexJob, IndexWork, Outpu
 pub use shard::Shard;
 pub use state::{ApplyError, RestoreError, Snapshot, Survey};
 pub use status::{Leftovers, Obstacle, SessionStatus, Status};
-
-/// For an experiment: the bits of `DEPUTY_TRY`.
-pub fn tries(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("DEPUTY_TRY").ok().and_then(|it| it.parse().ok()).unwrap_or(0));
-    *BITS & bit != 0
-}

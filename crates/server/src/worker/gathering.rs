@@ -67,9 +67,6 @@ impl Crowd {
             trunk: LONGEST.trunk.min(interval / 4),
             mount: LONGEST.mount.min(interval * 3 / 4),
         };
-        if deputy_shard::tries(4) {
-            (self.pauses.trunk, self.pauses.mount) = (Duration::ZERO, Duration::ZERO);
-        }
         (self.since, self.frames) = (now, 0);
         self.mounts.clear();
     }
