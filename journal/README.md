@@ -165,6 +165,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Times and hashes on the wire](decisions/shards/times-and-hashes.md)
 - [Shards take no client's word for each other](decisions/shards/vetting.md)
 - [The wait for a name in a shared directory](decisions/shards/waits-for-shared-names.md)
+- [The waits for a sync, a shared name and credit](decisions/shards/waits-for-syncs-and-credit.md)
 - [Taking back half a batch](decisions/shards/whole-batches.md)
 
 ### Testing
@@ -578,6 +579,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Long after an eviction, open files had old sizes and could be freed](bugs/rights/open-files-are-regained-slowly.md)
 - [A directory's mtime left out the mount's own change](bugs/rights/own-change-missing-from-a-directorys-time.md)
 - [A large answer's parts keep others waiting (open)](bugs/rights/parts-keep-others-waiting.md)
+- [A path through a directory waits late in an outage of the store (open)](bugs/rights/path-waits-late-in-an-outage.md)
 - [Polling for an absent name kept a quiet directory's times at the present](bugs/rights/polling-hides-the-times.md)
 - [A new leader filled a slow link with copies of one append](bugs/rights/probes-fill-a-slow-link.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bugs/rights/random-names-slow-a-huge-directory.md)

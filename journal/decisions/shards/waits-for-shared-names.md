@@ -73,5 +73,5 @@ With 16 servers and 3,900 workers, the farm went from 1.5 million changes a seco
 
 ## What is left
 
-- A name still took 41 to 47 ms on the real machines, without the generator's queue. That is not traced there.
+- A name still took 41 to 47 ms on the real machines, without the generator's queue. [A later study](waits-for-syncs-and-credit.md) has its steps.
 - No function has 5% of the clients' load thread. Hashing and copying contents are the largest items in the other threads.
