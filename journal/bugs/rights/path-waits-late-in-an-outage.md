@@ -2,7 +2,7 @@
 
 **How it showed.** `behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` failed in 3 runs of 5 in starved guests with Linux 6.18.
 
-**To bring it about,** on Linux 7.3 too, start two mounts with `--recall-timeout 900s --small-write-bytes 0`. One makes and saves a directory with some files, and writes four more there once the store is away.
+**To bring it about,** on Linux 7.3 too, start two mounts with `--small-write-bytes 0`. Recall timeouts of 5, 60 and 900 s all show it. One makes and saves a directory with some files, and writes four more there once the store is away.
 The other begins to remove, rename, overwrite and make those four names, and waits. From about 45 s later, its `stat` of the directory waits too, and so does every path through it. No wrong answer was seen.
 
 | Pause before each lookup | The lookup that waits |
