@@ -579,7 +579,6 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Long after an eviction, open files had old sizes and could be freed](bugs/rights/open-files-are-regained-slowly.md)
 - [A directory's mtime left out the mount's own change](bugs/rights/own-change-missing-from-a-directorys-time.md)
 - [A large answer's parts keep others waiting (open)](bugs/rights/parts-keep-others-waiting.md)
-- [A path through a directory waits late in an outage of the store (open)](bugs/rights/path-waits-late-in-an-outage.md)
 - [Polling for an absent name kept a quiet directory's times at the present](bugs/rights/polling-hides-the-times.md)
 - [A new leader filled a slow link with copies of one append](bugs/rights/probes-fill-a-slow-link.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bugs/rights/random-names-slow-a-huge-directory.md)
@@ -635,6 +634,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A guest of `make test` stalled](bugs/testing/guest-stalls-in-boot.md)
 - [The judges saw neither a refused page nor an old one](bugs/testing/judges-miss-refused-and-old-pages.md)
 - [`make test` failed on a fresh machine](bugs/testing/make-test-on-a-fresh-machine.md)
+- [A test's new cluster has a store lease of 45 s, whatever it has asked for (open)](bugs/testing/new-clusters-have-the-usual-store-lease.md)
 - [No random seed caught a planted bug any more](bugs/testing/no-seed-caught-a-planted-bug.md)
 - [Seeds beyond the usual range failed](bugs/testing/oracle-false-alarms.md)
 - [The oracle refused a load of a store that a write then covered](bugs/testing/oracle-forgets-a-covered-store.md)
