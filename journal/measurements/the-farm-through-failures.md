@@ -81,3 +81,11 @@ The balancer runs there too, and had not replaced the destroyed server after 670
 
 - The generators give up after 120 s without an answer, with no report. That lost the reports of two runs. End them with SIGUSR1 before any fault that may need an operator; `scripts/bench-machines` now lets them wait 900 s.
 - The machine that had the judge's text and the verdict of `fsck --quick` was given up before those were fetched. **So the two violations are untraced, and nothing is known of that `fsck`.**
+
+## The next questions
+
+One machine can age the sources, but it can't ask the index as much as 4,000 workers do, nor fill 16 servers.
+
+1. With the index's cures, does the full size hold 2 million changes a second for a whole job on every worker, through the same faults, and with what time for syncs?
+2. Is the destroyed server replaced, and does the farm then come back from a power cut on all servers by itself, with a clean `fsck`?
+3. What is the peak on 8 servers and on 16, and what do 20,000 workers make?
