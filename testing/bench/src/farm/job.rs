@@ -113,7 +113,8 @@ impl Builder {
         self.progress = farm.once.then(|| Progress { worker: self.id, began, phases: Vec::new() });
         self.session.take_waited();
         for number in 0.. {
-            let checkout = farm.projects.check_out(self.session.recently().since(farm.start), &mut self.rng);
+            let age = self.session.recently().since(farm.start) * farm.ageing;
+            let checkout = farm.projects.check_out(age, &mut self.rng);
             let source = checkout.source();
             let is_cut = number == 0 && !farm.once;
             let dirs = if is_cut { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };

@@ -77,6 +77,11 @@ pub(crate) struct Args {
     /// Have every worker run just one whole job, and report its phases; --seconds is then a time limit
     #[arg(long)]
     once: bool,
+    // Gains a short run that meets what a long one does, and no speed. Off since the farm's projects get a revision
+    // every ten seconds. Turn it on to test the index. See journal/decisions/contents/index-under-a-whole-farm.md.
+    /// Have the projects change this many times as fast
+    #[arg(long, value_name = "N", default_value = "1")]
+    ageing: NonZero<u16>,
     /// The most changes that one worker makes in a second
     #[arg(long, value_name = "N")]
     rate: Option<NonZero<u32>>,
@@ -103,6 +108,7 @@ struct Farm {
     jobs: Ino,
     scratch: ScratchDirs,
     once: bool,
+    ageing: u32,
     rate: Option<NonZero<u32>>,
     start: Instant,
     end: Instant,
@@ -172,6 +178,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         jobs,
         scratch,
         once: args.once,
+        ageing: args.ageing.get().into(),
         rate: args.rate,
         start,
         end: start + args.seconds,
