@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Counts {
     pub questions: u64,
     pub hashes: u64,
+    /// The chunks that writers have said that they have uploaded.
+    pub offered: u64,
     /// Questions that it could not answer, since it was overloaded or could not list the store.
     pub put_off: u64,
     /// Answers that told a writer to wait for some chunk.

@@ -141,6 +141,7 @@ impl Index {
         match event {
             Event::Find { origin, asker, hashes } => self.find(now, (origin, asker), hashes),
             Event::Offer { pack, chunks } => {
+                self.counts.offered += chunks.len() as u64;
                 self.uploaders.on_offered(now, pack.whole());
                 self.offer(pack, chunks)
             }
