@@ -14,7 +14,9 @@ use rustix::mm::ProtFlags;
 
 use super::contents::{self, append_size, cell_size};
 use super::mapping::Mapping;
-use crate::record::{CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, SECOND, Stamp, Time, Writer};
+use crate::record::{
+    CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, SECOND, Shards, Stamp, Time, Writer,
+};
 
 /// A call failed in a way that no race between actors explains. The actor gives up what it was doing.
 pub(super) struct Trouble;
@@ -66,6 +68,8 @@ const NAMELESS_CREATES: u64 = 8;
 const PAGE_BYTES: usize = 4096;
 /// More than a log usually gets in its round.
 const USUAL_APPENDS: usize = 256;
+/// A probe that has taken this long is recorded as far as it has got, and goes on as another call.
+const LONGEST_PROBE: i64 = SECOND;
 
 impl Calls {
     pub(super) fn new(writer: Writer, actor: u32, clock: Clock) -> Calls {
@@ -116,6 +120,31 @@ impl Calls {
     ) -> Answer<()> {
         let (times, result) = self.timed(act);
         self.note(round, times, call, result)
+    }
+
+    /// Has `save` use each shard of the `ring` in turn. The limit on a wait is for one call, and not for the sum over all shards.
+    pub(super) fn probe<T>(
+        &mut self,
+        round: u32,
+        slot: u8,
+        ring: &[(T, Ino)],
+        save: impl Fn(&T) -> Result<(), Errno>,
+    ) -> Answer<()> {
+        let mut left = ring.iter();
+        while left.len() > 0 {
+            let (start, mut shards, mut result) = (self.clock.now(), Shards::default(), Ok(()));
+            for (dir, file) in left.by_ref() {
+                (shards, result) = (shards.with(*file), save(dir));
+                if result.is_err() || self.clock.now() - start >= LONGEST_PROBE {
+                    break;
+                }
+            }
+            let times = (start, self.clock.now());
+            let Some(()) = self.note(round, times, Call::Probe { slot, shards }, result)? else {
+                return Ok(None);
+            };
+        }
+        Ok(Some(()))
     }
 
     fn stamp(&mut self) -> Stamp {
@@ -490,9 +519,12 @@ fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use std::io::Write;
 
     use super::*;
+    use crate::record::{Actor, Record, Role, Worker};
 
     #[test]
     fn a_mapped_read_leaves_the_files_fcntl_lock_in_place() {
@@ -507,5 +539,24 @@ mod tests {
 
         assert_eq!(map_all(&file).unwrap().unwrap().load().unwrap(), b"cells");
         assert!(is_locked());
+    }
+
+    #[test]
+    fn a_slow_probe_is_recorded_in_parts_that_each_end_with_a_slow_shard() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("record");
+        let writer = Writer::create(&path, Actor { worker: Worker(0), role: Role::Prober }).unwrap();
+        let mut calls = Calls::new(writer, 0, Clock::from_wall_clock());
+        let ring = [0, 1].map(|shard| (Duration::from_nanos(LONGEST_PROBE as u64), Ino(shard << 48)));
+        let save = |wait: &Duration| {
+            std::thread::sleep(*wait);
+            Ok(())
+        };
+        assert!(matches!(calls.probe(0, 7, &ring, save), Ok(Some(()))));
+        calls.finish().unwrap();
+
+        let recorded = Vec::from_iter(Record::read(&path).unwrap().events.into_iter().map(|it| it.call));
+        let parts = ring.map(|(_, file)| Call::Probe { slot: 7, shards: Shards::default().with(file) });
+        assert_eq!(recorded, parts);
     }
 }

@@ -31,18 +31,16 @@ const CHOSEN: &str = "chosen";
 impl Acting {
     pub(super) fn probe(&mut self, base: &Path) -> Step {
         let (own, other) = self.rings(base);
-        let (dirs, shards) = self.persist(|| {
+        let ring = self.persist(|| {
             (0..CANDIDATES).try_for_each(|number| fs::create_dir_all(other.join(number.to_string())))?;
             open_ring(&own).or_else(|_| make_ring(&own).and_then(|()| open_ring(&own)))
         })?;
         while self.is_on() {
             let (slot, mode) = (self.next_slot(0), self.rng.u32(0o600..0o700));
-            self.calls.perform(self.round(), Call::Probe { slot, shards }, || {
-                dirs.iter().try_for_each(|dir| {
-                    let file = rustix::fs::openat(dir, slot.to_string(), OFlags::RDONLY, 0.into())?;
-                    rustix::fs::fchmod(&file, mode.into())?;
-                    rustix::fs::fsync(&file)
-                })
+            self.calls.probe(self.round(), slot, &ring, |dir| {
+                let file = rustix::fs::openat(dir, slot.to_string(), OFlags::RDONLY, 0.into())?;
+                rustix::fs::fchmod(&file, mode.into())?;
+                rustix::fs::fsync(&file)
             })?;
         }
         Ok(())
@@ -50,10 +48,10 @@ impl Acting {
 
     pub(super) fn look_on(&mut self, base: &Path) -> Step {
         let (_, other) = self.rings(base);
-        let (dirs, _) = self.persist(|| open_ring(&other))?;
+        let ring = self.persist(|| open_ring(&other))?;
         while self.is_on() {
             let slot = self.next_slot(SLOTS_BEHIND);
-            for dir in &dirs {
+            for (dir, _) in &ring {
                 let stat = || rustix::fs::statat(dir, slot.to_string(), AtFlags::empty()).map(drop);
                 self.calls.perform(self.round(), Call::Peek { slot }, stat)?;
             }
@@ -103,11 +101,8 @@ fn make_ring(ring: &Path) -> io::Result<()> {
     symlink(chosen.join(" "), ring.join(CHOSEN))
 }
 
-fn open_ring(ring: &Path) -> io::Result<(Vec<File>, Shards)> {
-    let (mut dirs, mut shards) = (Vec::new(), Shards::default());
-    for name in fs::read_link(ring.join(CHOSEN))?.to_string_lossy().split(' ') {
-        shards = shards.with(Ino(fs::metadata(ring.join(name).join("0"))?.ino()));
-        dirs.push(File::open(ring.join(name))?);
-    }
-    Ok((dirs, shards))
+/// Each directory, and a file in it that shows its shard.
+fn open_ring(ring: &Path) -> io::Result<Vec<(File, Ino)>> {
+    let open = |name| Ok((File::open(ring.join(name))?, Ino(fs::metadata(ring.join(name).join("0"))?.ino())));
+    fs::read_link(ring.join(CHOSEN))?.to_string_lossy().split(' ').map(open).collect()
 }
