@@ -109,6 +109,10 @@ pub trait Machine: Send + Sized + 'static {
     fn is_any_client_absent(&self) -> bool {
         false
     }
+    /// On the leader: whether much work depends on what it keeps in memory alone, and a successor would have to gather again.
+    fn is_costly_to_move(&self) -> bool {
+        false
+    }
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     fn reachability(&mut self, _now: Instant, _successor: ServerId) -> Reachability {
         Reachability::Reachable

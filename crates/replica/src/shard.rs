@@ -161,6 +161,10 @@ impl Machine for Shard {
         Shard::is_any_client_absent(self)
     }
 
+    fn is_costly_to_move(&self) -> bool {
+        self.has_busy_index()
+    }
+
     fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         Shard::reachability(self, now, successor)
     }

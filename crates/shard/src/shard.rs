@@ -524,6 +524,11 @@ impl Shard {
         self.leader.as_ref().is_some_and(|leader| leader.is_any_absent(&self.state))
     }
 
+    /// On the leader: whether it has the index, and that is being asked a lot.
+    pub fn has_busy_index(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_busy_index)
+    }
+
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         self.with_liveness(|liveness, _| liveness.reachability(now, successor))

@@ -23,6 +23,7 @@ pub(crate) struct Ledger {
     /// It has a new one after every number.
     pub keeps_refusing: bool,
     pub size: u64,
+    pub is_costly_to_move: bool,
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
@@ -51,6 +52,10 @@ impl Machine for Ledger {
 
     fn size(&self) -> u64 {
         self.size
+    }
+
+    fn is_costly_to_move(&self) -> bool {
+        self.is_costly_to_move
     }
 
     fn to_chunks(numbers: &Vec<u64>) -> impl Iterator<Item = Vec<u8>> {

@@ -55,6 +55,20 @@ fn a_shard_moves_to_other_servers_altogether_and_back() {
 }
 
 #[test]
+fn a_leader_that_is_costly_to_move_keeps_the_lead_after_a_fault_and_obeys_a_new_placement() {
+    let mut cluster = loaded(3);
+    [1, 2].into_iter().for_each(|number| cluster.replica(number).machine_mut().is_costly_to_move = true);
+    cluster.crash(0);
+    cluster.until("1 leads", |cluster| cluster.leader() == Some(1));
+    let term = cluster.status(1).term;
+    cluster.start(0);
+    await_placement(&mut cluster, &[1, 0, 2]);
+    cluster.run_ms(10_000);
+    assert_eq!((cluster.leader(), cluster.status(1).term), (Some(1), term));
+    move_to(&mut cluster, &[0, 1, 2]);
+}
+
+#[test]
 fn a_move_outlives_the_leader_that_began_it() {
     let mut cluster = loaded(4);
     cluster.isolate(3);

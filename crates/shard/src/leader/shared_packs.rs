@@ -149,6 +149,10 @@ impl Leader {
         }
     }
 
+    pub(crate) fn has_busy_index(&self) -> bool {
+        self.index.is_some() && self.traffic.has_many_searches()
+    }
+
     pub(crate) fn index_counts(&self) -> Option<Counts> {
         self.index.as_ref().map(Index::counts)
     }

@@ -12,6 +12,8 @@ const MAX_DIRS: usize = 4096;
 const MAX_REPORTED: usize = 32;
 /// A directory with less of the shard's queries than one in so many is not worth moving.
 const LEAST_SHARE: u64 = 200;
+/// An index is busy with so many questions in one of the balancer's rounds.
+const MANY_SEARCHES: u64 = 100;
 
 /// Rates are for a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct Load {
 pub(super) struct Traffic {
     queries: u64,
     searches: u64,
+    /// In the last period.
+    earlier_searches: u64,
     /// The shard's total when this period began.
     changes_before: u64,
     /// This period's, and the last one's.
@@ -42,11 +46,21 @@ struct Asked {
 
 impl Traffic {
     pub(super) fn new(changes: u64) -> Traffic {
-        Traffic { queries: 0, searches: 0, changes_before: changes, dirs: Default::default() }
+        Traffic {
+            queries: 0,
+            searches: 0,
+            earlier_searches: 0,
+            changes_before: changes,
+            dirs: Default::default(),
+        }
     }
 
     pub(super) fn note_search(&mut self) {
         self.searches += 1;
+    }
+
+    pub(super) fn has_many_searches(&self) -> bool {
+        self.searches.max(self.earlier_searches) >= MANY_SEARCHES
     }
 
     pub(super) fn note(&mut self, asker: SessionId, ino: Ino, intent: &Intent) {
@@ -75,7 +89,8 @@ impl Traffic {
         let movable = movable.take(MAX_REPORTED).map(|(&dir, asked)| (dir, rate(asked.queries))).collect();
         self.dirs[1] = latest;
         let changes = changes - std::mem::replace(&mut self.changes_before, changes);
-        let searches = rate(std::mem::take(&mut self.searches));
+        self.earlier_searches = std::mem::take(&mut self.searches);
+        let searches = rate(self.earlier_searches);
         Load { queries: rate(queries), changes: rate(changes), searches, movable }
     }
 }
