@@ -10,8 +10,8 @@ use std::time::Duration;
 use deputy_proto::{
     Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, probe,
 };
-use rustc_hash::FxHashMap;
 
+use crate::chunk_table::ChunkTable;
 use crate::config::Config;
 use crate::soundness::{Rereads, Soundness};
 
@@ -19,14 +19,17 @@ use crate::soundness::{Rereads, Soundness};
 const MAX_CHUNKS: usize = 1 << 22;
 /// While clients are being sent to a pack, it is read through this often at most.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
+/// Thousands of packs can go out of use together, and the thread must not be kept for long.
+const WITHDRAWN_CHUNKS_PER_TICK: usize = 1 << 15;
 
 pub(crate) struct Catalogue {
     config: Config,
     /// That of the event at hand. The ages of reads go by it, and all else by the `now` that is passed.
     pub(crate) real_time: Instant,
     packs: BTreeMap<PackId, Entry>,
-    /// For a hash's prefix, a pack and a place in its list.
-    chunks: FxHashMap<u64, (PackId, u32)>,
+    chunks: ChunkTable,
+    /// Those that the latest stock has found of little use for too long, and that have yet to be withdrawn. The oldest is last.
+    idle: Vec<PackId>,
     /// Packs of earlier leaders, whose lists have yet to be read.
     unread: Vec<PackId>,
     rereads: Rereads,
@@ -84,8 +87,8 @@ impl List {
 
 impl Catalogue {
     pub(crate) fn new(config: Config) -> Catalogue {
-        let (real_time, packs, chunks, unread, rereads, inherited) = Default::default();
-        Catalogue { config, real_time, packs, chunks, unread, rereads, inherited }
+        let (real_time, packs, chunks, idle, unread, rereads, inherited) = Default::default();
+        Catalogue { config, real_time, packs, chunks, idle, unread, rereads, inherited }
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -93,16 +96,16 @@ impl Catalogue {
     }
 
     pub(crate) fn has(&self, hash: &ChunkHash) -> bool {
-        self.chunks.contains_key(&hash.prefix())
+        self.chunks.get(hash).is_some()
     }
 
     pub(crate) fn pack_of(&self, hash: &ChunkHash) -> Option<PackId> {
-        self.chunks.get(&hash.prefix()).map(|&(pack, _)| pack)
+        self.chunks.get(hash).map(|(pack, _)| pack)
     }
 
     /// For the `question` with that number.
     pub(crate) fn find(&mut self, now: Instant, question: u64, hash: &ChunkHash) -> Option<Whereabouts> {
-        let &(pack, at) = self.chunks.get(&hash.prefix())?;
+        let (pack, at) = self.chunks.get(hash)?;
         let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) else {
             return None;
         };
@@ -125,7 +128,7 @@ impl Catalogue {
 
     /// Like `find`, but it does not count as use.
     pub(crate) fn locate(&self, hash: &ChunkHash) -> Option<(PackId, Chunk)> {
-        let &(pack, at) = self.chunks.get(&hash.prefix())?;
+        let (pack, at) = self.chunks.get(hash)?;
         let Stage::Open(list) = &self.packs.get(&pack)?.stage else { return None };
         Some((pack, list.chunks[at as usize].0)).filter(|(_, chunk)| chunk.hash == *hash)
     }
@@ -290,7 +293,7 @@ impl Catalogue {
             return;
         };
         for (at, chunk) in (0..).zip(&list) {
-            self.chunks.entry(chunk.hash.prefix()).or_insert((pack, at));
+            self.chunks.add(&chunk.hash, (pack, at));
         }
         let bytes = crate::size(&list);
         let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
@@ -326,6 +329,7 @@ impl Catalogue {
             });
         }
         self.unread.clear();
+        self.idle.clear();
         self.packs.retain(|&pack, entry| {
             let is_mostly_dead = stock.get(&pack).copied();
             entry.is_mostly_dead = is_mostly_dead == Some(true);
@@ -337,15 +341,32 @@ impl Catalogue {
             if is_lost && !retired.contains(pack) {
                 lost.push((pack, entry.list()));
             }
-            if is_lost || retired.contains(pack) || now.since(entry.useful_at) >= self.config.grace {
+            let is_idle = now.since(entry.useful_at) >= self.config.grace;
+            if is_lost || retired.contains(pack) || is_idle && !matches!(entry.stage, Stage::Open(_)) {
                 entry.withdraw(now + self.config.grace / 3, pack, &mut self.chunks);
+            } else if is_idle {
+                self.idle.push(pack);
             }
             if matches!(entry.stage, Stage::Unread) && entry.has_been_in_store {
                 self.unread.push(pack);
             }
             !retired.contains(pack)
         });
+        self.idle.reverse();
+        self.withdraw_some_idle(now);
         lost
+    }
+
+    /// Call at each tick. Until its turn a pack is as good as any, and may prove useful again.
+    pub(crate) fn withdraw_some_idle(&mut self, now: Instant) {
+        let (grace, before) = (self.config.grace, self.chunks.len());
+        while before - self.chunks.len() < WITHDRAWN_CHUNKS_PER_TICK
+            && let Some(pack) = self.idle.pop()
+        {
+            if let Some(entry) = self.packs.get_mut(&pack).filter(|it| now.since(it.useful_at) >= grace) {
+                entry.withdraw(now + grace / 3, pack, &mut self.chunks);
+            }
+        }
     }
 
     /// If it is time to retire any pack, all the others.
@@ -363,7 +384,7 @@ impl Entry {
         list.chunks.iter().map(|&(chunk, _)| chunk).collect()
     }
 
-    fn withdraw(&mut self, retire_at: Instant, pack: PackId, chunks: &mut FxHashMap<u64, (PackId, u32)>) {
+    fn withdraw(&mut self, retire_at: Instant, pack: PackId, chunks: &mut ChunkTable) {
         match std::mem::replace(&mut self.stage, Stage::Withdrawn { retire_at }) {
             Stage::Withdrawn { retire_at: before } => {
                 self.stage = Stage::Withdrawn { retire_at: retire_at.min(before) }
@@ -371,12 +392,33 @@ impl Entry {
             Stage::Unread | Stage::Expected => {}
             Stage::Open(list) => {
                 probe::reached("withdrew a shared pack");
-                for prefix in list.chunks.iter().map(|(chunk, _)| chunk.hash.prefix()) {
-                    if chunks.get(&prefix).is_some_and(|&(holder, _)| holder == pack) {
-                        chunks.remove(&prefix);
-                    }
-                }
+                list.chunks.iter().for_each(|(chunk, _)| chunks.remove(&chunk.hash, pack));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packs_that_go_out_of_use_together_are_withdrawn_over_several_ticks() {
+        let (grace, start) = (Duration::from_secs(180), Instant::default());
+        let mut catalogue = Catalogue::new(Config { grace, patience: grace });
+        let packs = Vec::from_iter((0..80).map(|number| PackId::shared(1, number)));
+        for (first, &pack) in (0u32..).step_by(1024).zip(&packs) {
+            let chunk = |n: u32| Chunk { hash: ChunkHash::of([&n.to_le_bytes()[..]]), offset: n, len: 1 };
+            catalogue.expect(start, pack);
+            catalogue.on_listed(start, pack, Some((first..first + 1024).map(chunk).collect()));
+        }
+        let stock = Vec::from_iter(packs.iter().map(|&pack| Stock { pack, is_mostly_dead: true }));
+        catalogue.take_stock(start + grace, &stock, &Retired::default());
+        let left = [(); 3].map(|()| {
+            let left = catalogue.chunks.len() / 1024;
+            catalogue.withdraw_some_idle(start + grace);
+            left
+        });
+        assert_eq!(left, [48, 16, 0]);
     }
 }

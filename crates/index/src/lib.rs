@@ -18,6 +18,7 @@
 
 mod backlog;
 mod catalogue;
+mod chunk_table;
 mod config;
 mod copy;
 mod counts;
@@ -170,6 +171,7 @@ impl Index {
             Event::Inherited { .. } => {}
             Event::Tick => {
                 self.uploaders.forget_the_silent(now);
+                self.catalogue.withdraw_some_idle(now);
                 self.backlog.on_tick();
                 self.answer_deferred(now, None);
             }
