@@ -58,6 +58,9 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
+        if !self.repeated_offers.admit(self.liveness.real_time(), pack, &chunks, state) {
+            return;
+        }
         if self.index_copy.is_some() {
             self.tell_copy(out, |copy, now| copy.offer(now, conn, pack, chunks));
         } else {

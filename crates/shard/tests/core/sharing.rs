@@ -524,6 +524,35 @@ fn two_starts_from_one_backup_give_no_shared_pack_the_same_name() {
 }
 
 #[test]
+fn a_crowd_may_repeat_sixteen_large_offers_a_second_and_make_any_number_of_first_or_small_ones() {
+    let mut rig = rig();
+    rig.take_root(0);
+    rig.create(0, "f");
+    let unsaved = PackId { shard: ShardId(0), session: rig.session(0), batch: rig.next_batch(0) };
+    let saved = PackId { batch: Seq(unsaved.batch.0 - 1), ..unsaved };
+    let passed = |rig: &mut Rig, pack: PackId, len| {
+        let (before, chunks) = (rig.shard.status().index.offered, vec![Chunk { len, ..chunk(0) }]);
+        (0..40).for_each(|_| _ = rig.send(0, Request::Offer { pack, chunks: chunks.clone() }));
+        rig.shard.status().index.offered - before
+    };
+    assert_eq!(passed(&mut rig, saved.remainder(), 1 << 20), 16);
+    assert_eq!([passed(&mut rig, unsaved, 1 << 20), passed(&mut rig, saved, 100)], [40, 40]);
+    rig.wait(SECOND, &[0]);
+    assert_eq!(passed(&mut rig, saved.advance(1), 1 << 20), 16);
+}
+
+#[test]
+fn a_busy_index_is_one_that_had_a_hundred_questions_in_this_round_or_the_last() {
+    let mut rig = rig();
+    for number in 0..100 {
+        assert!(!rig.shard.has_busy_index());
+        find(&mut rig, private(1), number);
+    }
+    let rounds = [(); 3].map(|()| (rig.shard.has_busy_index(), rig.shard.take_load(SECOND)).0);
+    assert_eq!(rounds, [true, true, false]);
+}
+
+#[test]
 fn a_full_copy_begins_without_waiting_for_more_offers() {
     let mut rig = rig();
     for number in 0..=32 {
