@@ -229,6 +229,11 @@ impl Catalogue {
     /// If clients are being sent to `pack`, returns how long its read took, and its size.
     pub(crate) fn on_checked(&mut self, pack: PackId, is_sound: bool) -> Option<(Duration, u64)> {
         self.rereads.on_checked(pack);
+        if is_sound {
+            for queued in self.rereads.on_progress(self.real_time) {
+                self.open(queued).into_iter().for_each(|list| list.soundness.on_queue_moved());
+            }
+        }
         let (real_time, list) = (self.real_time, self.open(pack)?);
         Some((list.soundness.on_read(real_time, is_sound)?, list.bytes))
     }
@@ -402,21 +407,49 @@ impl Entry {
 mod tests {
     use super::*;
 
-    #[test]
-    fn packs_that_go_out_of_use_together_are_withdrawn_over_several_ticks() {
-        let (grace, start) = (Duration::from_secs(180), Instant::default());
-        let mut catalogue = Catalogue::new(Config { grace, patience: grace });
+    const GRACE: Duration = Duration::from_secs(180);
+
+    fn hash(number: u32) -> ChunkHash {
+        ChunkHash::of([&number.to_le_bytes()[..]])
+    }
+
+    /// Each pack has 1,024 chunks, and none has been read.
+    fn with_eighty_packs() -> (Catalogue, Vec<PackId>) {
+        let (mut catalogue, start) =
+            (Catalogue::new(Config { grace: GRACE, patience: GRACE }), Instant::default());
         let packs = Vec::from_iter((0..80).map(|number| PackId::shared(1, number)));
         for (first, &pack) in (0u32..).step_by(1024).zip(&packs) {
-            let chunk = |n: u32| Chunk { hash: ChunkHash::of([&n.to_le_bytes()[..]]), offset: n, len: 1 };
+            let chunk = |n: u32| Chunk { hash: hash(n), offset: n, len: 1 };
             catalogue.expect(start, pack);
             catalogue.on_listed(start, pack, Some((first..first + 1024).map(chunk).collect()));
         }
+        (catalogue, packs)
+    }
+
+    #[test]
+    fn writers_wait_for_a_pack_while_the_reads_before_it_get_on_and_for_five_seconds_more() {
+        let (mut catalogue, packs) = with_eighty_packs();
+        packs.iter().for_each(|&pack| _ = catalogue.on_present(pack, 2, PackStamp(1)));
+        let gives_up_at = (1..60).find(|&second| {
+            let now = Instant::default() + Duration::from_secs(second);
+            catalogue.real_time = now;
+            if let Some(pack) = catalogue.next_reread() {
+                catalogue.on_checking(now, pack);
+                catalogue.on_checked(pack, second <= 20);
+            }
+            catalogue.find(now, 1, &hash(79 * 1024)) != Some(Whereabouts::Coming)
+        });
+        assert_eq!(gives_up_at, Some(25));
+    }
+
+    #[test]
+    fn packs_that_go_out_of_use_together_are_withdrawn_over_several_ticks() {
+        let ((mut catalogue, packs), later) = (with_eighty_packs(), Instant::default() + GRACE);
         let stock = Vec::from_iter(packs.iter().map(|&pack| Stock { pack, is_mostly_dead: true }));
-        catalogue.take_stock(start + grace, &stock, &Retired::default());
+        catalogue.take_stock(later, &stock, &Retired::default());
         let left = [(); 3].map(|()| {
             let left = catalogue.chunks.len() / 1024;
-            catalogue.withdraw_some_idle(start + grace);
+            catalogue.withdraw_some_idle(later);
             left
         });
         assert_eq!(left, [48, 16, 0]);

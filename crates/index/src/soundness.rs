@@ -15,7 +15,7 @@ const TRUSTED_FOR: Duration = SHARING_WINDOW.saturating_sub(Duration::from_secs(
 /// A question has it read again once the next might come too late: if twice the longest pause between questions would leave less than this.
 const TIME_TO_READ: Duration = Duration::from_secs(25);
 const EARLIEST_REREAD: Duration = Duration::from_secs(120);
-/// For so long writers are told to wait for a read. Then they upload.
+/// For so long writers are told to wait for a read, or for any of those before it in the queue. Then they upload.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// After a read that the store has not answered.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -124,6 +124,11 @@ impl Soundness {
         Some(if is_worth_waiting { Whereabouts::Coming } else { Whereabouts::Unknown })
     }
 
+    /// The reads before this pack's are getting on. Uploads in their place would only take the store from them.
+    pub(crate) fn on_queue_moved(&mut self) {
+        self.awaited_since.take_if(|_| matches!(self.next_read, NextRead::Queued));
+    }
+
     pub(crate) fn is_queued(&self) -> bool {
         matches!(self.next_read, NextRead::Queued)
     }
@@ -157,11 +162,22 @@ pub(crate) struct Rereads {
     /// With their sizes.
     under_way: BTreeMap<PackId, u64>,
     errands: BTreeSet<PackId>,
+    /// When the packs in the queue were last told that it moves.
+    moved_at: Instant,
 }
 
 impl Rereads {
     pub(crate) fn queue(&mut self, pack: PackId) {
         self.queued.push_back(pack);
+    }
+
+    /// A read has found its pack sound. Returns the packs to tell of that, which is none if they were told within a second.
+    pub(crate) fn on_progress(&mut self, now: Instant) -> Vec<PackId> {
+        if now.since(self.moved_at) < Duration::from_secs(1) {
+            return Vec::new();
+        }
+        self.moved_at = now;
+        self.queued.iter().copied().collect()
     }
 
     pub(crate) fn under_way_count(&self) -> usize {
