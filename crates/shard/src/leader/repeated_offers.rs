@@ -10,13 +10,13 @@ use deputy_proto::{Chunk, Instant, MAX_RESIDENT_BYTES, PackId, probe};
 
 use crate::state::State;
 
-/// That is all that eight clients repeat.
-const PER_SECOND: u32 = 16;
+/// For all shards together. That is all that 64 clients repeat.
+const PER_SECOND: u16 = 128;
 
 #[derive(Default)]
 pub(super) struct RepeatedOffers {
     second_ends_at: Instant,
-    passed: u32,
+    passed: u16,
 }
 
 impl RepeatedOffers {
@@ -28,7 +28,7 @@ impl RepeatedOffers {
         if self.second_ends_at <= now {
             *self = RepeatedOffers { second_ends_at: now + Duration::from_secs(1), passed: 0 };
         }
-        if self.passed == PER_SECOND {
+        if self.passed >= PER_SECOND.div_ceil(state.shards()) {
             probe::reached("dropped an offer that one of a crowd had repeated");
             return false;
         }

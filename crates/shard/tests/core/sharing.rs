@@ -524,21 +524,22 @@ fn two_starts_from_one_backup_give_no_shared_pack_the_same_name() {
 }
 
 #[test]
-fn a_crowd_may_repeat_sixteen_large_offers_a_second_and_make_any_number_of_first_or_small_ones() {
+fn a_crowd_may_repeat_only_so_many_large_offers_a_second_and_make_any_number_of_first_or_small_ones() {
     let mut rig = rig();
     rig.take_root(0);
     rig.create(0, "f");
     let unsaved = PackId { shard: ShardId(0), session: rig.session(0), batch: rig.next_batch(0) };
     let saved = PackId { batch: Seq(unsaved.batch.0 - 1), ..unsaved };
+    let share = 128 / u64::from(rig.shard.status().shards.known);
     let passed = |rig: &mut Rig, pack: PackId, len| {
         let (before, chunks) = (rig.shard.status().index.offered, vec![Chunk { len, ..chunk(0) }]);
-        (0..40).for_each(|_| _ = rig.send(0, Request::Offer { pack, chunks: chunks.clone() }));
+        (0..200).for_each(|_| _ = rig.send(0, Request::Offer { pack, chunks: chunks.clone() }));
         rig.shard.status().index.offered - before
     };
-    assert_eq!(passed(&mut rig, saved.remainder(), 1 << 20), 16);
-    assert_eq!([passed(&mut rig, unsaved, 1 << 20), passed(&mut rig, saved, 100)], [40, 40]);
+    assert_eq!(passed(&mut rig, saved.remainder(), 1 << 20), share);
+    assert_eq!([passed(&mut rig, unsaved, 1 << 20), passed(&mut rig, saved, 100)], [200, 200]);
     rig.wait(SECOND, &[0]);
-    assert_eq!(passed(&mut rig, saved.advance(1), 1 << 20), 16);
+    assert_eq!(passed(&mut rig, saved.advance(1), 1 << 20), share);
 }
 
 #[test]
