@@ -42,6 +42,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [One key for each try](decisions/contents/one-key-for-each-try.md)
 - [A store that is too slow](decisions/contents/pacing.md)
 - [Packs: blocks that prove where they belong](decisions/contents/pack-format.md)
+- [What a fault costs the index](decisions/contents/recovering-under-a-farm.md)
 - [The store's trouble evicts nobody](decisions/contents/relay.md)
 - [Looking at the marker less often](decisions/contents/s3-services.md)
 - [Looking for bytes before uploading them: the client's side](decisions/contents/searching.md)
