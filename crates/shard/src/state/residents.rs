@@ -230,22 +230,26 @@ impl Residents {
 
     /// Goes on from the last call, and drops the dead among about `count` more parts.
     pub(super) fn sweep(&mut self, now: Instant, count: usize, is_live: impl Fn(PackId, &Part) -> bool) {
-        let mut seen = 0;
+        let mut later = self.packs.range((self.swept.map_or(Unbounded, Excluded), Unbounded));
+        let (mut seen, mut shrunk, mut dead) = (0, Vec::new(), Vec::new());
         while seen < count {
-            let next = self.packs.range((self.swept.map_or(Unbounded, Excluded), Unbounded)).next();
+            let next = later.next();
             self.swept = next.map(|(&id, _)| id);
-            let Some((&id, pack)) = next else { return };
+            let Some((&id, pack)) = next else { break };
             seen += 1 + pack.parts.len();
             let is_open = now < pack.closes_at;
-            if !pack.parts.iter().all(|part| part.is_filler || is_live(id, part)) {
+            let mut parts = &pack.parts;
+            if !parts.iter().all(|part| part.is_filler || is_live(id, part)) {
                 probe::reached("dropped resident bytes that no file has");
-                let parts = pack.needed_parts(is_open, |it| is_live(id, it));
-                self.insert(id, Arc::new(Pack { parts, ..**pack }));
+                let needed = pack.needed_parts(is_open, |it| is_live(id, it));
+                parts = &shrunk.push_mut((id, Pack { parts: needed, ..**pack })).1.parts;
             }
-            if !is_open && self.packs[&id].parts.iter().all(|part| part.is_filler) {
-                self.remove(id);
+            if !is_open && parts.iter().all(|part| part.is_filler) {
+                dead.push(id);
             }
         }
+        shrunk.into_iter().for_each(|(id, pack)| self.insert(id, Arc::new(pack)));
+        dead.into_iter().for_each(|id| self.remove(id));
     }
 }
 
