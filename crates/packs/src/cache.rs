@@ -6,6 +6,7 @@
 //! others read. So read-ahead follows the stream of segments, on into the next batch's pack, and knows nothing
 //! of files: one large file and a tree of small ones look alike.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -83,11 +84,19 @@ impl Cache {
         self.shrink(true);
     }
 
-    /// Its `bytes` are in memory anyway, so they do not count.
-    pub(crate) fn add_piece(&mut self, id: SegmentId, offset: u32, bytes: &Bytes) {
+    /// Its `pieces` are in memory anyway, so their bytes do not count.
+    pub(crate) fn add_pieces(
+        &mut self,
+        id: SegmentId,
+        range: Range<u32>,
+        pieces: &[(SegmentId, u32, Bytes)],
+    ) {
+        if self.loaded.get(&id).is_some_and(|(runs, _)| runs.covers(&range)) {
+            return;
+        }
         let (mut runs, weight) = self.loaded.pop(&id).unwrap_or_default();
         (self.bytes, self.loaded_bytes) = (self.bytes - weight, self.loaded_bytes - weight);
-        Arc::make_mut(&mut runs).add(offset, bytes);
+        pieces.iter().for_each(|(_, offset, bytes)| Arc::make_mut(&mut runs).add(*offset, bytes));
         self.insert_weighing(id, ENTRY_BYTES + runs.weight() - runs.len(), runs);
     }
 

@@ -93,8 +93,7 @@ impl Packs {
     /// Its memory also keeps what a disk cache would be given. That is for a load generator, whose files are all views of one buffer.
     pub fn keeping_all(store: Store, cache_bytes: usize) -> Packs {
         let packs = Packs::new(store, cache_bytes);
-        packs.inner.state.lock().keeps_all = true;
-        packs
+        Packs::with_state(packs.store, packs.inner.state.clone(), None, true)
     }
 
     pub fn with_disk_cache(store: Store, cache_bytes: usize, disk: Option<DiskCacheSettings>) -> Packs {
@@ -105,22 +104,26 @@ impl Packs {
             queued: BTreeMap::new(),
             fetching: FxHashMap::default(),
             cache: Cache::new(cache_bytes),
-            keeps_all: false,
             places: Places::new(),
             confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
             era: None,
             past_eras: 0,
         };
-        Packs::with_state(store, Arc::new(Mutex::new(state)), disk)
+        Packs::with_state(store, Arc::new(Mutex::new(state)), disk, false)
     }
 
     /// Another with the same cache and counters, but with turns of its own, and the threads of `store`.
     pub fn sibling(&self, store: Store) -> Packs {
-        Packs::with_state(store, self.inner.state.clone(), self.inner.disk.clone())
+        Packs::with_state(store, self.inner.state.clone(), self.inner.disk.clone(), self.inner.keeps_all)
     }
 
-    fn with_state(store: Store, state: Arc<Mutex<State>>, disk: Option<Arc<DiskCache>>) -> Packs {
+    fn with_state(
+        store: Store,
+        state: Arc<Mutex<State>>,
+        disk: Option<Arc<DiskCache>>,
+        keeps_all: bool,
+    ) -> Packs {
         let inner = Inner {
             objects: store.objects.clone(),
             runtime: store.runtime().handle().clone(),
@@ -135,6 +138,7 @@ impl Packs {
             tokens: OnceLock::new(),
             state,
             disk,
+            keeps_all,
         };
         Packs { inner: Arc::new(inner), store }
     }
@@ -286,9 +290,8 @@ impl Packs {
         if let Some(disk) = &self.inner.disk {
             return disk.keep(pack, offset, parts);
         }
-        let mut state = self.inner.state.lock();
-        if state.keeps_all {
-            state.keep_in_memory(pack, offset, parts);
+        if self.inner.keeps_all {
+            self.inner.keep_in_memory(None, pieces_of(pack, offset, parts));
         }
     }
 
@@ -328,6 +331,7 @@ struct Inner {
     tokens: OnceLock<Arc<Tokens>>,
     state: Arc<Mutex<State>>,
     disk: Option<Arc<DiskCache>>,
+    keeps_all: bool,
 }
 
 struct State {
@@ -337,7 +341,6 @@ struct State {
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
     fetching: FxHashMap<SegmentId, Fetch>,
     cache: Cache,
-    keeps_all: bool,
     places: Places,
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
@@ -347,12 +350,6 @@ struct State {
 }
 
 impl State {
-    fn keep_in_memory(&mut self, pack: PackId, offset: u32, parts: Vec<Bytes>) {
-        pieces_of(pack, offset, parts)
-            .iter()
-            .for_each(|(id, at, bytes)| self.cache.add_piece(*id, *at, bytes));
-    }
-
     fn note_try(&mut self, pack: PackId) {
         self.uploading.entry(pack).and_modify(|it| it.tried_at = Some(Instant::now()));
     }
@@ -421,11 +418,15 @@ impl Inner {
                 select(direct, relayed).await.factor_first().0
             }
         };
-        let (key, segments) = (stored.key, stored.into_segments(&self.objects));
+        let key = stored.key;
+        let segments = if self.keeps_all {
+            self.keep_in_memory(Some(era), pieces_of(pack, 0, parts.iter().cloned().collect()));
+            Vec::new()
+        } else {
+            stored.into_segments(&self.objects)
+        };
         let mut state = self.state.lock();
-        if era == state.past_eras && state.keeps_all {
-            state.keep_in_memory(pack, 0, parts.iter().cloned().collect());
-        } else if era == state.past_eras {
+        if era == state.past_eras {
             segments
                 .into_iter()
                 .for_each(|(id, segment)| self.remember(&mut state, id, Arc::new(segment), 0));
@@ -434,6 +435,17 @@ impl Inner {
         state.uploading.remove(&pack);
         state.counters.uploads += 1;
         state.counters.uploaded_bytes += parts.len() as u64;
+    }
+
+    /// The `pieces` lie end to end. They are dropped if they belong to an `era` that is past.
+    fn keep_in_memory(&self, era: Option<u64>, pieces: Vec<(SegmentId, u32, Bytes)>) {
+        for pieces in pieces.chunk_by(|piece, next| piece.0 == next.0) {
+            let ((id, start, _), (_, last, bytes)) = (&pieces[0], &pieces[pieces.len() - 1]);
+            let mut state = self.state.lock();
+            if era.is_none_or(|era| era == state.past_eras) {
+                state.cache.add_pieces(*id, *start..last + bytes.len() as u32, pieces);
+            }
+        }
     }
 
     async fn put(&self, mut new: NewKey, parts: &Parts, orders: &Orders) -> Encoded {

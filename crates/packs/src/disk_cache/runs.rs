@@ -59,10 +59,13 @@ impl Runs {
         self.len() + self.pieces.len() * PIECE_BYTES
     }
 
+    pub(crate) fn covers(&self, range: &Range<u32>) -> bool {
+        self.covered.get(&range.start).is_some_and(|run| range.end <= run.end)
+    }
+
     /// The bytes of `range`, which is not empty, if all are known.
     pub(crate) fn slices(&self, range: Range<u32>) -> Option<impl Iterator<Item = Bytes>> {
-        self.covered.get(&range.start).filter(|run| range.end <= run.end)?;
-        let (&first, _) = self.pieces.range(..=range.start).next_back()?;
+        let (&first, _) = self.pieces.range(..=range.start).next_back().filter(|_| self.covers(&range))?;
         Some(self.pieces.range(first..range.end).map(move |(&at, bytes)| {
             bytes.slice(within(&(range.start.max(at)..range.end.min(at + bytes.len() as u32)), at))
         }))
