@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_long;
 
-use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
 
@@ -25,18 +25,13 @@ pub(crate) struct Allocator;
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's promises are the same, and every block is aligned for a pointer.
-        unsafe {
-            match layout.align() <= align_of::<usize>() {
-                true => mi_malloc(layout.size()).cast(),
-                false => MiMalloc.alloc(layout),
-            }
-        }
+        // SAFETY: the caller's promises are the same.
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: the caller's promises are the same.
+        // SAFETY: likewise.
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 
