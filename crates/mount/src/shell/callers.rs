@@ -176,7 +176,7 @@ impl Callers for Linux {
     }
 
     fn has_few_pieces(&self, thread: Tid) -> bool {
-        Task::from(thread).call().ok().flatten().is_some_and(|call| has_few_pieces(&call))
+        self.call_reader.read(Task::from(thread)).ok().flatten().is_some_and(|call| has_few_pieces(&call))
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

@@ -35,6 +35,7 @@ use super::reader::Reader;
 use super::tasks::{Pool, SharedWork, run};
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
+use crate::task::CallReader;
 
 /// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
@@ -64,6 +65,7 @@ pub(crate) struct Linux {
     /// It is set before the first request.
     pub(super) caches_reads: AtomicBool,
     pub(super) sees_calls: bool,
+    pub(super) call_reader: CallReader,
     top_name: Option<Name>,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
@@ -117,6 +119,7 @@ impl Linux {
             sibling: OnceLock::new(),
             caches_reads: AtomicBool::new(false),
             sees_calls,
+            call_reader: CallReader::default(),
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,

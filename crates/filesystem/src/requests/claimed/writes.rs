@@ -63,14 +63,15 @@ impl<H: Host> Filesystem<H> {
         let Some(write_backs) = write_backs else { return Ok(all) };
         let has_flag = write.flags.has(libc::O_APPEND);
         // A direct write is cut only after many pieces. Nothing but its call shows that, or `RWF_APPEND`.
-        let may_be_part = !is_direct || write.data.len() >= self.host.pages_of_a_request();
+        let may_be_part =
+            || !is_direct || all >= self.host.pages_of_a_request() && !self.host.has_few_pieces(thread);
         let mut is_whole = has_flag || self.may_append_across_chunks(thread, &write).await;
         let before = self.call(origin, op::GetAttr { ino }).await?;
         let origin = self.for_change_of(origin, &before);
         // `RWF_NOAPPEND` may have put it elsewhere.
         let is_at_end = before.attr.size == sent.start;
         if is_at_end
-            && may_be_part
+            && may_be_part()
             && let Some(whole) = Box::pin(self.whole_append(thread, &write, is_direct)).await?
         {
             (write.data, is_whole) = (whole, true);
