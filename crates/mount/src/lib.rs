@@ -26,6 +26,7 @@ mod placement;
 mod service;
 mod shell;
 mod task;
+mod trial;
 mod view;
 mod visits;
 mod workspaces;
