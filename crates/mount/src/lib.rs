@@ -26,7 +26,6 @@ mod placement;
 mod service;
 mod shell;
 mod task;
-mod trial;
 mod view;
 mod visits;
 mod workspaces;

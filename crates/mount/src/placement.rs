@@ -143,7 +143,6 @@ impl Placement {
         if !is_in_doubt && !self.should_move(from) {
             return;
         }
-        crate::trial::add(5, 1);
         match task.core().filter(|&to| to != from) {
             Some(to) if to < CpuSet::MAX_CPU && self.allowed.is_set(to) => self.follow(from, to),
             Some(_) => self.stop_following(),
@@ -192,7 +191,6 @@ impl Placement {
     fn follow(&self, from: usize, to: usize) {
         let (reader, mut only) = (*self.reader.get_or_init(gettid), CpuSet::new());
         only.set(to);
-        crate::trial::add(4, 1);
         if from == NOWHERE {
             self.first.store(self.requests(), Relaxed);
         }

@@ -116,7 +116,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let served = daemon.serve(&events);
     daemon.claimant().give_up();
     let is_saved = daemon.leave();
-    crate::trial::report();
     // Servers that have just gone away confirm nothing, though nothing is at stake.
     let stakes = daemon.claimed.mount.host().driver.stakes();
     link::send(

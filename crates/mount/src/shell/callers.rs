@@ -43,10 +43,7 @@ impl Linux {
         loop {
             match Task::from(thread).call()? {
                 Some(call) => return Ok(call),
-                None => {
-                    crate::trial::add(3, 1);
-                    self.sleep(LOOK_INTERVAL).await
-                }
+                None => self.sleep(LOOK_INTERVAL).await,
             }
         }
     }
@@ -179,21 +176,7 @@ impl Callers for Linux {
     }
 
     fn has_few_pieces(&self, thread: Tid) -> bool {
-        if crate::trial::is_on(1) || crate::trial::is_on(2) {
-            return crate::trial::is_on(2);
-        }
-        let began = std::time::Instant::now();
-        let mut call = self.call_reader.read(Task::from(thread)).ok().flatten();
-        for _ in 0..4 {
-            if call.is_none() && crate::trial::is_on(4) {
-                std::thread::yield_now();
-                call = self.call_reader.read(Task::from(thread)).ok().flatten();
-            }
-        }
-        crate::trial::add(0, 1);
-        crate::trial::add(1, call.is_none().into());
-        crate::trial::add(2, began.elapsed().as_micros() as u64);
-        call.is_some_and(|call| has_few_pieces(&call))
+        self.call_reader.read(Task::from(thread)).ok().flatten().is_some_and(|call| has_few_pieces(&call))
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

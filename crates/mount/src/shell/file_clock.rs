@@ -90,7 +90,7 @@ impl FileClock {
     pub(super) async fn follow(&self, call: Bearing, done: &Done) {
         match (self, call) {
             (_, Bearing::None) | (FileClock::Pushed(_), Bearing::Opens | Bearing::Closes(_)) => {}
-            (FileClock::Pushed(file), _) => _ = crate::trial::is_on(16) || push(file),
+            (FileClock::Pushed(file), _) => _ = push(file),
             (FileClock::Awaited(stamps), _) => {
                 let Some(stamp) = stamps.lock().note(call, done) else { return };
                 while is_ahead(stamp) {

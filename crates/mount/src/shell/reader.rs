@@ -49,7 +49,7 @@ impl Reader {
     /// `device` is the connection, only ever polled.
     pub(crate) fn new(device: BorrowedFd<'static>, placement: &'static Placement) -> io::Result<Reader> {
         let count = (thread::available_parallelism()?.get() / CORES_PER_WORKER).min(MAX_WORKERS);
-        let workers = (count > 0 && !crate::trial::is_on(8)).then(|| Workers::start(count)).transpose()?;
+        let workers = (count > 0).then(|| Workers::start(count)).transpose()?;
         Ok(Reader {
             device,
             placement,
