@@ -61,13 +61,27 @@ The commit "Join a direct append of many pieces that has only RWF_APPEND" read t
 | Without it | 16.2 s | 15.9 to 17.0 |
 | With it | 18.2 s | 17.6 to 19.4 |
 
-It was reverted for that, and then brought back, since a wrong answer goes before speed. No cheaper form was found.
+It was reverted for that, and then brought back, since a wrong answer goes before speed.
 
 | Option | Verdict |
 |---|---|
 | Look only beside a watcher | A recall or a timer can also end the batch between two parts |
 | Tell by the request | It has the descriptor's flags, and no count of pieces |
 | Keep the batch open until the kernel's size shows that the call has ended | Not built. Beside a watcher a write is saved before it is answered |
-| Keep the thread's file in `/proc` open | A look at a sleeping thread took 2.3 to 2.9 µs in place of 10.7 to 11.3, in five runs of 5,000 on a busy machine. That is little of the 66 µs for each file, and `tar` was not timed with it. `an_append_through_a_claims_page_cache_whose_call_cannot_be_read…` would need another way to make the look fail. It is the commit "Keep the file open that shows a caller's system call", which was reverted |
+| Tell by the write's length | Pieces may have any lengths, so any request of 256 bytes or more can be a first part |
+| Keep the thread's file in `/proc` open for every look | It was reverted at first, since the 8 µs that it spares seemed little of the 66 µs for each file. That was a wrong guess: `tar` has two such writes a file, and a look costs more with cold caches. A test also relies on the look failing when the daemon has no descriptor left |
+| **Keep it open only to count a direct write's pieces** | Taken. Unless the call is seen to have few, it is read again as before |
 
-Where the rest of those 66 µs goes is not known. Outside a claim the same call still comes in parts.
+The kernel checks the right at each read of that file, and fails one whose thread has ended. So a kept file can't show another thread's call.
+
+| `tar` of 9,879 files in a job, six runs each in turn, on 32 idle cores with Linux 6.18 | Seconds | Mean |
+|---|---|---|
+| The file is opened for each look | 4.44; 4.48; 4.76; 4.55; 5.71; 5.63 | 4.93 |
+| **It is kept open** | 4.44; 4.06; 4.53; 4.06; 5.70; 5.26 | 4.68 |
+| The same, with a yield if the thread is not asleep yet | 4.00; 4.45; 4.21; 4.36; 5.19; 5.29 | 4.58 |
+| No look, which is wrong | 4.05; 4.34; 4.06; 4.76; 4.98; 4.94 | 4.52 |
+
+The commit "Add switches and counters for the look at a direct write's call" has those, and `scripts/bench-trials`. **The gain of 5% is within the spread of the runs.** The counters say more: the 20,804 looks now take 0.10 to 0.13 s, or 2.3% of the time.
+None of them found its thread awake, so the third row is the same as the second. That disproved another guess, that the cost was a timer's wait for the thread to go to sleep.
+
+Outside a claim the same call still comes in parts.
