@@ -24,8 +24,9 @@ pub(crate) const TOTAL_CREDIT: usize = 1 << 18;
 pub(crate) const MAX_CREDIT: usize = 1 << 16;
 /// Half of this makes a batch of bulk, whatever its records are.
 const STARTING_CREDIT: usize = 256;
-/// For how long a session that has sent bulk counts among those that share the total credit.
-const BULK_MEMORY: Duration = Duration::from_secs(1);
+/// For how long a session that has sent bulk counts among those that share the total credit. A client keeps a batch
+/// with contents open for 3 s. If its credit were cut meanwhile, its calls would have to wait until that batch is saved.
+const BULK_MEMORY: Duration = Duration::from_secs(4);
 
 /// Each with when it came.
 type Lane = VecDeque<(Instant, Command)>;
@@ -192,6 +193,17 @@ mod tests {
         }
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
         assert!(intake.take().len() * STARTING_CREDIT / 2 < 6000);
+    }
+
+    #[test]
+    fn a_session_keeps_its_credit_while_its_next_batch_fills() {
+        let mut intake = Intake::default();
+        let batch = Batch { seq: Seq(1), records: vec![0; 2 * EXPRESS_BYTES].into() };
+        intake.push(Command::Batch { session: SessionId(1), batch });
+        for tenths in 0..=35 {
+            intake.tick(Instant::default() + BULK_MEMORY + Duration::from_millis(100 * tenths));
+        }
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
     }
 
     #[test]
