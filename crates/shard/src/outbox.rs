@@ -4,7 +4,7 @@
 //! can't know that the leader took it. So nobody hears of a batch, or of its effects, until such an entry has been applied.
 //!
 //! A shard that has a beat also *gathers* the replies of a round. What a client has sent in one packet is then answered in one.
-//! But a call waits for an early grant, so that leaves at once unless it would pass another reply to its client.
+//! But a call waits for a grant, so that leaves at once unless it would pass another reply to its client.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -46,11 +46,10 @@ impl Outbox {
 
     fn pass(&mut self, output: Output) {
         match output {
-            Output::Reply { conn, reply: Reply::Answer { answer: Answer::Early { .. }, .. } }
-                if !self.gathered_for.contains(&conn) =>
-            {
-                self.ready.push_back(output)
-            }
+            Output::Reply {
+                conn,
+                reply: Reply::Answer { answer: Answer::Early { .. } | Answer::Granted(_), .. },
+            } if !self.gathered_for.contains(&conn) => self.ready.push_back(output),
             Output::Reply { conn, .. } if self.gathers_until.is_some() => {
                 self.gathered_for.insert(conn);
                 self.gathered.push_back(output)

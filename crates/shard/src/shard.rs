@@ -420,7 +420,7 @@ impl Shard {
         )
     }
 
-    /// Between two beats, what it decides waits for the entry of the next.
+    /// Between two beats, what it decides is logged only if few entries are in flight.
     pub fn set_between_beats(&mut self, is_between: bool) {
         self.is_between_beats = is_between;
     }

@@ -13,6 +13,8 @@ use deputy_proto::{Instant, SessionId};
 
 /// Behind this many entries, commands wait, and so gather into fewer entries.
 const MAX_IN_FLIGHT: usize = 4;
+/// A beat needs room for two entries: one with its batches, and one with the verdicts on those.
+const ENTRIES_PER_BEAT: usize = 2;
 /// A shard whose oldest proposal has waited this long is not serving.
 const STALL: Duration = Duration::from_millis(300);
 
@@ -45,6 +47,11 @@ impl Pipeline {
 
     pub(super) fn has_room(&self) -> bool {
         self.in_flight.len() < MAX_IN_FLIGHT
+    }
+
+    /// Whether one more entry would keep no beat waiting.
+    pub(super) fn has_spare_room(&self) -> bool {
+        self.in_flight.len() < MAX_IN_FLIGHT - ENTRIES_PER_BEAT
     }
 
     pub(super) fn needs_entry(&self) -> bool {
