@@ -24,9 +24,11 @@ pub(crate) const TOTAL_CREDIT: usize = 1 << 18;
 pub(crate) const MAX_CREDIT: usize = 1 << 16;
 /// Half of this makes a batch of bulk, whatever its records are.
 const STARTING_CREDIT: usize = 256;
-/// For how long a session that has sent bulk counts among those that share the total credit. A client keeps a batch
-/// with contents open for 3 s. If its credit were cut meanwhile, its calls would have to wait until that batch is saved.
-const BULK_MEMORY: Duration = Duration::from_secs(4);
+/// For how long a session that has sent bulk counts among those that share the total credit.
+const BULK_MEMORY: Duration = Duration::from_secs(1);
+/// A client keeps a batch with contents open for 3 s. If its credit were cut meanwhile, its calls would have to wait until that
+/// batch is saved. So the senders of this long share the total too, apart, so as to take nothing from those of the last second.
+const LONG_BULK_MEMORY: Duration = Duration::from_secs(4);
 
 /// Each with when it came.
 type Lane = VecDeque<(Instant, Command)>;
@@ -40,9 +42,33 @@ pub(crate) struct Intake {
     bytes: usize,
     /// How many batches each session has in `bulk`. Its later ones must not overtake them.
     in_bulk: FxHashMap<SessionId, usize>,
-    bulk_senders: FxHashSet<SessionId>,
-    previous_bulk_senders: FxHashSet<SessionId>,
-    bulk_senders_since: Instant,
+    latest_senders: BulkSenders,
+    recent_senders: BulkSenders,
+}
+
+/// The sessions that have sent bulk in this period or the one before.
+#[derive(Default)]
+struct BulkSenders {
+    current: FxHashSet<SessionId>,
+    previous: FxHashSet<SessionId>,
+    since: Instant,
+}
+
+impl BulkSenders {
+    fn contains(&self, session: SessionId) -> bool {
+        self.current.contains(&session) || self.previous.contains(&session)
+    }
+
+    /// Each one's part of the total credit.
+    fn share(&self) -> usize {
+        TOTAL_CREDIT / self.current.len().max(self.previous.len()).max(1)
+    }
+
+    fn tick(&mut self, now: Instant, period: Duration) {
+        if now.since(self.since) >= period {
+            (self.previous, self.since) = (std::mem::take(&mut self.current), now);
+        }
+    }
 }
 
 impl Intake {
@@ -88,7 +114,8 @@ impl Intake {
                 if has_many_records
                     || command.batch().is_some_and(|(_, batch)| batch.tree_bytes() > EXPRESS_BYTES)
                 {
-                    self.bulk_senders.insert(session);
+                    self.latest_senders.current.insert(session);
+                    self.recent_senders.current.insert(session);
                 }
                 self.bulk.push_back((self.now, command));
             }
@@ -129,17 +156,16 @@ impl Intake {
     /// Those who are sending bulk share the total. The rest might all start in the same instant, so each
     /// gets only what would be its share then, or enough to be heard from if that is more.
     pub(crate) fn credit(&self, session: SessionId, sessions: usize) -> u32 {
-        let busy_share = TOTAL_CREDIT / self.bulk_senders.len().max(self.previous_bulk_senders.len()).max(1);
-        let is_busy = self.bulk_senders.contains(&session) || self.previous_bulk_senders.contains(&session);
-        let share = if is_busy { busy_share } else { (TOTAL_CREDIT / sessions.max(1)).max(STARTING_CREDIT) };
-        share.min(busy_share).min(MAX_CREDIT) as u32
+        let idle_share =
+            (TOTAL_CREDIT / sessions.max(1)).max(STARTING_CREDIT).min(self.latest_senders.share());
+        let groups =
+            [&self.latest_senders, &self.recent_senders].into_iter().filter(|it| it.contains(session));
+        groups.map(BulkSenders::share).fold(idle_share, usize::max).min(MAX_CREDIT) as u32
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        if now.since(self.bulk_senders_since) >= BULK_MEMORY {
-            (self.previous_bulk_senders, self.bulk_senders_since) =
-                (std::mem::take(&mut self.bulk_senders), now);
-        }
+        self.latest_senders.tick(now, BULK_MEMORY);
+        self.recent_senders.tick(now, LONG_BULK_MEMORY);
     }
 }
 
@@ -195,15 +221,29 @@ mod tests {
         assert!(intake.take().len() * STARTING_CREDIT / 2 < 6000);
     }
 
+    fn send_bulk(intake: &mut Intake, session: SessionId) {
+        let batch = Batch { seq: Seq(1), records: vec![0; 2 * EXPRESS_BYTES].into() };
+        intake.push(Command::Batch { session, batch });
+    }
+
     #[test]
     fn a_session_keeps_its_credit_while_its_next_batch_fills() {
         let mut intake = Intake::default();
-        let batch = Batch { seq: Seq(1), records: vec![0; 2 * EXPRESS_BYTES].into() };
-        intake.push(Command::Batch { session: SessionId(1), batch });
+        send_bulk(&mut intake, SessionId(1));
         for tenths in 0..=35 {
-            intake.tick(Instant::default() + BULK_MEMORY + Duration::from_millis(100 * tenths));
+            intake.tick(Instant::default() + LONG_BULK_MEMORY + Duration::from_millis(100 * tenths));
         }
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
+    }
+
+    #[test]
+    fn sessions_that_were_busy_seconds_ago_share_one_total_and_take_nothing_from_one_that_is() {
+        let mut intake = Intake::default();
+        (1..=512).for_each(|session| send_bulk(&mut intake, SessionId(session)));
+        (1..=2).for_each(|periods| intake.tick(Instant::default() + periods * BULK_MEMORY));
+        send_bulk(&mut intake, SessionId(1));
+        let credits = [1, 2, 513].map(|session| intake.credit(SessionId(session), 4000) as usize);
+        assert_eq!(credits, [MAX_CREDIT, TOTAL_CREDIT / 512, STARTING_CREDIT]);
     }
 
     #[test]
@@ -212,12 +252,11 @@ mod tests {
         assert_eq!(intake.credit(SessionId(1), 2) as usize, MAX_CREDIT);
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, STARTING_CREDIT);
 
-        let batch = Batch { seq: Seq(1), records: vec![0; 2 * EXPRESS_BYTES].into() };
-        intake.push(Command::Batch { session: SessionId(1), batch });
+        send_bulk(&mut intake, SessionId(1));
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
         assert_eq!(intake.credit(SessionId(2), 4000) as usize, STARTING_CREDIT);
 
-        (1..=2).for_each(|periods| intake.tick(Instant::default() + periods * BULK_MEMORY));
+        (1..=2).for_each(|periods| intake.tick(Instant::default() + periods * LONG_BULK_MEMORY));
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, STARTING_CREDIT);
     }
 }
