@@ -420,7 +420,7 @@ impl Shard {
         )
     }
 
-    /// Between two beats, what it decides is logged only if few entries are in flight.
+    /// Between two beats, what it decides is logged in a few extra entries. Once those are in flight, it waits for one to be applied.
     pub fn set_between_beats(&mut self, is_between: bool) {
         self.is_between_beats = is_between;
     }

@@ -30,8 +30,8 @@ impl Leader {
             || self.is_clock_due
             || self.is_verdict_due
             || self.pipeline.needs_entry()
-            || (!is_between_beats || self.pipeline.has_spare_room())
-                && self.arbiter.needs_entry(self.pipeline.proposed());
+            || self.arbiter.needs_entry(self.pipeline.proposed())
+                && (!is_between_beats || self.pipeline.admit_extra());
         if !is_needed {
             return None;
         }

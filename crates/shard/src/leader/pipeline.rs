@@ -13,8 +13,8 @@ use deputy_proto::{Instant, SessionId};
 
 /// Behind this many entries, commands wait, and so gather into fewer entries.
 const MAX_IN_FLIGHT: usize = 4;
-/// A beat needs room for two entries: one with its batches, and one with the verdicts on those.
-const ENTRIES_PER_BEAT: usize = 2;
+/// An *extra* entry is proposed between two beats, only for what the arbiter has decided. So many may be in flight beside the others.
+const MAX_EXTRAS: usize = 4;
 /// A shard whose oldest proposal has waited this long is not serving.
 const STALL: Duration = Duration::from_millis(300);
 
@@ -30,6 +30,8 @@ pub(super) struct Pipeline {
     is_beating: bool,
     /// When each was proposed, by the real clock.
     in_flight: VecDeque<(Instant, Renewals)>,
+    /// The extra ones among those, each by how many entries came before it.
+    extras: VecDeque<u64>,
     /// Renewals that wait for a round of heartbeats instead.
     confirming: Option<Renewals>,
     applied: u64,
@@ -46,12 +48,14 @@ impl Pipeline {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT
+        self.in_flight.len() - self.extras.len() < MAX_IN_FLIGHT
     }
 
-    /// Whether one more entry would keep no beat waiting.
-    pub(super) fn has_spare_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT - ENTRIES_PER_BEAT
+    /// Makes the next proposal an extra one. False if there is no room for that.
+    pub(super) fn admit_extra(&mut self) -> bool {
+        let has_room = self.extras.len() < MAX_EXTRAS;
+        self.extras.extend(has_room.then_some(self.proposed()));
+        has_room
     }
 
     pub(super) fn needs_entry(&self) -> bool {
@@ -77,6 +81,7 @@ impl Pipeline {
 
     /// Returns the renewals that may be answered now.
     pub(super) fn on_applied(&mut self) -> Renewals {
+        self.extras.pop_front_if(|before| *before == self.applied);
         self.applied += 1;
         self.in_flight.pop_front().map(|(_, renewals)| renewals).unwrap_or_default()
     }
