@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     pub sessions: usize,
-    /// So that no client can shut out the rest.
+    /// So that no client can shut out the rest. A whole farm may share one certificate, and each mount has a session with the first shard.
     pub sessions_per_certificate: usize,
     /// Ended sessions that are remembered. A client that returns after more must assume that it lost everything.
     pub tombstones: usize,
@@ -41,7 +41,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             sessions: 1 << 17,
-            sessions_per_certificate: 1 << 14,
+            sessions_per_certificate: 1 << 16,
             tombstones: 1 << 14,
             name_rights_per_session: deputy_proto::MAX_NAME_RIGHTS,
             locks_per_session: deputy_proto::MAX_LOCKS,

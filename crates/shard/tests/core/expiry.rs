@@ -55,13 +55,13 @@ fn the_sessions_of_dead_mounts_do_not_use_up_their_certificates_allowance() {
     let mut rig = with_an_hours_window();
     rig.shares_a_certificate = true;
     for _ in 0..3 {
-        for _ in 0..6000 {
+        for _ in 0..24_000 {
             let client = rig.join();
             rig.send(client, Request::Query { id: QueryId(1), query: Query::Numbers { ranges: 1 } });
         }
         rig.wait(60 * SECOND, &[]);
     }
-    assert_eq!(rig.shard.status().sessions, 6000);
+    assert_eq!(rig.shard.status().sessions, 24_000);
 }
 
 #[test]
