@@ -40,13 +40,7 @@ const RETURN_LEADERLESS: Duration = Duration::from_secs(1);
 /// A connection to another server is ended when it has been of no use for this long.
 const VISIT: Duration = Duration::from_secs(5);
 
-/// For an experiment: the silence before a ping, and the wait for its answer.
-const EAGER: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(250));
-static IS_EAGER: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("DEPUTY_EAGER").is_some());
-
 pub(super) struct Homes {
-    any_reply_at: Instant,
     /// All servers, in an order that differs from client to client. The one after the home is its *standby*.
     order: Vec<ServerId>,
     home: ServerId,
@@ -87,7 +81,6 @@ impl Homes {
         Homes {
             home: order.first().copied().unwrap_or_default(),
             order,
-            any_reply_at: Instant::default(),
             heard_at: Instant::default(),
             is_connected: false,
             doubt: None,
@@ -152,10 +145,6 @@ impl Sessions {
     ) -> Option<Reply> {
         let Some(homes) = &mut self.homes else { return Some(reply) };
         if server == homes.home {
-            homes.any_reply_at = rt.now();
-            if *IS_EAGER {
-                rt.set_timer(rt.now() + EAGER.0);
-            }
             // A refusal is the last word, and the next connection would get the same.
             homes.is_connected = !matches!(reply, Reply::Refused(_));
             homes.asked.take_if(|_| matches!(reply, Reply::Answer { .. }));
@@ -306,10 +295,7 @@ impl Sessions {
         }
         if let Some((since, shard)) = owed {
             self.await_home(rt, (since, shard), round_trip);
-        } else if *IS_EAGER && self.homes.as_ref().is_some_and(|it| it.doubt.is_some()) {
-            self.await_home(rt, (rt.now(), ShardId(0)), round_trip);
         }
-        self.keep_in_touch(rt, round_trip);
         self.watch_distance(rt, round_trip);
         self.return_in_time(rt, &away);
         self.end_visits(rt, &away);
@@ -336,19 +322,6 @@ impl Sessions {
             rt.set_timer(doubt.next_try_at);
         }
         homes.doubt = Some(doubt);
-    }
-
-    /// A client with unsaved work leaves a silent home within the time that this earns it.
-    fn keep_in_touch(&mut self, rt: &mut Runtime, round_trip: Duration) {
-        let is_exposed = *IS_EAGER && self.has_unsaved_work();
-        let Some(homes) = self.homes.as_mut().filter(|it| is_exposed && it.doubt.is_none()) else { return };
-        if is_due(rt, homes.any_reply_at + EAGER.0 + round_trip) {
-            ping(rt, homes.home, ShardId(0));
-            let next_try_at =
-                rt.now() + if rt.starvation() >= LONG_PAUSE.0 { Duration::ZERO } else { EAGER.1 };
-            homes.doubt = Some(Doubt { tried: Vec::new(), next_try_at });
-            rt.set_timer(next_try_at);
-        }
     }
 
     /// `round_trip` is that of the latest answer from any leader.

@@ -394,34 +394,6 @@ fn a_holder_that_pauses_just_after_its_home_has_hung_keeps_its_work() {
     }
 }
 
-/// For an experiment: how many of the holders that stop at each moment after the hang are evicted.
-#[test]
-fn sweep_pauses_after_a_hang() {
-    use rayon::prelude::*;
-    for pause in [800, 1000, 1200, 1400, 1600, 1800, 1990] {
-        let cases = Vec::from_iter(beats().flat_map(|beat| (0..9).map(move |it| (beat, 150 + 200 * it))));
-        let is_evicted = |&&(beat, stop): &&(Duration, u64)| {
-            let (mut farm, home) = farm(beat);
-            let holder = farm.holders[0];
-            farm.reader = newcomer(&mut farm.world, |its_home| its_home != home);
-            farm.world.pause(home);
-            let walk = farm.walk();
-            farm.world.run_for(millis(stop));
-            farm.world.pause(holder);
-            farm.world.run_for(millis(pause));
-            farm.world.resume(holder);
-            let run =
-                std::panic::AssertUnwindSafe(|| farm.end_within(walk, RECALL_TIMEOUT).assert_unharmed(0));
-            std::panic::catch_unwind(run).is_err()
-        };
-        let count = |it: &(Duration, u64)| std::panic::catch_unwind(|| is_evicted(&it)).unwrap_or(true);
-        println!(
-            "SWEEP {pause} ms: {:?}",
-            cases.par_iter().filter(|it| count(it)).map(|it| it.1).collect::<Vec<_>>()
-        );
-    }
-}
-
 /// As when a rack loses its power.
 #[test]
 fn holders_that_die_together_with_a_home_fit_in_the_recall_timeout() {
