@@ -177,7 +177,10 @@ impl Catalogue {
         for &read in reads {
             match self.open(read.pack) {
                 Some(list) => list.soundness.inherit(at, read),
-                None => _ = self.inherited.entry(read.pack).or_insert((at, read)),
+                None => {
+                    let (_, kept) = self.inherited.entry(read.pack).or_insert((at, read));
+                    *kept = std::cmp::min_by_key(*kept, read, |it| it.age);
+                }
             }
         }
     }

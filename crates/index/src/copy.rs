@@ -17,6 +17,7 @@ use deputy_proto::{
 };
 
 use crate::IndexJob;
+use crate::kept_reads::KeptReads;
 use crate::places::{Place, Places};
 use crate::roll_calls::{LEADER_SHIFT, MAX_HASHES, QUESTION_WEIGHT};
 
@@ -25,8 +26,6 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// If the index has owed an answer for so long and has said nothing, the link to its server may be dead.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(500);
 const DETOURS_FOR: Duration = Duration::from_secs(30);
-/// While its clients find chunks, it asks this often when the index has last read each pack.
-const READS_INTERVAL: Duration = Duration::from_secs(30);
 /// Each holds a pack in the server's memory.
 const MAX_ERRANDS: usize = 16;
 
@@ -39,10 +38,7 @@ pub struct IndexCopy {
     weight: usize,
     /// The clients that a new index must hear from again.
     offerers: BTreeSet<u64>,
-    /// For the index's next leader, with the time from which their ages are counted.
-    reads: (Instant, Vec<SoundRead>),
-    /// The number of the last request for those, and its time.
-    reads_asked: Option<(u64, Instant)>,
+    reads: KeptReads,
     /// The number of each that is under way, by the shared pack that it writes or reads.
     errands: BTreeMap<PackId, u64>,
     last_errand: u64,
@@ -83,8 +79,7 @@ impl IndexCopy {
             last_number: leader << LEADER_SHIFT,
             weight,
             offerers,
-            reads: Default::default(),
-            reads_asked: None,
+            reads: KeptReads::default(),
             errands: BTreeMap::new(),
             last_errand: 0,
             heard_at,
@@ -127,9 +122,7 @@ impl IndexCopy {
     }
 
     pub fn on_reads(&mut self, number: u64, reads: Vec<SoundRead>) {
-        if let Some((_, asked_at)) = self.reads_asked.filter(|&(asked, _)| asked == number) {
-            self.reads = (asked_at, reads);
-        }
+        self.reads.on_answer(number, reads);
     }
 
     /// One that it drops is soon overdue.
@@ -161,11 +154,9 @@ impl IndexCopy {
 
     /// The index has a new `leader`.
     pub fn on_started(&mut self, now: Instant, leader: u64) {
-        let (asked_at, reads) = &self.reads;
-        let aged =
-            |&read: &SoundRead| SoundRead { age: read.age.saturating_add(now.since(*asked_at)), ..read };
+        let reads = self.reads.aged(now);
         if !reads.is_empty() {
-            self.send(now, IndexNote::Reads { number: leader, reads: reads.iter().map(aged).collect() });
+            self.send(now, IndexNote::Reads { number: leader, reads });
         }
         let offerers = std::mem::take(&mut self.offerers).into_iter();
         self.outputs.extend(offerers.map(|conn| CopyOutput::Reply(ConnId(conn), Reply::NewIndex)));
@@ -190,18 +181,21 @@ impl IndexCopy {
             );
         }
         let (of_samples, of_misses) = answers.split_at(question.samples.len());
-        let mut is_refuted = false;
+        let mut refused = BTreeSet::new();
         for (&Place { pack, offset, .. }, &answer) in question.samples.iter().zip(of_samples) {
             if answer != (Whereabouts::Shared { pack, offset }) && !probe::planted(Bug::TrustCopyOfIndex) {
-                self.places.forget(pack);
-                self.reads.1.retain(|read| read.pack != pack);
-                is_refuted = true;
+                refused.insert(pack);
+                if answer != Whereabouts::Coming {
+                    probe::reached("a copy of the index knew a pack that is no longer shared");
+                    self.places.forget(pack);
+                    self.reads.forget(pack);
+                }
             }
         }
-        if is_refuted {
-            probe::reached("a copy of the index knew a pack that is no longer shared");
-            // With no sample, it can't be refuted again.
-            let known = vec![None; question.hashes.len()];
+        if !refused.is_empty() {
+            // The other packs have been approved. With no sample, it can't be refused again.
+            let is_approved = |it: &Whereabouts| it.pack().is_some_and(|pack| !refused.contains(&pack));
+            let known = question.known.iter().map(|it| it.filter(is_approved)).collect();
             return self.pass_on(now, Question { known, samples: Vec::new(), ..question });
         }
         if !question.samples.is_empty() {
@@ -215,10 +209,7 @@ impl IndexCopy {
             }
         }
         little_used.iter().for_each(|&pack| self.places.forget(pack));
-        if answers.iter().any(|it| it.pack().is_some())
-            && self.reads_asked.is_none_or(|(_, at)| now.since(at) >= READS_INTERVAL)
-        {
-            self.reads_asked = Some((number, now));
+        if answers.iter().any(|it| it.pack().is_some()) && self.reads.ask(now, number) {
             self.send(now, IndexNote::AskReads { number });
         }
         let mut of_misses = of_misses.iter().copied();

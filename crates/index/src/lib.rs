@@ -24,6 +24,7 @@ mod copy;
 mod counts;
 mod deferrals;
 mod errands;
+mod kept_reads;
 mod messages;
 mod places;
 mod repairs;

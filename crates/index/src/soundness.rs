@@ -75,9 +75,11 @@ impl Soundness {
         }
     }
 
-    /// An earlier leader's `read`, whose age is counted back from `at`, is as good as this leader's.
+    /// An earlier leader's `read`, whose age is counted back from `at`, is as good as this leader's. The younger is kept.
     pub(crate) fn inherit(&mut self, at: Instant, read: SoundRead) {
-        self.last_read.get_or_insert(Read { began: at, earlier: read.age, stamp: read.stamp });
+        if self.last_read.is_none_or(|it| read.age < it.age(at)) {
+            self.last_read = Some(Read { began: at, earlier: read.age, stamp: read.stamp });
+        }
     }
 
     /// The last that found this `pack` sound, if it still counts.

@@ -124,8 +124,9 @@ impl IndexNote {
             IndexNote::Errand { errand: Errand::Copy { from, .. }, .. } => {
                 from.iter().map(|(_, chunks)| size_of_val(&chunks[..])).sum()
             }
-            IndexNote::Reads { reads, .. } => size_of_val(&reads[..]),
-            IndexNote::StillUploading { .. }
+            // A flooded thread drops what has bulk. Reads come seldom, and a new leader that missed them would read every pack.
+            IndexNote::Reads { .. }
+            | IndexNote::StillUploading { .. }
             | IndexNote::Started { .. }
             | IndexNote::AskReads { .. }
             | IndexNote::Copied { .. }
