@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_proto::{
-    Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, probe,
+    Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, probe, set_bits,
 };
 
 use crate::chunk_table::ChunkTable;
@@ -42,8 +42,6 @@ struct Entry {
     /// When most of it was last seen to be in use, or had been asked for.
     useful_at: Instant,
     has_been_in_store: bool,
-    /// According to the latest stock.
-    is_mostly_dead: bool,
 }
 
 enum Stage {
@@ -54,6 +52,17 @@ enum Stage {
     Withdrawn {
         retire_at: Instant,
     },
+}
+
+/// Whether a copy may send clients to a pack.
+pub(crate) enum Standing {
+    Approved,
+    /// It has not lately been read, as it now is.
+    Doubtful,
+    /// Its list has yet to be read.
+    Unlisted,
+    Unknown,
+    Gone,
 }
 
 struct List {
@@ -71,8 +80,7 @@ struct List {
 impl List {
     /// Returns whether that makes half of the bytes. The count then begins again.
     fn note_asked(&mut self, at: usize) -> bool {
-        self.has_been_used_since = true;
-        let (chunk, was_asked) = &mut self.chunks[at];
+        let Some((chunk, was_asked)) = self.chunks.get_mut(at) else { return false };
         if !std::mem::replace(was_asked, true) {
             self.asked_bytes += u64::from(chunk.len);
         }
@@ -103,8 +111,14 @@ impl Catalogue {
         self.chunks.get(hash).map(|(pack, _)| pack)
     }
 
-    /// For the `question` with that number.
-    pub(crate) fn find(&mut self, now: Instant, question: u64, hash: &ChunkHash) -> Option<Whereabouts> {
+    /// For the `question` with that number. If the chunk is shared, its place in its pack's list is added to `positions`.
+    pub(crate) fn find(
+        &mut self,
+        now: Instant,
+        question: u64,
+        hash: &ChunkHash,
+        positions: &mut Vec<u16>,
+    ) -> Option<Whereabouts> {
         let (pack, at) = self.chunks.get(hash)?;
         let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) else {
             return None;
@@ -115,15 +129,35 @@ impl Catalogue {
         {
             return Some(objection);
         }
+        list.has_been_used_since = true;
+        positions.push(at as u16);
         if list.note_asked(at as usize) {
             *useful_at = now;
         }
         Some(Whereabouts::Shared { pack, offset: chunk.offset })
     }
 
-    /// Such a pack is kept only if half of it is asked for.
-    pub(crate) fn is_mostly_dead(&self, pack: PackId) -> bool {
-        self.packs.get(&pack).is_some_and(|it| it.is_mostly_dead)
+    /// For the `question` with that number, by the same rule as `find`.
+    pub(crate) fn standing(&mut self, question: u64, pack: PackId) -> Standing {
+        let list = match self.packs.get_mut(&pack).map(|it| &mut it.stage) {
+            // One that has been compacted, or was never confirmed, lists nothing.
+            Some(Stage::Open(list)) if !list.chunks.is_empty() => list,
+            Some(Stage::Open(_) | Stage::Withdrawn { .. }) => return Standing::Gone,
+            Some(Stage::Unread | Stage::Expected) => return Standing::Unlisted,
+            None => return Standing::Unknown,
+        };
+        if list.soundness.objection(self.real_time, question, || self.rereads.queue(pack)).is_some() {
+            return Standing::Doubtful;
+        }
+        list.has_been_used_since = true;
+        Standing::Approved
+    }
+
+    /// A copy has been asked for these `chunks` of `pack`, which are a bitmap over its list.
+    pub(crate) fn on_used(&mut self, now: Instant, pack: PackId, chunks: &[u64]) {
+        if let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) {
+            set_bits(chunks).filter(|&at| list.note_asked(at)).for_each(|_| *useful_at = now);
+        }
     }
 
     /// Like `find`, but it does not count as use.
@@ -257,10 +291,7 @@ impl Catalogue {
 
     /// `pack` is being written.
     pub(crate) fn expect(&mut self, now: Instant, pack: PackId) {
-        self.packs.insert(
-            pack,
-            Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false, is_mostly_dead: false },
-        );
+        self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
     }
 
     /// Those of `packs` that are news are to be read.
@@ -268,12 +299,7 @@ impl Catalogue {
         for pack in packs {
             self.packs.entry(pack).or_insert_with(|| {
                 self.unread.push(pack);
-                Entry {
-                    stage: Stage::Unread,
-                    useful_at: now,
-                    has_been_in_store: false,
-                    is_mostly_dead: false,
-                }
+                Entry { stage: Stage::Unread, useful_at: now, has_been_in_store: false }
             });
         }
     }
@@ -333,14 +359,12 @@ impl Catalogue {
                 stage: Stage::Unread,
                 useful_at: now,
                 has_been_in_store: true,
-                is_mostly_dead: false,
             });
         }
         self.unread.clear();
         self.idle.clear();
         self.packs.retain(|&pack, entry| {
             let is_mostly_dead = stock.get(&pack).copied();
-            entry.is_mostly_dead = is_mostly_dead == Some(true);
             if is_mostly_dead == Some(false) {
                 entry.useful_at = now;
             }
@@ -440,7 +464,7 @@ mod tests {
                 catalogue.on_checking(now, pack);
                 catalogue.on_checked(pack, second <= 20);
             }
-            catalogue.find(now, 1, &hash(79 * 1024)) != Some(Whereabouts::Coming)
+            catalogue.find(now, 1, &hash(79 * 1024), &mut Vec::new()) != Some(Whereabouts::Coming)
         });
         assert_eq!(gives_up_at, Some(25));
     }

@@ -1,9 +1,9 @@
 //! A copy of the index, which a shard's leader keeps for its clients.
 //!
-//! The copy remembers the places that the index has given. It passes each question on with the hashes that it does not know, and
-//! with one *sample* hash for each pack that it knows the others to be in. If the index still gives the sample its place, then that
-//! pack has passed a roll call since the question came, and has lately been read. So the copy decides nothing that bears on safety,
-//! and the index's work follows the new chunks and the packs, not the files.
+//! The copy remembers the places that the index has given, and passes on only the hashes that it does not know. It tells a client of
+//! a place once the index has *approved* that pack, in answer to a request that left after the question came. The pack has then passed
+//! a roll call since the question, and has lately been read. So the copy decides nothing that bears on safety, and the index's work
+//! follows the new chunks and the packs, not the files. See journal/decisions/contents/index-under-a-whole-farm.md.
 //!
 //! The copy also keeps the times of the index's reads of packs, and hands them to its next leader. And it runs the index's errands.
 
@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Errand, IndexNote, Instant, Note, PackId, PackStamp, Reply, SoundRead,
-    Whereabouts,
+    Approval, Checkup, Chunk, ChunkHash, ConnId, Errand, IndexNote, Instant, Note, PackId, PackStamp, Reply,
+    SoundRead, Whereabouts,
 };
 
 use crate::IndexJob;
+use crate::approvals::Approvals;
 use crate::kept_reads::KeptReads;
-use crate::places::{Place, Places};
+use crate::places::Places;
 use crate::roll_calls::{LEADER_SHIFT, MAX_HASHES, QUESTION_WEIGHT};
 
 /// No client waits longer for an answer.
@@ -26,6 +27,9 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// If the index has owed an answer for so long and has said nothing, the link to its server may be dead.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(500);
 const DETOURS_FOR: Duration = Duration::from_secs(30);
+/// It tells the index which chunks are used so many times in the grace of a pack, for so many packs in a note.
+const REPORTS_PER_GRACE: u32 = 12;
+const PACKS_PER_REPORT: usize = 1024;
 /// Each holds a pack in the server's memory.
 const MAX_ERRANDS: usize = 16;
 
@@ -34,11 +38,14 @@ pub struct IndexCopy {
     places: Places,
     /// By their numbers, which no other leader of the shard uses.
     questions: BTreeMap<u64, Question>,
+    approvals: Approvals,
     last_number: u64,
     weight: usize,
     /// The clients that a new index must hear from again.
     offerers: BTreeSet<u64>,
     reads: KeptReads,
+    report_interval: Duration,
+    reported_at: Instant,
     /// The number of each that is under way, by the shared pack that it writes or reads.
     errands: BTreeMap<PackId, u64>,
     last_errand: u64,
@@ -58,28 +65,42 @@ pub enum CopyOutput {
     Check(Checkup),
 }
 
-/// One that has been passed on.
+/// One that waits for the index.
 struct Question {
     conn: ConnId,
     asker: PackId,
     asked_at: Instant,
     hashes: Vec<ChunkHash>,
-    /// For each hash, its place if the copy knew that.
-    known: Vec<Option<Whereabouts>>,
-    samples: Vec<Place>,
+    /// One for each hash.
+    slots: Vec<Slot>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    /// The index is being asked for this hash.
+    Asked,
+    /// Its pack has yet to be approved.
+    Remembered {
+        pack: PackId,
+        offset: u32,
+    },
+    Answered(Whereabouts),
 }
 
 impl IndexCopy {
-    /// For the shard's `leader`th leader.
-    pub fn new(leader: u64) -> IndexCopy {
+    /// For the shard's `leader`th leader. The `grace` is the [index's](crate::Config::grace).
+    pub fn new(leader: u64, grace: Duration) -> IndexCopy {
         let (places, questions, weight, offerers, heard_at, detours_until, outputs) = Default::default();
         IndexCopy {
             places,
             questions,
+            approvals: Approvals::default(),
             last_number: leader << LEADER_SHIFT,
             weight,
             offerers,
             reads: KeptReads::default(),
+            report_interval: grace / REPORTS_PER_GRACE,
+            reported_at: Instant::default(),
             errands: BTreeMap::new(),
             last_errand: 0,
             heard_at,
@@ -94,18 +115,20 @@ impl IndexCopy {
 
     /// A client asks where these bytes are, for its batch `asker`. It gets one answer at most.
     pub fn find(&mut self, now: Instant, conn: ConnId, asker: PackId, hashes: Vec<ChunkHash>) {
-        self.tick(now);
+        self.age(now);
         if self.weight >= MAX_HASHES {
             return self.answer(conn, asker, vec![Whereabouts::Unread; hashes.len()]);
         }
-        let mut samples = BTreeMap::new();
-        let known = Vec::from_iter(hashes.iter().map(|hash| {
-            let (offset, sample) = self.places.find(hash)?;
-            samples.insert(sample.pack, sample);
-            Some(Whereabouts::Shared { pack: sample.pack, offset })
+        let number = self.next_number();
+        let slots = Vec::from_iter(hashes.iter().map(|hash| {
+            let Some((pack, offset)) = self.places.find(hash) else { return Slot::Asked };
+            self.approvals.add(now, (number, asker), pack);
+            Slot::Remembered { pack, offset }
         }));
-        let samples = samples.into_values().collect();
-        self.pass_on(now, Question { conn, asker, asked_at: now, hashes, known, samples });
+        self.pass_on(now, number, Question { conn, asker, asked_at: now, hashes, slots });
+        if self.approvals.are_few() {
+            self.ask_approval(now);
+        }
     }
 
     pub fn offer(&mut self, now: Instant, conn: ConnId, pack: PackId, chunks: Vec<Chunk>) {
@@ -160,65 +183,87 @@ impl IndexCopy {
         }
         let offerers = std::mem::take(&mut self.offerers).into_iter();
         self.outputs.extend(offerers.map(|conn| CopyOutput::Reply(ConnId(conn), Reply::NewIndex)));
-        for number in Vec::from_iter(self.questions.keys().copied()) {
-            self.send(now, self.questions[&number].note(number));
+        let questions = self.questions.iter().filter_map(|(&number, question)| question.note(number));
+        for note in Vec::from_iter(questions.chain(self.approvals.notes())) {
+            self.send(now, note);
         }
     }
 
     /// The index has answered the question with that `number`.
-    pub fn on_found(&mut self, now: Instant, number: u64, answers: &[Whereabouts], little_used: &[PackId]) {
+    pub fn on_found(&mut self, now: Instant, number: u64, answers: &[Whereabouts], positions: &[u16]) {
         self.heard_at = now;
-        self.tick(now);
-        let Some(question) = self.take(number) else { return };
-        if answers.len() != question.samples.len() + question.misses().count() {
-            return;
-        }
-        if answers.contains(&Whereabouts::Unread) {
-            return self.answer(
-                question.conn,
-                question.asker,
-                vec![Whereabouts::Unread; question.hashes.len()],
-            );
-        }
-        let (of_samples, of_misses) = answers.split_at(question.samples.len());
-        let mut refused = BTreeSet::new();
-        for (&Place { pack, offset, .. }, &answer) in question.samples.iter().zip(of_samples) {
-            if answer != (Whereabouts::Shared { pack, offset }) && !probe::planted(Bug::TrustCopyOfIndex) {
-                refused.insert(pack);
-                if answer != Whereabouts::Coming {
-                    probe::reached("a copy of the index knew a pack that is no longer shared");
-                    self.places.forget(pack);
-                    self.reads.forget(pack);
-                }
-            }
-        }
-        if !refused.is_empty() {
-            // The other packs have been approved. With no sample, it can't be refused again.
-            let is_approved = |it: &Whereabouts| it.pack().is_some_and(|pack| !refused.contains(&pack));
-            let known = question.known.iter().map(|it| it.filter(is_approved)).collect();
-            return self.pass_on(now, Question { known, samples: Vec::new(), ..question });
-        }
-        if !question.samples.is_empty() {
-            probe::reached("a copy of the index answered from memory");
-        }
-        for (&hash, &answer) in question.misses().zip(of_misses) {
+        self.age(now);
+        let is_open = |it: &&mut Question| it.misses().count() == answers.len();
+        let Some(question) = self.questions.get_mut(&number).filter(is_open) else { return };
+        let asked = question.hashes.iter().zip(&mut question.slots).filter(|it| *it.1 == Slot::Asked);
+        let mut positions = positions.iter();
+        for ((&hash, slot), &answer) in asked.zip(answers) {
+            *slot = Slot::Answered(answer);
             if let Whereabouts::Shared { pack, offset } = answer
-                && little_used.binary_search(&pack).is_err()
+                && let Some(&position) = positions.next()
             {
-                self.places.remember(Place { hash, pack, offset });
+                self.places.remember(hash, (pack, offset), position);
             }
         }
-        little_used.iter().for_each(|&pack| self.places.forget(pack));
-        if answers.iter().any(|it| it.pack().is_some()) && self.reads.ask(now, number) {
-            self.send(now, IndexNote::AskReads { number });
+        self.answer_if_ready(now, number);
+    }
+
+    /// The index has answered the request with that `number`.
+    pub fn on_approval(&mut self, now: Instant, number: u64, approval: &Approval) {
+        self.heard_at = now;
+        self.age(now);
+        let is_trusting = probe::planted(Bug::TrustCopyOfIndex);
+        for pack in approval.gone.iter().filter(|_| !is_trusting) {
+            probe::reached("a copy of the index knew a pack that is no longer shared");
+            self.places.forget(pack);
+            self.reads.forget(pack);
         }
-        let mut of_misses = of_misses.iter().copied();
-        let whereabouts =
-            question.known.iter().filter_map(|known| known.or_else(|| of_misses.next())).collect();
-        self.answer(question.conn, question.asker, whereabouts);
+        for number in self.approvals.end(number) {
+            let Some(question) = self.questions.get_mut(&number) else { continue };
+            let mut is_refused = false;
+            for slot in &mut question.slots {
+                let Slot::Remembered { pack, offset } = *slot else { continue };
+                *slot = if approval.approved.contains(pack) || is_trusting {
+                    Slot::Answered(Whereabouts::Shared { pack, offset })
+                } else if approval.unread.contains(pack) {
+                    Slot::Answered(Whereabouts::Unread)
+                } else {
+                    is_refused = true;
+                    Slot::Asked
+                };
+            }
+            if !is_refused || question.is_put_off() {
+                probe::reached("a copy of the index answered from memory");
+                self.answer_if_ready(now, number);
+            } else if let Some(question) = self.take(number) {
+                // An answer under the old number would be about other hashes.
+                let number = self.next_number();
+                self.pass_on(now, number, question);
+            }
+        }
+        if self.approvals.are_few() {
+            self.ask_approval(now);
+        }
     }
 
     pub fn tick(&mut self, now: Instant) {
+        self.age(now);
+        self.approvals.forget_old(|began| now.since(began) >= MAX_WAIT);
+        self.ask_approval(now);
+        if now.since(self.reported_at) >= self.report_interval {
+            self.reported_at = now;
+            for packs in self.places.take_used().chunks(PACKS_PER_REPORT) {
+                self.send(now, IndexNote::Used { packs: packs.to_vec() });
+            }
+        }
+    }
+
+    /// The server is short of memory.
+    pub fn on_full(&mut self) {
+        self.places = Places::default();
+    }
+
+    fn age(&mut self, now: Instant) {
         self.places.age(now);
         while let Some((&number, oldest)) = self.questions.first_key_value() {
             if now.since(oldest.asked_at.max(self.heard_at)) >= SUSPICIOUS_SILENCE {
@@ -231,16 +276,30 @@ impl IndexCopy {
         }
     }
 
-    /// The server is short of memory.
-    pub fn on_full(&mut self) {
-        self.places = Places::default();
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
     }
 
-    fn pass_on(&mut self, now: Instant, question: Question) {
-        self.last_number += 1;
+    fn pass_on(&mut self, now: Instant, number: u64, question: Question) {
         self.weight += question.weight();
-        self.send(now, question.note(self.last_number));
-        self.questions.insert(self.last_number, question);
+        question.note(number).into_iter().for_each(|note| self.send(now, note));
+        self.questions.insert(number, question);
+        self.answer_if_ready(now, number);
+    }
+
+    fn ask_approval(&mut self, now: Instant) {
+        let number = self.next_number();
+        self.approvals.send(number).into_iter().for_each(|note| self.send(now, note));
+    }
+
+    fn answer_if_ready(&mut self, now: Instant, number: u64) {
+        let Some(whereabouts) = self.questions.get(&number).and_then(Question::answer) else { return };
+        let Some(question) = self.take(number).filter(|it| now.since(it.asked_at) < MAX_WAIT) else { return };
+        if whereabouts.iter().any(|it| it.pack().is_some()) && self.reads.ask(now, number) {
+            self.send(now, IndexNote::AskReads { number });
+        }
+        self.answer(question.conn, question.asker, whereabouts);
     }
 
     fn take(&mut self, number: u64) -> Option<Question> {
@@ -263,12 +322,32 @@ impl Question {
     }
 
     fn misses(&self) -> impl Iterator<Item = &ChunkHash> {
-        self.hashes.iter().zip(&self.known).filter(|(_, known)| known.is_none()).map(|(hash, _)| hash)
+        self.hashes.iter().zip(&self.slots).filter(|it| *it.1 == Slot::Asked).map(|(hash, _)| hash)
     }
 
-    fn note(&self, number: u64) -> IndexNote {
-        let hashes = self.samples.iter().map(|it| it.hash).chain(self.misses().copied()).collect();
-        IndexNote::Find { number, asker: self.asker, samples: self.samples.len() as u32, hashes }
+    /// `None` if the index need not be asked for any hash.
+    fn note(&self, number: u64) -> Option<IndexNote> {
+        let hashes = Some(Vec::from_iter(self.misses().copied())).filter(|it| !it.is_empty())?;
+        let pack_of = |slot: &Slot| if let Slot::Remembered { pack, .. } = *slot { Some(pack) } else { None };
+        Some(IndexNote::Find {
+            number,
+            asker: self.asker,
+            awaited: self.slots.iter().find_map(pack_of),
+            hashes,
+        })
+    }
+
+    /// A client heeds nothing else in such an answer.
+    fn is_put_off(&self) -> bool {
+        self.slots.contains(&Slot::Answered(Whereabouts::Unread))
+    }
+
+    /// `None` while it still waits.
+    fn answer(&self) -> Option<Vec<Whereabouts>> {
+        if self.is_put_off() {
+            return Some(vec![Whereabouts::Unread; self.slots.len()]);
+        }
+        self.slots.iter().map(|slot| if let Slot::Answered(it) = *slot { Some(it) } else { None }).collect()
     }
 }
 
@@ -278,7 +357,7 @@ mod tests {
 
     #[test]
     fn an_errand_is_run_once_and_only_by_the_leader_that_it_is_for() {
-        let (mut copy, to) = (IndexCopy::new(5), PackId::in_lane(1, 0, 0));
+        let (mut copy, to) = (IndexCopy::new(5, Duration::MAX), PackId::in_lane(1, 0, 0));
         let is_run = |(leader, number)| {
             copy.on_errand(leader, number, Errand::Copy { from: Vec::new(), to });
             copy.on_copied(Instant::default(), to, None);

@@ -16,6 +16,7 @@
 //!
 //! A busy index leaves the copying and reading to other servers, as `errands`. It answers a burst of questions over several ticks, from its `backlog`.
 
+mod approvals;
 mod backlog;
 mod catalogue;
 mod chunk_table;
@@ -38,20 +39,20 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, Health, IndexNote, Instant, MAX_CHUNKS, PackId, PackStamp, Retired, SoundRead,
-    Stock, Whereabouts,
+    Approval, Checkup, Chunk, ChunkHash, Health, IndexNote, Instant, MAX_CHUNKS, PackId, PackSet, PackStamp,
+    Retired, SoundRead, Stock, Whereabouts,
 };
 
 use self::backlog::Backlog;
-use self::catalogue::Catalogue;
+use self::catalogue::{Catalogue, Standing};
 pub use self::config::{Config, Times};
 pub use self::copy::{CopyOutput, IndexCopy};
 pub use self::counts::{Counts, Work};
 use self::deferrals::Deferrals;
 use self::errands::{Errand, Errands};
-pub use self::messages::{Event, IndexJob, Origin, Output};
+pub use self::messages::{ApprovalRequest, Event, IndexJob, Origin, Output};
 use self::repairs::Repairs;
-use self::roll_calls::{LEADER_SHIFT, Question, RollCalls};
+use self::roll_calls::{Ended, LEADER_SHIFT, Question, RollCalls};
 use self::sightings::Sightings;
 use self::uploaders::Uploaders;
 
@@ -142,6 +143,10 @@ impl Index {
         }
         match event {
             Event::Find { origin, asker, hashes } => self.find(now, (origin, asker), hashes),
+            Event::AskApproval(request) => self.ask_approval(request),
+            Event::Used(packs) => {
+                packs.iter().for_each(|(pack, chunks)| self.catalogue.on_used(now, *pack, chunks))
+            }
             Event::Offer { pack, chunks } => {
                 self.counts.offered += chunks.len() as u64;
                 self.uploaders.on_offered(now, pack.whole());
@@ -240,6 +245,9 @@ impl Index {
                 .or_else(|| self.sightings.may_come(asker, hash).then_some(self.next_name))
         };
         let mut packs = Vec::from_iter(hashes.iter().filter_map(pack_of));
+        if let Origin::Copy { awaited, .. } = origin {
+            packs.extend(awaited);
+        }
         packs.dedup();
         if packs.is_empty() {
             self.answer(now, question);
@@ -250,23 +258,58 @@ impl Index {
         }
     }
 
+    fn ask_approval(&mut self, request: ApprovalRequest) {
+        self.errands.on_asked(self.catalogue.real_time, request.shard, request.number >> LEADER_SHIFT);
+        self.counts.questions += 1;
+        if let Some(request) = self.roll_calls.hold_request(request) {
+            self.put_off_request(&request);
+        }
+    }
+
+    fn put_off_request(&mut self, request: &ApprovalRequest) {
+        self.answer_request(request, Approval { unread: request.packs.clone(), ..Approval::default() });
+    }
+
+    /// They all came before the roll call with this `number`, which has just ended. Each pack is judged once, however many ask.
+    fn answer_requests(&mut self, now: Instant, number: u64, requests: &[ApprovalRequest]) {
+        let (mut packs, mut all, is_reading) =
+            (PackSet::default(), Approval::default(), self.is_reading(now));
+        requests.iter().for_each(|request| packs.add_all(&request.packs));
+        for pack in packs.iter() {
+            match self.catalogue.standing(number - 1, pack) {
+                Standing::Approved => all.approved.insert(pack),
+                Standing::Unlisted | Standing::Unknown if is_reading => all.unread.insert(pack),
+                Standing::Gone | Standing::Unknown => all.gone.insert(pack),
+                Standing::Doubtful | Standing::Unlisted => {}
+            }
+        }
+        for request in requests {
+            let [approved, unread, gone] =
+                [&all.approved, &all.unread, &all.gone].map(|set| set.intersection(&request.packs));
+            self.answer_request(request, Approval { approved, unread, gone });
+        }
+    }
+
+    fn answer_request(&mut self, request: &ApprovalRequest, approval: Approval) {
+        self.counts.put_off += u64::from(!approval.unread.is_empty());
+        let note = IndexNote::Approval { number: request.number, approval };
+        self.outputs.push_back(Output::Note { to: request.shard, note, takes_detour: request.takes_detour });
+    }
+
     fn put_off(&mut self, Question { origin, asker, hashes, .. }: Question) {
         self.counts.put_off += 1;
         self.outputs.push_back(Output::Found {
             origin,
             asker,
             whereabouts: vec![Whereabouts::Unread; hashes.len()],
-            little_used: Vec::new(),
+            positions: Vec::new(),
         });
     }
 
     fn answer(&mut self, now: Instant, Question { number, origin, asker, hashes }: Question) {
-        let mut has_claimed = false;
-        let find = |(at, hash)| {
-            self.catalogue.find(now, number, hash).unwrap_or_else(|| {
-                if at < origin.samples() {
-                    return Whereabouts::Unknown;
-                }
+        let (mut has_claimed, mut positions) = (false, Vec::new());
+        let find = |hash| {
+            self.catalogue.find(now, number, hash, &mut positions).unwrap_or_else(|| {
                 let is_uploading = |batch| self.uploaders.is_worth_waiting_for(now, batch);
                 let (answer, is_claim) = self.sightings.ask(asker, hash, is_uploading);
                 has_claimed |= is_claim;
@@ -277,25 +320,23 @@ impl Index {
                 }
             })
         };
-        let whereabouts = Vec::from_iter(hashes.iter().enumerate().map(find));
+        let whereabouts = Vec::from_iter(hashes.iter().map(find));
         self.counts.told_to_wait += u64::from(whereabouts.contains(&Whereabouts::Coming));
         if has_claimed {
             self.uploaders.on_claimed(now, asker);
         }
-        let mut little_used = Vec::new();
-        if matches!(origin, Origin::Copy { .. }) {
-            little_used.extend(whereabouts.iter().filter_map(|it| it.pack()));
-            little_used.sort_unstable();
-            little_used.dedup();
-            little_used.retain(|&pack| self.catalogue.is_mostly_dead(pack));
-        }
-        self.outputs.push_back(Output::Found { origin, asker, whereabouts, little_used });
+        self.outputs.push_back(Output::Found { origin, asker, whereabouts, positions });
     }
 
     fn on_called(&mut self, now: Instant, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
-        let Some((packs, time, questions)) = self.roll_calls.end(now, number) else { return };
+        let Some(Ended { packs, time, questions, requests }) = self.roll_calls.end(now, number) else {
+            return;
+        };
         self.counts.roll_calls.add(time, stamps.as_ref().map(|_| 0));
-        let Some(stamps) = stamps else { return questions.into_iter().for_each(|it| self.put_off(it)) };
+        let Some(stamps) = stamps else {
+            requests.iter().for_each(|it| self.put_off_request(it));
+            return questions.into_iter().for_each(|it| self.put_off(it));
+        };
         for (pack, stamp) in packs.into_iter().zip(stamps) {
             self.backlog.unread.remove(&pack);
             match stamp.or(probe::planted(Bug::IgnoreRollCall).then_some(PackStamp(0))) {
@@ -310,6 +351,7 @@ impl Index {
                 None => {}
             }
         }
+        self.answer_requests(now, number, &requests);
         self.backlog.add(questions, true);
         self.answer_backlog(now);
     }
@@ -405,8 +447,8 @@ impl Index {
         };
         probe::reached("left work on a shared pack to another server");
         self.counts.errands += 1;
-        self.outputs
-            .push_back(Output::Errand(shard, IndexNote::Errand { leader, number, errand: errand(self) }));
+        let note = IndexNote::Errand { leader, number, errand: errand(self) };
+        self.outputs.push_back(Output::Note { to: shard, note, takes_detour: false });
         true
     }
 

@@ -1,8 +1,8 @@
 //! What the index is told, and what it asks for.
 
 use deputy_proto::{
-    Checkup, Chunk, ChunkHash, ConnId, Health, IndexNote, PackId, PackStamp, Retired, RollCall, ShardId,
-    SoundRead, Stock, Whereabouts,
+    Checkup, Chunk, ChunkHash, ConnId, Health, IndexNote, PackId, PackSet, PackStamp, Retired, RollCall,
+    ShardId, SoundRead, Stock, Whereabouts,
 };
 
 /// Where a question has come from, and its answer goes.
@@ -11,20 +11,27 @@ pub enum Origin {
     /// A client of the index's own shard.
     Client(ConnId),
     /// The copy that the leader of `shard` keeps, which has sent a [`deputy_proto::IndexNote::Find`].
-    Copy { shard: ShardId, number: u64, samples: u32, takes_detour: bool },
+    Copy { shard: ShardId, number: u64, awaited: Option<PackId>, takes_detour: bool },
 }
 
-impl Origin {
-    /// So many of the question's first hashes only stand for their packs.
-    pub(crate) fn samples(self) -> usize {
-        if let Origin::Copy { samples, .. } = self { samples as usize } else { 0 }
-    }
+/// A copy's [`IndexNote::AskApproval`].
+#[derive(Debug)]
+pub struct ApprovalRequest {
+    pub shard: ShardId,
+    pub number: u64,
+    pub takes_detour: bool,
+    pub asker: PackId,
+    pub packs: PackSet,
 }
 
 #[derive(Debug)]
 pub enum Event<'a> {
     /// A client asks where these bytes are, for its batch `asker`. It gets one [`Output::Found`].
     Find { origin: Origin, asker: PackId, hashes: &'a [ChunkHash] },
+    /// It gets one [`IndexNote::Approval`].
+    AskApproval(ApprovalRequest),
+    /// A copy's [`IndexNote::Used`].
+    Used(&'a [(PackId, Vec<u64>)]),
     /// A client says that it has stored these `chunks` in `pack`.
     Offer { pack: PackId, chunks: Vec<Chunk> },
     /// A client says that this batch is still uploading, so many `bytes`.
@@ -61,12 +68,16 @@ pub enum Output {
         origin: Origin,
         asker: PackId,
         whereabouts: Vec<Whereabouts>,
-        /// For a copy: the packs in the answer that it must not remember.
-        little_used: Vec<PackId>,
+        /// For a copy: where each chunk that is shared stands in its pack's list.
+        positions: Vec<u16>,
     },
     Job(IndexJob),
     /// For the copy on this shard.
-    Errand(ShardId, IndexNote),
+    Note {
+        to: ShardId,
+        note: IndexNote,
+        takes_detour: bool,
+    },
     /// Log that the store has confirmed this shared pack.
     Confirmed(PackId),
     ListSharedPacks,

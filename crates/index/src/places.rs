@@ -9,22 +9,24 @@ use std::time::Duration;
 use deputy_proto::{ChunkHash, Instant, PackId};
 use rustc_hash::FxHashMap;
 
-/// That many just fit a table of 41 MB.
+/// That many just fit a table of 47 MB.
 const CHUNKS_PER_GENERATION: usize = 900_000;
 const GENERATION_TIME: Duration = Duration::from_secs(900);
 
-/// A chunk, and where it is.
+/// Where a chunk is.
 #[derive(Clone, Copy)]
-pub(crate) struct Place {
-    pub(crate) hash: ChunkHash,
-    pub(crate) pack: PackId,
-    pub(crate) offset: u32,
+struct Place {
+    /// Its number here.
+    pack: u32,
+    offset: u32,
+    /// In the pack's list.
+    position: u16,
 }
 
 #[derive(Default)]
 pub(crate) struct Places {
-    /// For each hash, its pack's number and its offset. The newer generation is first.
-    chunks: [FxHashMap<ChunkHash, (u32, u32)>; 2],
+    /// The newer generation is first.
+    chunks: [FxHashMap<ChunkHash, Place>; 2],
     /// By their numbers. A pack is forgotten by losing its number, which leaves its chunks to die with their generation.
     packs: FxHashMap<u32, Pack>,
     numbers: BTreeMap<PackId, u32>,
@@ -33,36 +35,46 @@ pub(crate) struct Places {
 }
 
 struct Pack {
-    /// The chunk that stands for all others in the pack.
-    sample: Place,
+    id: PackId,
+    /// The chunks that have been found since the last report, as a bitmap over its list.
+    used: Vec<u64>,
     is_in_newer_generation: bool,
 }
 
 impl Places {
-    /// The chunk's offset, and the sample of its pack.
-    pub(crate) fn find(&mut self, hash: &ChunkHash) -> Option<(u32, Place)> {
+    /// The chunk's pack, and its offset.
+    pub(crate) fn find(&mut self, hash: &ChunkHash) -> Option<(PackId, u32)> {
         let [newer, older] = &mut self.chunks;
         let in_newer = newer.get(hash).copied();
-        let (number, offset) = in_newer.or_else(|| older.get(hash).copied())?;
-        let pack = self.packs.get_mut(&number)?;
+        let place = in_newer.or_else(|| older.get(hash).copied())?;
+        let pack = self.packs.get_mut(&place.pack)?;
         if in_newer.is_none() {
-            newer.insert(*hash, (number, offset));
+            newer.insert(*hash, place);
             pack.is_in_newer_generation = true;
         }
-        Some((offset, pack.sample))
+        let word = usize::from(place.position / 64);
+        pack.used.resize(pack.used.len().max(word + 1), 0);
+        pack.used[word] |= 1 << (place.position % 64);
+        Some((pack.id, place.offset))
     }
 
-    pub(crate) fn remember(&mut self, place: Place) {
+    /// What has been found since the last call.
+    pub(crate) fn take_used(&mut self) -> Vec<(PackId, Vec<u64>)> {
+        let used = self.packs.values_mut().filter(|pack| !pack.used.is_empty());
+        used.map(|pack| (pack.id, std::mem::take(&mut pack.used))).collect()
+    }
+
+    pub(crate) fn remember(&mut self, hash: ChunkHash, (id, offset): (PackId, u32), position: u16) {
         if self.last_number == u32::MAX {
             *self = Places::default();
         }
-        let number = *self.numbers.entry(place.pack).or_insert_with(|| {
+        let number = *self.numbers.entry(id).or_insert_with(|| {
             self.last_number += 1;
             self.last_number
         });
-        let pack = Pack { sample: place, is_in_newer_generation: true };
+        let pack = Pack { id, used: Vec::new(), is_in_newer_generation: true };
         self.packs.entry(number).or_insert(pack).is_in_newer_generation = true;
-        self.chunks[0].insert(place.hash, (number, place.offset));
+        self.chunks[0].insert(hash, Place { pack: number, offset, position });
     }
 
     pub(crate) fn forget(&mut self, pack: PackId) {

@@ -9,9 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{ChunkHash, Instant, PackId, RollCall, ShardId};
+use deputy_proto::{ChunkHash, Instant, PackId, PackSet, RollCall, ShardId};
 
-use crate::Origin;
+use crate::{ApprovalRequest, Origin};
 
 /// They overlap, and the first to end answers all before it. So one that is slow holds nobody up.
 const MAX_UNDER_WAY: usize = 16;
@@ -27,6 +27,9 @@ const LATEST_QUESTIONS: usize = 32;
 /// In all questions that wait, each of which counts for a few more. Past this, clients are told to ask again.
 pub(crate) const MAX_HASHES: usize = 1 << 20;
 pub(crate) const QUESTION_WEIGHT: usize = 8;
+/// In all requests for approval that wait, each of which counts for a little more. A farm's copies make 5 MB a second.
+const MAX_REQUEST_BYTES: usize = 16 << 20;
+const REQUEST_BYTES: usize = 256;
 /// The numbers that a leader gives out, for an index or for a copy, have its own number above so many bits.
 pub(crate) const LEADER_SHIFT: u32 = 40;
 
@@ -36,9 +39,12 @@ pub(crate) struct RollCalls {
     /// Oldest first.
     questions: VecDeque<Question>,
     weight: usize,
-    /// Those of them that were sent by two routes.
+    /// Oldest first, each with its number here.
+    requests: VecDeque<(u64, ApprovalRequest)>,
+    request_bytes: usize,
+    /// Those of either kind that were sent by two routes.
     detoured: BTreeSet<(ShardId, u64)>,
-    /// The packs that they wait for, each with the last question that does.
+    /// The packs that the questions wait for, each with the last question that does.
     awaited: BTreeMap<PackId, u64>,
     under_way: BTreeMap<u64, (Vec<PackId>, Instant)>,
     /// The last one's number, and when a crowd may have the next.
@@ -53,6 +59,14 @@ pub(crate) struct Question {
     pub(crate) origin: Origin,
     pub(crate) asker: PackId,
     pub(crate) hashes: Vec<ChunkHash>,
+}
+
+/// A roll call, and what it answers.
+pub(crate) struct Ended {
+    pub(crate) packs: Vec<PackId>,
+    pub(crate) time: Duration,
+    pub(crate) questions: Vec<Question>,
+    pub(crate) requests: Vec<ApprovalRequest>,
 }
 
 impl Question {
@@ -76,6 +90,8 @@ impl RollCalls {
             last_number: leader << LEADER_SHIFT,
             questions,
             weight: 0,
+            requests: VecDeque::new(),
+            request_bytes: 0,
             detoured: BTreeSet::new(),
             awaited,
             under_way,
@@ -101,12 +117,30 @@ impl RollCalls {
     }
 
     pub(crate) fn hold(&mut self, question: Question, packs: Vec<PackId>) {
-        self.askers.truncate(LATEST_QUESTIONS - 1);
-        self.askers.push_front(question.client());
+        self.note_asker(question.client());
         self.awaited.extend(packs.into_iter().map(|pack| (pack, question.number)));
         self.weight += question.weight();
         self.detoured.extend(detoured(question.origin));
         self.questions.push_back(question);
+    }
+
+    /// Gives it back if too many wait. Drops it if it has come by another route already.
+    pub(crate) fn hold_request(&mut self, request: ApprovalRequest) -> Option<ApprovalRequest> {
+        if self.request_bytes >= MAX_REQUEST_BYTES {
+            return Some(request);
+        }
+        if !request.takes_detour || self.detoured.insert((request.shard, request.number)) {
+            self.note_asker((request.shard.0, request.asker.session.0.into()));
+            self.request_bytes += REQUEST_BYTES + request.packs.bytes();
+            let number = self.next_number();
+            self.requests.push_back((number, request));
+        }
+        None
+    }
+
+    fn note_asker(&mut self, client: (u16, u64)) {
+        self.askers.truncate(LATEST_QUESTIONS - 1);
+        self.askers.push_front(client);
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
@@ -114,12 +148,15 @@ impl RollCalls {
     }
 
     pub(crate) fn start(&mut self, now: Instant) -> Option<RollCall> {
-        let newest = self.questions.back()?.number;
+        let newest = self.questions.back().map(|it| it.number).max(self.requests.back().map(|it| it.0))?;
         let is_due = |(number, next_at)| number < newest && (next_at <= now || !self.is_crowded());
         if self.under_way.len() >= MAX_UNDER_WAY || !self.latest.is_none_or(is_due) {
             return None;
         }
-        let (number, packs) = (self.next_number(), Vec::from_iter(self.awaited.keys().copied()));
+        let mut packs = PackSet::default();
+        self.awaited.keys().for_each(|&pack| packs.insert(pack));
+        self.requests.iter().for_each(|(_, request)| packs.add_all(&request.packs));
+        let (number, packs) = (self.next_number(), Vec::from_iter(packs.iter()));
         let listings = packs.chunk_by(|a, b| a.group() == b.group()).count();
         let interval = CROWDED_INTERVAL * listings.max(packs.len().div_ceil(PACKS_PER_INTERVAL)) as u32;
         let rest = self.times.into_iter().min().unwrap_or_default() / 2;
@@ -128,12 +165,8 @@ impl RollCalls {
         Some(RollCall { number, packs })
     }
 
-    /// Returns its packs, how long it took, and the questions that it answers. `None` if it was an earlier leader's.
-    pub(crate) fn end(
-        &mut self,
-        now: Instant,
-        number: u64,
-    ) -> Option<(Vec<PackId>, Duration, Vec<Question>)> {
+    /// `None` if it was an earlier leader's.
+    pub(crate) fn end(&mut self, now: Instant, number: u64) -> Option<Ended> {
         let (packs, began) = self.under_way.remove(&number)?;
         self.times.rotate_right(1);
         self.times[0] = now.since(began);
@@ -142,7 +175,13 @@ impl RollCalls {
         self.weight -= questions.iter().map(Question::weight).sum::<usize>();
         questions.iter().filter_map(|it| detoured(it.origin)).for_each(|it| _ = self.detoured.remove(&it));
         self.awaited.retain(|_, last| *last > number);
-        Some((packs, self.times[0], questions))
+        let before = self.requests.partition_point(|&(held, _)| held < number);
+        let requests = Vec::from_iter(self.requests.drain(..before).map(|(_, request)| request));
+        for request in &requests {
+            self.request_bytes -= REQUEST_BYTES + request.packs.bytes();
+            self.detoured.remove(&(request.shard, request.number));
+        }
+        Some(Ended { packs, time: self.times[0], questions, requests })
     }
 }
 
@@ -171,7 +210,7 @@ mod tests {
                 }
                 let now = Instant::default() + Duration::from_millis(millis);
                 if let Some(call) = calls.start(now) {
-                    listings += calls.end(now, call.number).unwrap().0.len();
+                    listings += calls.end(now, call.number).unwrap().packs.len();
                 }
             }
             assert_eq!(listings, 40);

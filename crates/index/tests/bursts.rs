@@ -57,7 +57,7 @@ impl Rig {
     }
 
     fn ask(&mut self, number: u64, takes_detour: bool) -> Vec<(u64, Whereabouts)> {
-        let origin = Origin::Copy { shard: ShardId(1), number, samples: 0, takes_detour };
+        let origin = Origin::Copy { shard: ShardId(1), number, awaited: None, takes_detour };
         let (asker, hashes) = (PackId::shared(number as u32 + 9, 0), self.hashes.clone());
         self.tell(Event::Find { origin, asker, hashes: &hashes })
     }

@@ -23,6 +23,7 @@ mod message;
 mod mode;
 mod name;
 mod open_mode;
+mod pack_set;
 pub mod packing;
 mod parts;
 pub mod probe;
@@ -65,6 +66,7 @@ pub use message::{
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
+pub use pack_set::{PackSet, set_bits};
 pub use parts::{Bulk, PART_BYTES, Part, Parts};
 pub use quota::{Account, Amount, Charge, Location, MAX_ACCOUNTS, MAX_NESTED_QUOTAS, Quota};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Portion, Record, Removal};
@@ -78,8 +80,8 @@ pub use right::{
     MAX_RELOCATED_ENTRIES, Recall, RecallKind, Span,
 };
 pub use sharing::{
-    CENSUS_SHARD, Checkup, Chunk, ChunkHash, Errand, Health, INDEX_SHARD, IndexNote, MAX_CHUNK_BYTES,
-    MAX_CHUNKS, PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
+    Approval, CENSUS_SHARD, Checkup, Chunk, ChunkHash, Errand, Health, INDEX_SHARD, IndexNote,
+    MAX_CHUNK_BYTES, MAX_CHUNKS, PackStamp, Retired, RollCall, SHARING_WINDOW, SoundRead, Stock, Whereabouts,
 };
 pub use stamp::{Echo, Site, Stamp, TokenVerdict};
 pub use time::{Instant, Timestamp};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PackId, ShardId};
+use crate::{PackId, PackSet, ShardId};
 
 /// The shard whose leader collects the shared packs.
 pub const CENSUS_SHARD: ShardId = ShardId(0);
@@ -79,12 +79,17 @@ impl Whereabouts {
 /// Between the index and one of its copies. Any may be lost, which costs a wait or an upload.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IndexNote {
-    /// A client's question, for its batch `asker`. The hashes that the copy knows are left out. In their place the first `samples`
-    /// of the `hashes` stand for one shared pack each, and the batch does not claim those.
-    Find { number: u64, asker: PackId, samples: u32, hashes: Vec<ChunkHash> },
-    /// The answer to the question with that `number`. The copy must not remember the `little_used` packs, because the index counts
-    /// which of their chunks are asked for.
-    Found { number: u64, whereabouts: Vec<Whereabouts>, little_used: Vec<PackId> },
+    /// A client's question, for its batch `asker`, without the hashes that the copy knows. If there were any, one of their packs
+    /// is `awaited`: the answer waits for a roll call as their approval does, so that the batch hears of its claims before they lapse.
+    Find { number: u64, asker: PackId, awaited: Option<PackId>, hashes: Vec<ChunkHash> },
+    /// The answer to the question with that `number`. Each chunk that is shared has its place in its pack's list among the `positions`.
+    Found { number: u64, whereabouts: Vec<Whereabouts>, positions: Vec<u16> },
+    /// The copy knows chunks in these `packs`, for questions that have all come by now. The last was the batch `asker`'s.
+    AskApproval { number: u64, asker: PackId, packs: PackSet },
+    /// The answer to that, after a roll call.
+    Approval { number: u64, approval: Approval },
+    /// The chunks that the copy has lately been asked for and has known, as a bitmap over the list of each pack.
+    Used { packs: Vec<(PackId, Vec<u64>)> },
     /// A client's [offer](crate::Request::Offer).
     Offer { pack: PackId, chunks: Vec<Chunk> },
     /// A client's [reminder](crate::Request::StillUploading).
@@ -103,6 +108,17 @@ pub enum IndexNote {
     Read { number: u64, is_sound: bool },
 }
 
+/// What the index says of the packs that a copy has asked about. For any in none of these, the copy must ask by the hash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Approval {
+    /// Every chunk that was written to one of these is [`Whereabouts::Shared`] there.
+    pub approved: PackSet,
+    /// See [`Whereabouts::Unread`].
+    pub unread: PackSet,
+    /// The index sends nobody to these any more.
+    pub gone: PackSet,
+}
+
 /// What the index has another server do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Errand {
@@ -118,6 +134,10 @@ impl IndexNote {
         match self {
             IndexNote::Find { hashes, .. } => size_of_val(&hashes[..]),
             IndexNote::Found { whereabouts, .. } => size_of_val(&whereabouts[..]),
+            IndexNote::AskApproval { packs, .. } => packs.bytes(),
+            IndexNote::Used { packs } => {
+                packs.iter().map(|it| size_of_val(it) + size_of_val(&it.1[..])).sum()
+            }
             IndexNote::Offer { chunks, .. }
             | IndexNote::Errand { errand: Errand::Read { list: chunks, .. }, .. }
             | IndexNote::Copied { pack: Some((chunks, _)), .. } => size_of_val(&chunks[..]),
@@ -127,6 +147,7 @@ impl IndexNote {
             // A flooded thread drops what has bulk. Reads come seldom, and a new leader that missed them would read every pack.
             IndexNote::Reads { .. }
             | IndexNote::StillUploading { .. }
+            | IndexNote::Approval { .. }
             | IndexNote::Started { .. }
             | IndexNote::AskReads { .. }
             | IndexNote::Copied { .. }

@@ -4,9 +4,9 @@ mod rig;
 
 use std::time::Duration;
 
-use deputy_proto::Whereabouts;
+use deputy_proto::{SHARING_WINDOW, Whereabouts};
 
-use self::rig::{Rig, pack, places};
+use self::rig::{Rig, TICK, pack, places};
 
 fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -47,4 +47,104 @@ fn the_reads_of_one_leader_outlast_a_second_that_knew_few_of_them() {
     rig.run_for(secs(1));
     let before = rig.reads;
     assert_eq!((rig.find(&chunks).0, rig.reads - before), (places(&chunks), 0));
+}
+
+#[test]
+fn the_notes_of_a_busy_copy_do_not_grow_with_its_batches_however_scattered_those_are() {
+    let notes = [10, 100].map(|batches_per_tick| {
+        let (mut rig, chunks) = warm(400);
+        let (notes, hashes, mut asked) = (rig.notes, rig.index.counts().hashes, Vec::new());
+        for tick in 0..40 {
+            for batch in 0..batches_per_tick {
+                let batch = Vec::from_iter(chunks.iter().copied().skip((tick + batch) % 27).step_by(27));
+                asked.push((rig.ask(0, &batch), batch));
+            }
+            rig.run_for(TICK);
+        }
+        asked.into_iter().for_each(|(asker, batch)| assert_eq!(rig.wait(asker), places(&batch)));
+        assert_eq!(rig.index.counts().hashes, hashes);
+        rig.notes - notes
+    });
+    assert!(notes[0] == notes[1] && notes[0] < 80, "{notes:?}");
+}
+
+#[test]
+fn a_question_is_not_served_by_a_roll_call_that_began_before_it_came() {
+    // So many earlier questions are open that it has a request of its own, or shares one.
+    for earlier in [1, 20] {
+        let (mut rig, chunks) = warm(2);
+        let askers = Vec::from_iter((0..earlier).map(|_| rig.ask(0, &chunks)));
+        rig.store.remove(&pack(1));
+        let (answer, _) = rig.find(&chunks);
+        assert_eq!(rig.wait(askers[0]), places(&chunks));
+        assert_eq!(answer[..10], places(&chunks[..10]));
+        assert!(answer[10..].iter().all(|it| it.pack().is_none()), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_pack_is_not_approved_once_its_read_is_old() {
+    let (mut rig, chunks) = warm(1);
+    // Not even a scrub ends meanwhile.
+    rig.read_time = 2 * SHARING_WINDOW;
+    rig.run_for(SHARING_WINDOW);
+    assert_eq!(rig.find(&chunks).0, [Whereabouts::Coming; 10]);
+}
+
+#[test]
+fn a_pack_that_a_new_index_finds_compacted_is_not_approved_though_its_read_is_fresh() {
+    let (mut rig, chunks) = warm(1);
+    rig.store.insert(pack(0), Vec::new());
+    rig.elect();
+    rig.run_for(secs(1));
+    assert_eq!(rig.find(&chunks).0, [Whereabouts::Unknown; 10]);
+}
+
+#[test]
+fn an_approval_that_comes_very_late_is_not_passed_on() {
+    let (mut rig, chunks) = warm(1);
+    rig.roll_call_time = secs(11);
+    let asker = rig.ask(0, &chunks);
+    rig.run_for(secs(12));
+    assert_eq!(rig.answers.get(&asker), None);
+}
+
+#[test]
+fn a_new_index_that_has_yet_to_read_the_lists_is_sent_no_hash_that_a_copy_knows() {
+    let (mut rig, chunks) = warm(4);
+    rig.listing_time = secs(2);
+    rig.elect();
+    assert_eq!(rig.find(&chunks), (vec![Whereabouts::Unread; 40], 0));
+    rig.run_for(secs(2));
+    assert_eq!(rig.find(&chunks), (places(&chunks), 0));
+}
+
+#[test]
+fn a_mostly_dead_pack_costs_no_hashes_and_stays_only_if_all_copies_together_use_half_of_it() {
+    let mut rig = Rig::new(2, 2, 10);
+    let parts = [[(0, 0), (0, 1), (0, 2), (1, 0), (1, 1)], [(0, 3), (0, 4), (0, 5), (1, 1), (1, 2)]];
+    let round = |rig: &mut Rig| {
+        let askers = [0, 1].map(|copy| rig.ask(copy, &parts[copy]));
+        let answers = askers.map(|asker| rig.wait(asker));
+        rig.run_for(secs(10));
+        rig.take_stock(true);
+        answers
+    };
+    for _ in 0..15 {
+        assert_eq!(round(&mut rig), parts.map(|part| places(&part)));
+    }
+    assert_eq!(rig.index.counts().hashes, 10);
+    (0..30).for_each(|_| _ = round(&mut rig));
+    for (answer, part) in round(&mut rig).iter().zip(parts) {
+        assert_eq!(answer[..3], places(&part[..3]));
+        assert!(answer[3..].iter().all(|it| it.pack().is_none()), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_claim_does_not_lapse_while_its_batch_waits_for_an_approval() {
+    let (mut rig, _) = warm(1);
+    rig.roll_call_time = secs(3);
+    let askers = [(); 2].map(|()| rig.ask(0, &[(0, 0), (7, 7)]));
+    assert_eq!(askers.map(|asker| rig.wait(asker)[1]), [Whereabouts::Unknown, Whereabouts::Coming]);
 }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_index::{Config, CopyOutput, Event, Index, IndexCopy, IndexJob, Origin, Output, Times};
+use deputy_index::{
+    ApprovalRequest, Config, CopyOutput, Event, Index, IndexCopy, IndexJob, Origin, Output, Times,
+};
 use deputy_proto::{
     Chunk, ChunkHash, ConnId, Health, IndexNote, Instant, Note, PackId, PackStamp, Reply, Retired, ShardId,
     Stock, Whereabouts,
@@ -23,12 +25,15 @@ pub(crate) struct Rig {
     pub(crate) replaced: BTreeSet<PackId>,
     pub(crate) roll_call_time: Duration,
     pub(crate) read_time: Duration,
+    pub(crate) listing_time: Duration,
     /// How many packs have been read through.
     pub(crate) reads: usize,
     /// Results from the store, each with when it comes.
     results: Vec<(Instant, Event<'static>)>,
     /// Those for the index, each with its copy and whether it takes a detour.
     inbox: VecDeque<(usize, IndexNote, bool)>,
+    /// How many of those have been delivered.
+    pub(crate) notes: usize,
     pub(crate) is_index_stalled: bool,
     /// By their askers.
     pub(crate) answers: BTreeMap<PackId, Vec<Whereabouts>>,
@@ -58,15 +63,17 @@ impl Rig {
         let mut rig = Rig {
             index: Index::new(Times { serving: now, real: now }, 1, 0, CONFIG),
             leader: 1,
-            copies: (0..copies).map(|_| IndexCopy::new(1)).collect(),
+            copies: (0..copies).map(|_| IndexCopy::new(1, CONFIG.grace)).collect(),
             now,
             store: (0..packs).map(|number| (pack(number), list(number))).collect(),
             replaced: BTreeSet::new(),
             roll_call_time: 3 * TICK,
             read_time: Duration::ZERO,
+            listing_time: TICK,
             reads: 0,
             results: Vec::new(),
             inbox: VecDeque::new(),
+            notes: 0,
             is_index_stalled: false,
             answers: BTreeMap::new(),
             last_asker: 0,
@@ -76,7 +83,7 @@ impl Rig {
         rig
     }
 
-    /// The new index has the names and the lists of the packs after one tick.
+    /// The new index has the names and the lists of the packs after the `listing_time`.
     pub(crate) fn elect(&mut self) {
         self.elect_unannounced();
         (self.copies.iter_mut()).for_each(|copy| copy.on_started(self.now, self.leader));
@@ -168,12 +175,17 @@ impl Rig {
     }
 
     fn deliver(&mut self, from: usize, note: IndexNote, takes_detour: bool) {
+        self.notes += 1;
         let shard = ShardId(from as u16 + 1);
         match note {
-            IndexNote::Find { number, asker, samples, hashes } => {
-                let origin = Origin::Copy { shard, number, samples, takes_detour };
+            IndexNote::Find { number, asker, awaited, hashes } => {
+                let origin = Origin::Copy { shard, number, awaited, takes_detour };
                 self.tell(Event::Find { origin, asker, hashes: &hashes })
             }
+            IndexNote::AskApproval { number, asker, packs } => {
+                self.tell(Event::AskApproval(ApprovalRequest { shard, number, takes_detour, asker, packs }))
+            }
+            IndexNote::Used { packs } => self.tell(Event::Used(&packs)),
             IndexNote::AskReads { number } => self.copies[from].on_reads(number, self.index.reads(self.now)),
             IndexNote::Reads { number, reads } => {
                 self.tell(Event::Inherited { leader: number, reads: &reads })
@@ -184,17 +196,17 @@ impl Rig {
 
     fn obey(&mut self, output: Output) {
         let (time, result) = match output {
-            Output::Found {
-                origin: Origin::Copy { shard, number, .. }, whereabouts, little_used, ..
-            } => {
+            Output::Found { origin: Origin::Copy { shard, number, .. }, whereabouts, positions, .. } => {
                 return self.copies[usize::from(shard.0) - 1].on_found(
                     self.now,
                     number,
                     &whereabouts,
-                    &little_used,
+                    &positions,
                 );
             }
-            Output::ListSharedPacks => (TICK, Event::SharedPacks(self.store.keys().copied().collect())),
+            Output::ListSharedPacks => {
+                (self.listing_time, Event::SharedPacks(self.store.keys().copied().collect()))
+            }
             Output::Job(IndexJob::ReadList(pack)) => {
                 (Duration::ZERO, Event::Listed { pack, list: self.store.get(&pack).cloned(), stamp: None })
             }
@@ -202,7 +214,10 @@ impl Rig {
                 self.reads += 1;
                 (self.read_time, Event::Checked { pack: checkup.pack, health: Health::Sound })
             }
-            Output::Errand(_, IndexNote::Errand { number, .. }) => {
+            Output::Note { to, note: IndexNote::Approval { number, approval }, .. } => {
+                return self.copies[usize::from(to.0) - 1].on_approval(self.now, number, &approval);
+            }
+            Output::Note { note: IndexNote::Errand { number, .. }, .. } => {
                 self.reads += 1;
                 (self.read_time, Event::Read { number, is_sound: true })
             }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_index::{Config, CopyOutput, Counts, Event, Index, IndexCopy, Origin, Times};
+use deputy_index::{ApprovalRequest, Config, CopyOutput, Counts, Event, Index, IndexCopy, Origin, Times};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Chunk, ChunkHash, ConnId, Health, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply,
@@ -20,7 +20,8 @@ impl Leader {
         let leader = state.recalls().leader_number();
         self.shelving.name_bundles(self.config.id, state);
         if self.config.id != INDEX_SHARD {
-            self.index_copy.get_or_insert_with(|| IndexCopy::new(leader));
+            self.index_copy
+                .get_or_insert_with(|| IndexCopy::new(leader, self.config.policy.shared_pack_grace));
         } else if self.index.is_none() {
             let config =
                 Config { grace: self.config.policy.shared_pack_grace, patience: self.config.patience() };
@@ -76,17 +77,26 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         match note {
-            IndexNote::Find { number, asker, samples, hashes } => {
+            IndexNote::Find { number, asker, awaited, hashes } => {
                 self.traffic.note_search();
-                let origin = Origin::Copy { shard: from, number, samples, takes_detour };
+                let origin = Origin::Copy { shard: from, number, awaited, takes_detour };
                 self.tell_index(Event::Find { origin, asker, hashes: &hashes }, state, out);
             }
+            IndexNote::AskApproval { number, asker, packs } => {
+                self.traffic.note_search();
+                let request = ApprovalRequest { shard: from, number, takes_detour, asker, packs };
+                self.tell_index(Event::AskApproval(request), state, out);
+            }
+            IndexNote::Approval { number, approval } => {
+                self.tell_copy(out, |copy, now| copy.on_approval(now, number, &approval))
+            }
+            IndexNote::Used { packs } => self.tell_index(Event::Used(&packs), state, out),
             IndexNote::Offer { pack, chunks } => self.tell_index(Event::Offer { pack, chunks }, state, out),
             IndexNote::StillUploading { batch, bytes } => {
                 self.tell_index(Event::StillUploading { batch, bytes }, state, out)
             }
-            IndexNote::Found { number, whereabouts, little_used } => {
-                self.tell_copy(out, |copy, now| copy.on_found(now, number, &whereabouts, &little_used))
+            IndexNote::Found { number, whereabouts, positions } => {
+                self.tell_copy(out, |copy, now| copy.on_found(now, number, &whereabouts, &positions))
             }
             IndexNote::Errand { leader, number, errand } => {
                 self.tell_copy(out, |copy, _| copy.on_errand(leader, number, errand))
@@ -168,12 +178,12 @@ impl Leader {
         use deputy_index::Output as Wish;
         while let Some(wish) = self.index.as_mut().and_then(Index::poll_output) {
             match wish {
-                Wish::Found { origin, asker, whereabouts, little_used } => {
-                    out.push_back(answer(origin, asker, whereabouts, little_used))
+                Wish::Found { origin, asker, whereabouts, positions } => {
+                    out.push_back(answer(origin, asker, whereabouts, positions))
                 }
                 Wish::Job(job) => out.push_back(Output::Index(job)),
-                Wish::Errand(to, note) => {
-                    out.push_back(Output::Note { to, note: Note::Index { note, takes_detour: false } })
+                Wish::Note { to, note, takes_detour } => {
+                    out.push_back(Output::Note { to, note: Note::Index { note, takes_detour } })
                 }
                 Wish::Confirmed(pack) => self.intake.push(Command::Shared(pack)),
                 Wish::ListSharedPacks => out.push_back(Output::ListSharedPacks),
@@ -215,11 +225,11 @@ impl Leader {
     }
 }
 
-fn answer(origin: Origin, asker: PackId, whereabouts: Vec<Whereabouts>, little_used: Vec<PackId>) -> Output {
+fn answer(origin: Origin, asker: PackId, whereabouts: Vec<Whereabouts>, positions: Vec<u16>) -> Output {
     match origin {
         Origin::Client(conn) => Output::Reply { conn, reply: Reply::Found { pack: asker, whereabouts } },
         Origin::Copy { shard, number, takes_detour, .. } => {
-            let note = IndexNote::Found { number, whereabouts, little_used };
+            let note = IndexNote::Found { number, whereabouts, positions };
             Output::Note { to: shard, note: Note::Index { note, takes_detour } }
         }
     }

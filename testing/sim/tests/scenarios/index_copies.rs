@@ -72,11 +72,9 @@ impl Worker {
 }
 
 #[test]
-fn the_index_is_asked_for_one_hash_of_a_pack_that_the_copy_knows() {
+fn the_index_is_asked_for_no_hash_of_a_pack_that_the_copy_knows() {
     let mut worker = Worker::with_known_tree(secs(180));
-    worker.world.lose_notes(
-        |note| matches!(note, Note::Index { note: IndexNote::Find { hashes, .. }, .. } if hashes.len() > 1),
-    );
+    worker.world.lose_notes(|note| matches!(note, Note::Index { note: IndexNote::Find { .. }, .. }));
     assert_eq!(worker.unpack(), 0);
     worker.assert_last_tree_is_whole();
     worker.world.audit();
