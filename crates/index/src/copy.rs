@@ -21,12 +21,10 @@ use crate::approvals::Approvals;
 use crate::kept_reads::KeptReads;
 use crate::places::Places;
 use crate::roll_calls::{LEADER_SHIFT, MAX_HASHES, QUESTION_WEIGHT};
+use crate::route::Route;
 
 /// No client waits longer for an answer.
 const MAX_WAIT: Duration = Duration::from_secs(10);
-/// If the index has owed an answer for so long and has said nothing, the link to its server may be dead.
-const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(500);
-const DETOURS_FOR: Duration = Duration::from_secs(30);
 /// It tells the index which chunks are used so many times in the grace of a pack, for so many packs in a note.
 const REPORTS_PER_GRACE: u32 = 12;
 const PACKS_PER_REPORT: usize = 1024;
@@ -49,8 +47,7 @@ pub struct IndexCopy {
     /// The number of each that is under way, by the shared pack that it writes or reads.
     errands: BTreeMap<PackId, u64>,
     last_errand: u64,
-    heard_at: Instant,
-    detours_until: Instant,
+    route: Route,
     outputs: VecDeque<CopyOutput>,
 }
 
@@ -90,7 +87,7 @@ enum Slot {
 impl IndexCopy {
     /// For the shard's `leader`th leader. The `grace` is the [index's](crate::Config::grace).
     pub fn new(leader: u64, grace: Duration) -> IndexCopy {
-        let (places, questions, weight, offerers, heard_at, detours_until, outputs) = Default::default();
+        let (places, questions, weight, offerers, route, outputs) = Default::default();
         IndexCopy {
             places,
             questions,
@@ -103,8 +100,7 @@ impl IndexCopy {
             reported_at: Instant::default(),
             errands: BTreeMap::new(),
             last_errand: 0,
-            heard_at,
-            detours_until,
+            route,
             outputs,
         }
     }
@@ -126,18 +122,19 @@ impl IndexCopy {
             Slot::Remembered { pack, offset }
         }));
         self.pass_on(now, number, Question { conn, asker, asked_at: now, hashes, slots });
+        self.watch_route(now);
         if self.approvals.are_few() {
-            self.ask_approval(now);
+            self.ask_approval();
         }
     }
 
-    pub fn offer(&mut self, now: Instant, conn: ConnId, pack: PackId, chunks: Vec<Chunk>) {
+    pub fn offer(&mut self, conn: ConnId, pack: PackId, chunks: Vec<Chunk>) {
         self.offerers.insert(conn.0);
-        self.send(now, IndexNote::Offer { pack, chunks });
+        self.send(IndexNote::Offer { pack, chunks });
     }
 
-    pub fn on_still_uploading(&mut self, now: Instant, batch: PackId, bytes: u32) {
-        self.send(now, IndexNote::StillUploading { batch, bytes });
+    pub fn on_still_uploading(&mut self, batch: PackId, bytes: u32) {
+        self.send(IndexNote::StillUploading { batch, bytes });
     }
 
     pub fn on_disconnect(&mut self, conn: ConnId) {
@@ -163,35 +160,39 @@ impl IndexCopy {
         });
     }
 
-    pub fn on_copied(&mut self, now: Instant, to: PackId, pack: Option<(Vec<Chunk>, PackStamp)>) {
+    pub fn on_copied(&mut self, to: PackId, pack: Option<(Vec<Chunk>, PackStamp)>) {
         if let Some(number) = self.errands.remove(&to) {
-            self.send(now, IndexNote::Copied { number, pack });
+            self.send(IndexNote::Copied { number, pack });
         }
     }
 
-    pub fn on_checked(&mut self, now: Instant, pack: PackId, is_sound: bool) {
+    pub fn on_checked(&mut self, pack: PackId, is_sound: bool) {
         if let Some(number) = self.errands.remove(&pack) {
-            self.send(now, IndexNote::Read { number, is_sound });
+            self.send(IndexNote::Read { number, is_sound });
         }
     }
 
     /// The index has a new `leader`.
     pub fn on_started(&mut self, now: Instant, leader: u64) {
+        self.route.distrust();
         let reads = self.reads.aged(now);
         if !reads.is_empty() {
-            self.send(now, IndexNote::Reads { number: leader, reads });
+            self.send(IndexNote::Reads { number: leader, reads });
         }
         let offerers = std::mem::take(&mut self.offerers).into_iter();
         self.outputs.extend(offerers.map(|conn| CopyOutput::Reply(ConnId(conn), Reply::NewIndex)));
-        let questions = self.questions.iter().filter_map(|(&number, question)| question.note(number));
-        for note in Vec::from_iter(questions.chain(self.approvals.notes())) {
-            self.send(now, note);
-        }
+        self.ping(now);
+        self.ask_again();
+    }
+
+    /// The index has answered the ping with that `number`.
+    pub fn on_pong(&mut self, now: Instant, number: u64, took_detour: bool) {
+        self.route.on_pong(now, number, took_detour);
     }
 
     /// The index has answered the question with that `number`.
     pub fn on_found(&mut self, now: Instant, number: u64, answers: &[Whereabouts], positions: &[u16]) {
-        self.heard_at = now;
+        self.route.on_heard(now);
         self.age(now);
         let is_open = |it: &&mut Question| it.misses().count() == answers.len();
         let Some(question) = self.questions.get_mut(&number).filter(is_open) else { return };
@@ -210,7 +211,7 @@ impl IndexCopy {
 
     /// The index has answered the request with that `number`.
     pub fn on_approval(&mut self, now: Instant, number: u64, approval: &Approval) {
-        self.heard_at = now;
+        self.route.on_heard(now);
         self.age(now);
         let is_trusting = probe::planted(Bug::TrustCopyOfIndex);
         for pack in approval.gone.iter().filter(|_| !is_trusting) {
@@ -242,18 +243,19 @@ impl IndexCopy {
             }
         }
         if self.approvals.are_few() {
-            self.ask_approval(now);
+            self.ask_approval();
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.age(now);
         self.approvals.forget_old(|began| now.since(began) >= MAX_WAIT);
-        self.ask_approval(now);
+        self.watch_route(now);
+        self.ask_approval();
         if now.since(self.reported_at) >= self.report_interval {
             self.reported_at = now;
             for packs in self.places.take_used().chunks(PACKS_PER_REPORT) {
-                self.send(now, IndexNote::Used { packs: packs.to_vec() });
+                self.send(IndexNote::Used { packs: packs.to_vec() });
             }
         }
     }
@@ -265,13 +267,9 @@ impl IndexCopy {
 
     fn age(&mut self, now: Instant) {
         self.places.age(now);
-        while let Some((&number, oldest)) = self.questions.first_key_value() {
-            if now.since(oldest.asked_at.max(self.heard_at)) >= SUSPICIOUS_SILENCE {
-                self.detours_until = now + DETOURS_FOR;
-            }
-            if now.since(oldest.asked_at) < MAX_WAIT {
-                break;
-            }
+        while let Some((&number, oldest)) = self.questions.first_key_value()
+            && now.since(oldest.asked_at) >= MAX_WAIT
+        {
             self.take(number);
         }
     }
@@ -283,21 +281,50 @@ impl IndexCopy {
 
     fn pass_on(&mut self, now: Instant, number: u64, question: Question) {
         self.weight += question.weight();
-        question.note(number).into_iter().for_each(|note| self.send(now, note));
+        question.note(number).into_iter().for_each(|note| self.send(note));
         self.questions.insert(number, question);
         self.answer_if_ready(now, number);
     }
 
-    fn ask_approval(&mut self, now: Instant) {
+    fn ask_again(&mut self) {
+        let questions = self.questions.iter().filter_map(|(&number, question)| question.note(number));
+        for note in Vec::from_iter(questions.chain(self.approvals.notes())) {
+            self.send(note);
+        }
+    }
+
+    fn watch_route(&mut self, now: Instant) {
+        if self.route.has_just_died(now) {
+            self.ask_again();
+        }
+        if self
+            .questions
+            .first_key_value()
+            .is_some_and(|(_, oldest)| self.route.is_ping_due(now, oldest.asked_at))
+        {
+            self.ping(now);
+        }
+    }
+
+    fn ping(&mut self, now: Instant) {
         let number = self.next_number();
-        self.approvals.send(number).into_iter().for_each(|note| self.send(now, note));
+        self.route.on_ping(now, number);
+        let ping =
+            |takes_detour| CopyOutput::Note(Note::Index { note: IndexNote::Ping { number }, takes_detour });
+        self.outputs.push_back(ping(false));
+        self.outputs.extend((!self.route.takes_detour()).then(|| ping(true)));
+    }
+
+    fn ask_approval(&mut self) {
+        let number = self.next_number();
+        self.approvals.send(number).into_iter().for_each(|note| self.send(note));
     }
 
     fn answer_if_ready(&mut self, now: Instant, number: u64) {
         let Some(whereabouts) = self.questions.get(&number).and_then(Question::answer) else { return };
         let Some(question) = self.take(number).filter(|it| now.since(it.asked_at) < MAX_WAIT) else { return };
         if whereabouts.iter().any(|it| it.pack().is_some()) && self.reads.ask(now, number) {
-            self.send(now, IndexNote::AskReads { number });
+            self.send(IndexNote::AskReads { number });
         }
         self.answer(question.conn, question.asker, whereabouts);
     }
@@ -306,9 +333,9 @@ impl IndexCopy {
         self.questions.remove(&number).inspect(|question| self.weight -= question.weight())
     }
 
-    fn send(&mut self, now: Instant, note: IndexNote) {
+    fn send(&mut self, note: IndexNote) {
         self.outputs
-            .push_back(CopyOutput::Note(Note::Index { note, takes_detour: now < self.detours_until }));
+            .push_back(CopyOutput::Note(Note::Index { note, takes_detour: self.route.takes_detour() }));
     }
 
     fn answer(&mut self, conn: ConnId, pack: PackId, whereabouts: Vec<Whereabouts>) {
@@ -360,7 +387,7 @@ mod tests {
         let (mut copy, to) = (IndexCopy::new(5, Duration::MAX), PackId::in_lane(1, 0, 0));
         let is_run = |(leader, number)| {
             copy.on_errand(leader, number, Errand::Copy { from: Vec::new(), to });
-            copy.on_copied(Instant::default(), to, None);
+            copy.on_copied(to, None);
             std::iter::from_fn(|| copy.poll_output()).any(|it| matches!(it, CopyOutput::Job(_)))
         };
         assert_eq!([(4, 7), (6, 7), (5, 7), (5, 7), (5, 6)].map(is_run), [false, false, true, false, false]);

@@ -30,6 +30,7 @@ mod messages;
 mod places;
 mod repairs;
 mod roll_calls;
+mod route;
 mod sightings;
 mod soundness;
 mod uploaders;

@@ -106,6 +106,10 @@ pub enum IndexNote {
     Copied { number: u64, pack: Option<(Vec<Chunk>, PackStamp)> },
     /// An [`Errand::Read`] has ended.
     Read { number: u64, is_sound: bool },
+    /// From a copy, which tests a route.
+    Ping { number: u64 },
+    /// The answer to that. It is sent at once, and takes a detour if the ping did.
+    Pong { number: u64 },
 }
 
 /// What the index says of the packs that a copy has asked about. For any in none of these, the copy must ask by the hash.
@@ -149,6 +153,8 @@ impl IndexNote {
             | IndexNote::StillUploading { .. }
             | IndexNote::Approval { .. }
             | IndexNote::Started { .. }
+            | IndexNote::Ping { .. }
+            | IndexNote::Pong { .. }
             | IndexNote::AskReads { .. }
             | IndexNote::Copied { .. }
             | IndexNote::Read { .. } => 0,

@@ -148,3 +148,31 @@ fn a_claim_does_not_lapse_while_its_batch_waits_for_an_approval() {
     let askers = [(); 2].map(|()| rig.ask(0, &[(0, 0), (7, 7)]));
     assert_eq!(askers.map(|asker| rig.wait(asker)[1]), [Whereabouts::Unknown, Whereabouts::Coming]);
 }
+
+#[test]
+fn no_question_takes_a_detour_because_the_index_or_its_store_is_slow() {
+    for is_index_slow in [false, true] {
+        let (mut rig, chunks) = warm(1);
+        (rig.is_index_stalled, rig.roll_call_time) = (is_index_slow, secs(2));
+        let askers = [(); 3].map(|()| (rig.ask(0, &chunks), rig.run_for(secs(1))).0);
+        rig.is_index_stalled = false;
+        askers.into_iter().for_each(|asker| assert_eq!(rig.wait(asker), places(&chunks)));
+        assert_eq!((rig.find(&chunks).0, rig.detours), (places(&chunks), 0));
+    }
+}
+
+#[test]
+fn questions_take_detours_before_a_client_would_repeat_them_and_only_while_the_link_is_dead() {
+    let (mut rig, chunks) = warm(1);
+    rig.is_link_dead = true;
+    for limit in [16 * TICK, rig.roll_call_time, rig.roll_call_time] {
+        let began = rig.now;
+        assert_eq!(rig.find(&chunks).0, places(&chunks));
+        assert!(rig.now.since(began) <= limit);
+        rig.run_for(secs(40));
+    }
+    rig.is_link_dead = false;
+    rig.find(&chunks);
+    let before = rig.detours;
+    assert_eq!((rig.find(&chunks).0, rig.detours), (places(&chunks), before));
+}

@@ -34,7 +34,11 @@ pub(crate) struct Rig {
     inbox: VecDeque<(usize, IndexNote, bool)>,
     /// How many of those have been delivered.
     pub(crate) notes: usize,
+    /// How many of them, pings aside, took a detour.
+    pub(crate) detours: usize,
     pub(crate) is_index_stalled: bool,
+    /// It loses all notes that take no detour.
+    pub(crate) is_link_dead: bool,
     /// By their askers.
     pub(crate) answers: BTreeMap<PackId, Vec<Whereabouts>>,
     last_asker: u32,
@@ -74,7 +78,9 @@ impl Rig {
             results: Vec::new(),
             inbox: VecDeque::new(),
             notes: 0,
+            detours: 0,
             is_index_stalled: false,
+            is_link_dead: false,
             answers: BTreeMap::new(),
             last_asker: 0,
         };
@@ -175,7 +181,11 @@ impl Rig {
     }
 
     fn deliver(&mut self, from: usize, note: IndexNote, takes_detour: bool) {
+        if self.is_link_dead && !takes_detour {
+            return;
+        }
         self.notes += 1;
+        self.detours += usize::from(takes_detour && !matches!(note, IndexNote::Ping { .. }));
         let shard = ShardId(from as u16 + 1);
         match note {
             IndexNote::Find { number, asker, awaited, hashes } => {
@@ -186,6 +196,7 @@ impl Rig {
                 self.tell(Event::AskApproval(ApprovalRequest { shard, number, takes_detour, asker, packs }))
             }
             IndexNote::Used { packs } => self.tell(Event::Used(&packs)),
+            IndexNote::Ping { number } => self.copies[from].on_pong(self.now, number, takes_detour),
             IndexNote::AskReads { number } => self.copies[from].on_reads(number, self.index.reads(self.now)),
             IndexNote::Reads { number, reads } => {
                 self.tell(Event::Inherited { leader: number, reads: &reads })

@@ -88,7 +88,7 @@ impl Leader {
             }
             (Request::StillUploading { pack, bytes }, _) => {
                 self.tell_index(Event::StillUploading { batch: pack, bytes }, state, out);
-                self.tell_copy(out, |copy, now| copy.on_still_uploading(now, pack, bytes));
+                self.tell_copy(out, |copy, _| copy.on_still_uploading(pack, bytes));
                 return None;
             }
             (Request::Damaged { pack }, _) => {

@@ -63,7 +63,7 @@ impl Leader {
             return;
         }
         if self.index_copy.is_some() {
-            self.tell_copy(out, |copy, now| copy.offer(now, conn, pack, chunks));
+            self.tell_copy(out, |copy, _| copy.offer(conn, pack, chunks));
         } else {
             self.tell_index(Event::Offer { pack, chunks }, state, out);
         }
@@ -106,6 +106,13 @@ impl Leader {
                 self.tell_index(Event::Read { number, is_sound }, state, out)
             }
             IndexNote::Started { leader } => self.tell_copy(out, |copy, now| copy.on_started(now, leader)),
+            IndexNote::Ping { number } => {
+                let note = IndexNote::Pong { number };
+                out.push_back(Output::Note { to: from, note: Note::Index { note, takes_detour } });
+            }
+            IndexNote::Pong { number } => {
+                self.tell_copy(out, |copy, now| copy.on_pong(now, number, takes_detour))
+            }
             IndexNote::AskReads { number } => {
                 let Some(index) = &self.index else { return };
                 let note = IndexNote::Reads { number, reads: index.reads(self.liveness.real_time()) };
@@ -153,10 +160,10 @@ impl Leader {
                 out.push_back(answer(origin, asker, vec![Whereabouts::Unread; hashes.len()], Vec::new()))
             }
             (None, Event::Listed { pack, list, stamp }) => {
-                self.tell_copy(out, |copy, now| copy.on_copied(now, pack, list.zip(stamp)))
+                self.tell_copy(out, |copy, _| copy.on_copied(pack, list.zip(stamp)))
             }
             (None, Event::Checked { pack, health }) => {
-                self.tell_copy(out, |copy, now| copy.on_checked(now, pack, health == Health::Sound))
+                self.tell_copy(out, |copy, _| copy.on_checked(pack, health == Health::Sound))
             }
             (None, _) => {}
         }
