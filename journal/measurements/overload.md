@@ -47,3 +47,14 @@ Each ran once, with seed 1 and its default shape, alone on 32 cores. [The manual
 - **`crowd`** no longer stays down, but that may be the cores and not the build. They were half idle throughout the dip. None of the crowd's five generators reported, so its calls were not judged, and it is not known how many of its mounts had started.
 - **`mounts-20000`** did not reach its size. Of its generators, 19 gave no report. The last eight of those were not ready until about 55 s after the start, and the others' messages were not kept. The rest saved 3,900 changes a second with the cores 93% busy.
   Of their calls 74 failed, and the examples that were kept said `too many sessions`. A guess is that they met the limit of 16,384 sessions for one certificate on a shard. What takes the processors is not traced.
+
+## 20,000 mounts, with room for their sessions
+
+That guess was right. All workers share one certificate, as a farm's may, and each has a session with the first shard. Since 0883208b a certificate may have 65,536 sessions on a shard, which is half of the shard's own limit.
+The old limit had a second cost: past 8,192 mounts, a silent one kept its session for 45 s and not for an hour.
+
+`mounts-20000` then ran once, alone on 32 cores, built without LTO. **It reached its size, and missed its goal by more:** it saved 1,660 changes a second, or 8% of the offer, with the cores 98% busy.
+Every generator reported. No call failed, nobody was evicted, no answer was wrong, and the five seconds that were kept had no election. The fifth above came from a little over half as many mounts.
+
+The servers sent 350,000 to 400,000 packets a second, and each worker 8 to 11. That is over 200 packets for each change. No one kind of server thread stood out in `top`, and half of the time was in threads without a name of their own.
+So the cause is still not traced, and nothing shows a small one. `crowd` was not run again. Its 15,000 mounts were under the old limit, so this does not help it.

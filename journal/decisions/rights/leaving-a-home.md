@@ -17,10 +17,45 @@ Two dead holders take 4.6 s with their evictions, so the home can earn at most 0
 | is 1.4 s away | 4.5 s, and 7 s with real handshakes | 2.2 s | [Below](#far-mounts) |
 
 Two dead holders beside a hung home now fit in the 5 s. **The price** is paid by a holder that stops just after the hang, before it has found that out. It has 2.6 s for both, where it had 3.4.
-One that stops 0.7 s after the hang survives a pause of 1.5 s, and not one of 2 s. By count, the worst moment leaves 0.85 s. No shard can tell it from a dead one, so the two bounds can't both hold. The reader's is the promise.
+One that stops 0.7 s after the hang survives a pause of 1.5 s, and not one of 2 s. By count, the worst moment leaves 0.85 s. No shard can tell it from a dead one, so [at this speed](#what-both-bounds-would-take) the two bounds can't both hold. The reader's is the promise.
 
 **So the goal that no healthy mount has less patience is missed,** in clusters of six servers or more. Without a home, the hang of a server that leads none of a mount's shards cost it nothing, and a leader's hang earned it 1.5 s more.
 A hang alone still evicts nobody, and nor does a pause of 2 s alone. Only the two together do. In 90 simulated runs for each length, with the pause up to 1.6 s after the hang, one of 1 s evicted nobody. One of 1.2 s did once, and one of 1.4 s five times.
+
+## What both bounds would take
+
+**Both hold only if every holder answers a recall within 0.4 s, although its home has hung.** No rule in the shards gets round that:
+
+1. Let the home hang as the recall is sent, and let a running holder need the time *F* to answer by another way.
+2. Take two runs in which the holder stops just before *F*. In one it is dead, and in the other it pauses for just under 2.2 s. Every server sees the same in both until *F* + 2.2 s. It must keep its session in the second, so it keeps it in the first.
+3. The reader's path names the next holder's directory only then. That one stops just as it is asked, and gets 2.2 s for the same reason.
+4. With 0.1 s for each eviction, the reader has waited *F* + 4.6 s. That is at most 5 s only if *F* is at most 0.4 s.
+
+*F* is now 0.75 s for a mount that awaits a reply, and up to 1.65 s for an idle one. A mount learns nothing but through its connections. With one, it must take 0.4 s of silence for a hang, so a working home must be heard well within that time.
+An earlier guess, that the bounds exclude each other outright, was wrong.
+
+| Option | |
+|---|---|
+| More time for the first holder | Two dead holders then cost 5.85 s |
+| The same, taken from the second holder | A healthy mount is then evicted for another's death, and the shards would have to share a budget for each call |
+| Ping after 0.15 s of silence, and leave 0.25 s later | Built in 1469814e, behind `DEPUTY_EAGER`, for mounts with unsaved work. Reverted |
+| An idle connection to the standby, by which the leader's server tells a recalled holder to move | Not built. It sends nothing until a recall meets a silent trunk, so it is the one to try. It takes new messages, and doubles the connections |
+
+**The pings work.** In the simulator a holder stopped at nine moments from 0.15 to 1.75 s after the hang, at ten phases of its renewals. The other 21 scenarios with homes passed too, with that of two dead holders. No seeds were run.
+
+| | Today | With the pings |
+|---|---|---|
+| Evicted, of 90, by a pause of 1.0; 1.2; 1.4; 1.6; 1.8; 1.99 s | 0; 1; 5; 13; 24; 32 | None |
+| `bench-collapse packets-12`: a worker's packets a second, where the goal is 40 | 40.1; 38.6 | 40.6; 40.4 |
+| `squeeze`, at 200 changes a second: the same | 25.2; 26.4 | 28.8; 28.2 |
+| `squeeze`: the lowest rate. Each was back at once, with no eviction | 54%; 52% | 54%; 45% |
+
+The last three rows are seeds 1 and 2, each on eight cores of its own. **The pings still lost,** for two reasons, both by reading:
+
+- They cure only a part. An idle mount can make a change under its lease after the hang, and stop then. Locks and claims are lost in an eviction too. So every mount that holds a right to write would have to ping, over six times a second. For 20,000 idle mounts that is 130,000 pings a second, where their renewals are 22,000.
+- A home that stalls for 0.25 to 0.4 s loses those mounts together, and each greets all its shards and sends its batches again. TCP needs over 0.2 s to repeat one lost ping. A full-size farm runs its servers near their limit, and [such moves have fed an overload before](#far-mounts). That was not tried at size.
+
+So a rare loss that takes two faults, and is reported, would be traded for a risk in every overload.
 
 ## The reader's own home
 

@@ -3,11 +3,11 @@
 **Problem.** With 3,900 workers on 16 real servers, a sync took 0.37 to 0.45 s at the median, a [shared name](waits-for-shared-names.md) 41 to 47 ms, and writes waited 8 to 12% of the time for their shard.
 By the reports' histograms, workers spent 44 to 58% of their time waiting for shared names, 15 to 23% in other names and writes, and 3% in syncs. So names matter most.
 
-**Nothing below is switched on.** All three commits are reverted, since the simulator's long searches have not been run on them.
+Three commits were tried, and reverted before the simulator's long searches had run. The first two [are back, each changed](#what-was-kept).
 
 | Commit | |
 |---|---|
-| a1eef72a | A session counts as busy for 4 to 8 s after a large batch, and not for 1 to 2. Bring this back first |
+| a1eef72a | A session counts as busy for 4 to 8 s after a large batch, and not for 1 to 2 |
 | 95879b6d | A grant is logged between beats if the pipeline has room, and is not gathered |
 | dcc62bef | The bits of `DEPUTY_TRY`, for the table below. Bit 16 is not safe |
 
@@ -55,9 +55,28 @@ The rows are from two series. The first minute of each was much slower, for a ca
 
 **Wrong guesses.** The pauses of homes are only a fifth of a sync, so marks on awaited batches would gain no more there. What such marks would gain by passing the shards' beats is not measured. And the wait for a verdict is not rare: with slow commits it is the largest step of a name that we took out.
 
+## What was kept
+
+**Credit (8ca2e43e).** The first version also divided the total among the senders of 4 to 8 s. Thousands of workers send a large batch to a scratch directory's shard now and then, so a busy session's share could have fallen to a quarter there. That is by reading, and 640 workers would not show it.
+Now the senders of the last second share the total as before, and those of the last four share it again. A session gets the larger share. So nobody has less than before, and the backlog grows by one total at most.
+
+**Grants (d9749410).** Eight entries in flight would also have changed every shard that has no beat, whose commands would gather into smaller entries. So the limit stays at four, and entries that are proposed between beats only for the arbiter have four places of their own.
+
+The command and the slow `fdatasync` were as above, in turn with b937aa29. No answer was wrong, and nobody was evicted. The first run was slow again. The table above has what each change gains by itself, in its first form.
+
+| | b937aa29 | Both changes |
+|---|---|---|
+| Shared name, median ms | 89; 58; 58 | **51; 46; 45** |
+| Other names that waited (p99 ms) | 3,865 (836); 4,143 (606); 4,203 (520) | **3,168 (303); 3,315 (156); 3,295 (160)** |
+| Sync, median ms (p99) | 332 (1,065); 291 (541); 279 (479) | 299 (664); 299 (582); 270 (467) |
+| Thousands saved a second | 137; 184; 184 | 184; 194; 197 |
+| Servers' processor time for a change, µs | 78; 62; 64 | 64; 63; 62 |
+| Segments into a server, a second | 3,990; 5,780; 5,710 | 5,600; 6,120; 6,210 |
+
+The peak with fast disks and no cap on the rate was not compared.
+
 ## What is left
 
-- Bring back the first two commits, with `MAX_IN_FLIGHT` at 8. With 4, the shard's 210 tests passed, and so did 684 of the 742 of the simulator and the transcripts. The others were stopped or not begun. The second commit has no test of its own.
 - Let a grant on names pass the verdict safely. The leader needs the ranges that unchecked entries have freed, and the grant must not show what those did to the directory's attributes.
 - Writes waited under 0.3% of the time here. So it is not shown that credit is the cause of the real machines' 8 to 12%. Three quarters of the other names' waits remain too, and are not traced.
-- No change here shortens a sync. Try a sync that skips the index for a few small files, and one that sends its names back with its last batch.
+- Neither change shortens a sync. Dropping the homes' pauses takes a fifth off its median for a ninth more segments, and is not known to help its tail, so they stay. Try a sync that skips the index for a few small files, and one that sends its names back with its last batch.
