@@ -54,7 +54,7 @@ That guess was right. All workers share one certificate, as a farm's may, and ea
 The old limit had a second cost: past 8,192 mounts, a silent one kept its session for 45 s and not for an hour.
 
 `mounts-20000` then ran once, alone on 32 cores, built without LTO. **It reached its size, and missed its goal by more:** it saved 1,660 changes a second, or 8% of the offer, with the cores 98% busy.
-Every generator reported. No call failed, nobody was evicted, no answer was wrong, and the five seconds that were kept had no election. The fifth above came from a little over half as many mounts.
+Every generator reported. No call failed, nobody was evicted, no answer was wrong, and the five seconds that were kept had no election. The fifth above came from fewer mounts.
 
 The servers sent 350,000 to 400,000 packets a second, and each worker 8 to 11. That is over 200 packets for each change. No one kind of server thread stood out in `top`, and half of the time was in threads without a name of their own.
 So the cause is still not traced, and nothing shows a small one. `crowd` was not run again. Its 15,000 mounts were under the old limit, so this does not help it.
