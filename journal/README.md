@@ -24,6 +24,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [Why `tar` is slow under `deputy run`](measurements/tar-under-run.md)
 - [Ten times the farm](measurements/ten-times-the-farm.md)
 - [The farm through failures](measurements/the-farm-through-failures.md)
+- [Where the time goes on one machine](measurements/the-time-on-one-machine.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Decisions
