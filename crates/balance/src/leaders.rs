@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use deputy_proto::{ServerId, ShardId, probe};
+use deputy_proto::{INDEX_SHARD, ServerId, ShardId, probe};
 
 use crate::report::ShardReport;
 use crate::view::View;
@@ -130,7 +130,9 @@ impl Leaders {
         };
         let rested = view.shards.iter().filter(|it| self.resting.get(&it.shard) <= Some(&self.round));
         let rounds_of = |shard: &ShardReport| earlier.filter(|it| it.0 == shard.leader).map_or(0, |it| it.1);
-        let moves = rested.copied().filter_map(outcome);
+        // All writers would wait for a new index. The server's other shards can make room for it instead.
+        let has_busy_index = |it: &ShardReport| it.shard == INDEX_SHARD && it.load.has_many_searches();
+        let moves = rested.copied().filter(|it| !has_busy_index(it)).filter_map(outcome);
         let (shard, successor, ..) =
             moves.max_by_key(|&(shard, _, before, after)| (rounds_of(shard), before, Reverse(after)))?;
         if rounds_of(shard) + 1 < UNEVEN_ROUNDS {

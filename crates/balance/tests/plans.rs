@@ -121,6 +121,20 @@ fn a_busy_shard_is_parted_from_a_busy_index() {
 }
 
 #[test]
+fn a_busy_index_leaves_only_a_slow_server_and_never_a_busy_one() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.load(&[0, 0, 0, 160_000]);
+    cluster.shards[0].load.searches = 9000;
+    // Only the index's shard could move.
+    cluster.shards[3].members.placement = vec![ServerId(0), ServerId(1)];
+    cluster.unfit = vec![ServerId(1)];
+    assert_eq!(cluster.run(5000), []);
+    cluster.server(0).speed = 10;
+    cluster.run(10);
+    assert_eq!(cluster.leaders()[0], 2);
+}
+
+#[test]
 fn no_lead_goes_to_a_replica_that_is_not_fit_for_it() {
     for is_slow in [false, true] {
         let mut cluster = Cluster::new(3, 6);

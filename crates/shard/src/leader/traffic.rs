@@ -12,7 +12,7 @@ const MAX_DIRS: usize = 4096;
 const MAX_REPORTED: usize = 32;
 /// A directory with less of the shard's queries than one in so many is not worth moving.
 const LEAST_SHARE: u64 = 200;
-/// An index is busy with so many questions in one of the balancer's rounds.
+/// An index is busy with so many questions in a second, which is one of the balancer's rounds.
 const MANY_SEARCHES: u64 = 100;
 
 /// Rates are for a second.
@@ -24,6 +24,12 @@ pub struct Load {
     pub searches: u64,
     /// Directories that could move, and their queries. The shard's busiest stays: its move would stop most writers.
     pub movable: Vec<(Ino, u64)>,
+}
+
+impl Load {
+    pub fn has_many_searches(&self) -> bool {
+        self.searches >= MANY_SEARCHES
+    }
 }
 
 pub(super) struct Traffic {
