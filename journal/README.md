@@ -203,7 +203,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A SeaweedFS node that was away gave EIO for healthy files](bugs/contents/absent-node-passes-for-damage.md)
 - [W4: an acknowledgement passed a batch that then bounced](bugs/contents/acknowledgement-passes-a-bounce.md)
 - [A distant mount was evicted while its batches bounced in turn](bugs/contents/batches-bounce-in-turn.md)
-- [A bundled log keeps memory for every sync](bugs/contents/bundled-log-keeps-every-sync.md)
+- [A bundled log kept memory for every sync](bugs/contents/bundled-log-keeps-every-sync.md)
 - [A census of a history that was given up deleted live shared packs](bugs/contents/census-outlives-its-history.md)
 - [A damaged shared pack was never mended after an election, or a refused write](bugs/contents/damaged-pack-is-never-mended.md)
 - [An empty bucket in the store's place took uploads](bugs/contents/empty-bucket-takes-uploads.md)
@@ -636,7 +636,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A guest of `make test` stalled](bugs/testing/guest-stalls-in-boot.md)
 - [The judges saw neither a refused page nor an old one](bugs/testing/judges-miss-refused-and-old-pages.md)
 - [`make test` failed on a fresh machine](bugs/testing/make-test-on-a-fresh-machine.md)
-- [A test's new cluster has a store lease of 45 s, whatever it has asked for (open)](bugs/testing/new-clusters-have-the-usual-store-lease.md)
+- [](bugs/testing/new-clusters-have-the-usual-store-lease.md)
 - [No random seed caught a planted bug any more](bugs/testing/no-seed-caught-a-planted-bug.md)
 - [Seeds beyond the usual range failed](bugs/testing/oracle-false-alarms.md)
 - [The oracle refused a load of a store that a write then covered](bugs/testing/oracle-forgets-a-covered-store.md)

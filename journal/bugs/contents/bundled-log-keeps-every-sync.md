@@ -1,4 +1,4 @@
-# A bundled log keeps memory for every sync
+# A bundled log kept memory for every sync
 
 ## How it showed
 
@@ -7,13 +7,11 @@ A pack that is shelved alone leaves only its extent, and a log has one of those 
 
 ## The cure
 
-It is open. Commit a7330687 has this cure. It was reverted only because three long runs of seeds had not ended; the other 948 tests of the shard and the simulator passed.
-
 When the log takes a bundle, neighbouring parts are joined if they continue each other in their only file, as their extents do. A part whose batch may yet be applied stays by itself, since a rescue finds it by that batch.
 A joined part lives while its file has any of it. That keeps at most 64 KiB of dead bytes in the store for each pack.
 
 The test is `a_bundled_log_takes_no_more_memory_for_having_been_synced_often`.
 
-## What it would leave
+## What it leaves
 
 A bundled extent still takes about 360 bytes, so a log that never pauses takes 3 MB a day. Logs that one mount writes by turns have an extent, and so a part, for each batch.

@@ -51,6 +51,23 @@ pub(super) struct BundledPart {
     pub(super) users: Users,
 }
 
+impl BundledPart {
+    /// Takes in `next` if it continues this part, in the pack and in their only file. The batches of both must be past applying.
+    /// So a log costs a part for each extent, and not for each sync.
+    pub(super) fn absorb(&mut self, next: &BundledPart) -> bool {
+        let (&[(ino, first)], &[(next_ino, second)]) = (&self.users[..], &next.users[..]) else {
+            return false;
+        };
+        let follows = (ino, self.offset + self.len, first.end(), first.pack_offset + first.len)
+            == (next_ino, next.offset, second.offset, second.pack_offset);
+        if follows {
+            self.len += next.len;
+            self.users = Arc::new(vec![(ino, Extent { len: first.len + second.len, ..first })]);
+        }
+        follows
+    }
+}
+
 impl BundledPack {
     fn memory_bytes(&self) -> usize {
         PACK_BYTES + self.parts.iter().map(|it| PART_BYTES + size_of_val(&it.users[..])).sum::<usize>()

@@ -1,8 +1,9 @@
 //! What a shard accepts as resident bytes.
 
 use deputy_proto::{
-    Batch, Change, ConnId, Edit, Extent, Ino, Kind, MAX_RESIDENT_BYTES, PackId, Principal, Record, Refusal,
-    Reply, Request, Resident, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Batch, Change, ConnId, Edit, Extent, Ino, Kind, MAX_RESIDENT_BYTES, Note, PackId, PackRange, Principal,
+    Record, Refusal, Reply, Request, Resident, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId,
+    encode,
 };
 use deputy_shard::Headroom;
 
@@ -85,6 +86,53 @@ fn an_idle_client_hears_when_a_shard_is_no_longer_crowded() {
     rig.commit();
     assert_eq!(rig.shard.resident_bytes(), 0);
     assert!(matches!(rig.replies(0), [.., Reply::Saved { .. }]));
+}
+
+/// The file's pack has gone into the bundle that is returned, after `prelude`.
+fn bundled(prelude: impl FnOnce(&mut Rig, Ino)) -> (Rig, PackId) {
+    let (mut rig, ino) = rig(usize::MAX);
+    let mut config = config(5 * SECOND);
+    (config.policy.bundle_from_packs, config.reconnect_window) = (1, 3600 * SECOND);
+    rig.restart(config);
+    rig.greet(0);
+    prelude(&mut rig, ino);
+    rig.wait(400 * SECOND, &[]);
+    let [(bundle, true)] = rig.to_shelve[..] else { panic!("{:?}", rig.to_shelve) };
+    rig.shard.on_shelved(bundle, true);
+    rig.commit();
+    rig.wait(10 * SECOND, &[]);
+    (rig, bundle)
+}
+
+#[test]
+fn a_bundled_log_takes_no_more_memory_for_having_been_synced_often() {
+    let memory_after = |appends: u32| {
+        let (rig, bundle) = bundled(|rig, ino| {
+            for append in 1..=appends {
+                let reply = rig.stream(0, write(ino, pack(1, 2), 10 * append, 10));
+                assert!(matches!(reply, Some(Reply::Saved { .. })));
+            }
+        });
+        let log = PackRange { pack: pack(1, 2), offset: 0, len: 10 * (appends + 1) };
+        assert_eq!(rig.shard.snapshot().place_in_store(log), PackRange { pack: bundle, ..log });
+        rig.shard.resident_bytes()
+    };
+    assert_eq!(memory_after(100), memory_after(0));
+}
+
+#[test]
+fn a_bundled_part_whose_batch_was_aborted_goes_with_its_session_though_the_shard_is_idle() {
+    let (mut rig, _) = bundled(|rig, ino| {
+        let txn = TxnId { coordinator: ShardId(1), session: SessionId(1), batch: Seq(1) };
+        let records = [write(ino, pack(1, 2), 10, 10), vec![Record::Prepare { txn }]].concat();
+        assert!(matches!(rig.stream(0, records), Some(Reply::Prepared { .. })));
+        rig.shard.on_note(rig.now(), ShardId(1), Note::Decided { txn, committed: false });
+    });
+    let parts = |rig: &Rig| Vec::from_iter(rig.shard.snapshot().extents().map(|it| it.len));
+    assert_eq!(parts(&rig), [10, 10]);
+    rig.leave(0);
+    rig.wait(10 * SECOND, &[]);
+    assert_eq!(parts(&rig), [10]);
 }
 
 /// Whether each try is the first, when the pack of batch 2 is shelved twice after `prelude`.

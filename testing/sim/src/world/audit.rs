@@ -148,7 +148,25 @@ impl World {
         }
     }
 
+    /// A bundle that its shard still lists, though no file has any of its bytes.
+    fn dead_bundle(&self) -> Option<deputy_proto::PackId> {
+        self.shards().find_map(|shard| {
+            let snapshot = self.shard(shard).snapshot();
+            let extents = snapshot.namespace().iter().flat_map(|(_, inode)| inode.extents());
+            let used = BTreeSet::from_iter(extents.map(|it| snapshot.place_in_store(it.source()).pack));
+            snapshot.extents().map(|it| it.pack).find(|pack| pack.is_bundle() && !used.contains(pack))
+        })
+    }
+
     fn check_store(&mut self) {
+        let deadline = self.now() + secs(60);
+        while let Some(bundle) = self.dead_bundle() {
+            if self.now() > deadline {
+                broken!(Tidy, "no file needs {bundle}, and its shard keeps it");
+            }
+            self.run_for(secs(1));
+            self.await_that("every shard had a leader", |it| it.shards().all(|id| it.leader(id).is_some()));
+        }
         let mut needed = BTreeSet::new();
         for shard in self.shards() {
             for pack in self.shard(shard).snapshot().extents().map(|extent| extent.pack) {
