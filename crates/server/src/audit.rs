@@ -10,7 +10,7 @@ use deputy_admin::{
 };
 use deputy_collector::{Condition, Depth, scrub};
 use deputy_fsck::{Inspection, MAX_VIOLATIONS, Summary, Violation, names_of};
-use deputy_proto::{PackId, ShardId};
+use deputy_proto::{Extent, PackId, ShardId};
 use deputy_replica::Role;
 use deputy_shard::{AuditId, Capture, Mark, Shard, Snapshot};
 use parking_lot::Mutex;
@@ -127,6 +127,7 @@ pub(crate) fn find_harm(
             let place = later.place_in_store(extent.source());
             let fault = conditions.get(&place.pack)?.fault(place.offset, place.len)?;
             shared.damaged_packs[usize::from(shard.0)].suspect(place.pack);
+            let extent = Extent { pack: place.pack, pack_offset: place.offset, ..extent };
             Some((ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
         })
     });

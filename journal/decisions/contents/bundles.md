@@ -31,9 +31,14 @@ In the simulator twelve such files make one object, which goes with the last of 
 A script ran on three real servers with MinIO, once. Eight mounts made, appended to, overwrote, cut and removed small files, and read each other's. A ninth kept the shard over its limit, and the servers were killed nine times in turn. That made 8 bundles.
 A new mount read all 1,005 files right, and so it did a clone of them. After 92% were removed, and another kill, the bundles shrank from 2.85 MB to 0.48. The rest was right then, after an override with two empty disks, and after `release-packs`. `fsck` was clean each time, and the bundles went within 12 s of their last files. No test in CI does this.
 
+## Mended since
+
+- **[A log kept memory for every sync.](../../bugs/contents/bundled-log-keeps-every-sync.md)**
+- **`fsck` named the wrong object for a bundle that was missing or damaged.** It found the files, but named their resident packs, which never were in the store. It now reports the place in the bundle (`a_file_whose_bundle_is_missing…`, on a real server).
+- **A dead part could stay while its shard was idle.** One that lives only because its batch may yet be applied dies with its session, and that started no sweep until the tree next changed. The tree's version now counts ended sessions too (`a_bundled_part_whose_batch_was_aborted…`).
+  The simulator's audit could not see that, since it took a shard's word for which bundles are needed. It now goes by the files.
+
 ## What is left
 
-- **`fsck` names the wrong object for a bundle that is missing or damaged.** It finds the files, but names their resident packs, which never were in the store. `find_harm` in `server/src/audit.rs` has the place in the bundle, and should put that in the extent that it reports.
-- **The simulator's audit takes a shard's word for which bundles are needed,** so it would not see one that is kept for no file. Its check of the files' bytes is as strict as before. Commit 0e5c0b9a closes that gap, and was reverted, since by reading a seed could fail it: a part that lives only because its batch may yet be applied dies with its session, and that starts no sweep until the tree next changes. `tree_version` should count ended sessions too.
 - **While a bundle is being written, each tick walks all small packs that are due.** By reading, that is many only if the store is slow or a server is full. It should stop after a few thousand.
 - **Each read of a bundled file asks its shard's leader.** A client remembers that a pack is shelved, but not a place in a bundle.

@@ -10,12 +10,12 @@ use deputy_fsck::Violation;
 use deputy_namespace::Namespace;
 use deputy_packs::Packs;
 use deputy_proto::{
-    Answer, Batch, Edit, Extent, Ino, Instant, Moment, PackId, Query, Record, Seq, ServerId, SessionId,
-    ShardId, encode,
+    Answer, Batch, Edit, Extent, Ino, Instant, Moment, PackId, Query, Record, Resident, Seq, ServerId,
+    SessionId, ShardId, decode, encode,
 };
 use deputy_replica::Waiting;
 use deputy_server::Server;
-use deputy_shard::{Config, Shard};
+use deputy_shard::{Config, Headroom, Policy, Shard};
 use deputy_store::Store;
 use parking_lot::Mutex;
 
@@ -129,6 +129,36 @@ fn packs_are_judged_though_the_leader_stops_once_the_tree_is_checked() {
     assert_eq!((findings.packs, findings.violations.len()), (3, 2), "{findings:?}");
     assert_eq!(victims, ["missing", "short"]);
     assert_eq!(state.lock().1, [(0, 3), (3, 3)]);
+}
+
+#[test]
+fn a_file_whose_bundle_is_missing_is_reported_with_that_bundles_name() {
+    let cluster = TestCluster::start(1, 1);
+    let mut writer = Writer::open(&cluster);
+    for name in 0..Policy::default().bundle_from_packs {
+        let pack =
+            PackId { shard: ROOT_SHARD, session: writer.session, batch: writer.saved.next() }.resident();
+        let edit = Edit::Point(Extent { offset: 0, len: 8, pack, pack_offset: 0 });
+        let batch = writer.batch_with(Ino::ROOT, &[name.to_string()], Some(edit));
+        let mut records: Vec<Record> = decode(&batch.records).unwrap();
+        records.insert(0, Record::Resident(Resident { pack, offset: 0, bytes: "contents".into() }));
+        writer.save(Batch { records: encode(&records).into(), ..batch });
+    }
+    let bundle = eventually("there is a bundle", || {
+        let (done, found) = mpsc::channel();
+        cluster.running[&FIRST].shards()[0].with(move |replica| {
+            replica.machine_mut().set_headroom(Headroom { resident_bytes: 0, ..Headroom::UNLIMITED });
+            done.send(replica.machine().snapshot().extents().find(|it| it.pack.is_bundle())).unwrap();
+        });
+        Some(found.recv().unwrap()?.pack)
+    });
+    assert_eq!(audit(&cluster).violations, []);
+
+    let deputy_cluster::Store::Directory { path } = cluster.description.resolved_store() else { panic!() };
+    fs::remove_file(path.join(format!("{}/{bundle}", cluster.description.id))).unwrap();
+    let reports = Vec::from_iter(audit(&cluster).violations.iter().map(Violation::to_string));
+    let names_it = |report: &String| report.contains(&format!("from pack {bundle}:"));
+    assert!(!reports.is_empty() && reports.iter().all(names_it), "{reports:?}");
 }
 
 /// A client that has a loan, and has yet to send its clone of a pack of shard 1. It has asked for no hold, which leaves the keeper as an
