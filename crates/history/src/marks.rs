@@ -518,8 +518,11 @@ impl<H: Host> Marks<H> {
             *write_at = self.host.now() + WRITE_INTERVAL;
             let written = self.write(|record| record.add(new.shards.clone())).await;
             written.inspect_err(|error| debug!(%error, "cannot write the marks"))?;
-            // After an override, a leader waits to hear that the store has its first entry.
-            if new.shards.iter().any(|(shard, mark)| mark.shows_an_override_since(&stored.of(*shard))) {
+            // After an override, a leader waits to hear that the store has its first entry. A longer lease too counts only once it is read.
+            let is_awaited = |new: &Mark, old: Mark| {
+                new.shows_an_override_since(&old) || new.allowed_store_lease() > old.allowed_store_lease()
+            };
+            if new.shards.iter().any(|(shard, mark)| is_awaited(mark, stored.of(*shard))) {
                 *read_at = self.host.now();
             }
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::Limits;
 use crate::entry::Position;
 
 const TERMS: u64 = 1_000_000;
@@ -77,6 +78,11 @@ impl Mark {
     /// Whether the shard has done more than be formed.
     pub fn has_served(&self) -> bool {
         self.commit.index > 1
+    }
+
+    /// The longest store lease that a leader may go by after it has read this.
+    pub fn allowed_store_lease(&self) -> Duration {
+        if self.store_lease.is_zero() { Limits::default().store_lease } else { self.store_lease }
     }
 
     /// Whether a history has committed something in a later era than that of `term`.

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use deputy_proto::Instant;
 
-use crate::config::Limits;
 use crate::era::{Mark, overrides};
 
 /// Any client can write a mark, and should not hold up an override for longer than a true one could.
@@ -68,8 +67,7 @@ impl StoreLease {
     fn is_past(&self, percent: u32) -> bool {
         self.reading.is_none_or(|(began, mark)| {
             // An override outwaits only what the store knows of.
-            let recorded = Some(mark.store_lease).filter(|it| !it.is_zero());
-            let length = self.setting.min(recorded.unwrap_or(Limits::default().store_lease));
+            let length = self.setting.min(mark.allowed_store_lease());
             self.now.since(began) >= length * percent / 100
         })
     }

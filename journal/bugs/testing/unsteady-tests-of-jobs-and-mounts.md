@@ -17,7 +17,7 @@ A stop is of no use for the tests of terminals, since a shell takes it for Ctrl-
 
 ## A test of lookups that lasts too long
 
-`behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` fails if its lookups take more than about 45 s in all. They usually take under 5 s. By reading, [the store lease ends then](new-clusters-have-the-usual-store-lease.md).
+`behind_the_store::a_change_that_waits_for_the_store_holds_up_no_lookup…` failed if its lookups took more than about 45 s in all. They usually take under 5 s. [The store lease ended then](new-clusters-have-the-usual-store-lease.md), which is mended.
 
 ## What libfaketime leaves behind
 

@@ -56,6 +56,21 @@ fn a_store_that_is_away_has_not_gone_back() {
     write(&marks, at(10)).unwrap();
 }
 
+#[test]
+fn a_store_lease_that_is_longer_than_the_usual_is_read_back_as_soon_as_it_is_recorded() {
+    let (_guard, store, _) = store();
+    let (marks, store_lease) = (started(&store), Duration::from_secs(300));
+    let replica =
+        [Status { role: Role::Follower, mark: Some(Mark { store_lease, ..at(9) }), ..Status::default() }];
+    let (mut schedule, mut told) = (Schedule::default(), Vec::new());
+    schedule.heed(deputy_history::twins::Standing::Alone);
+    for _ in 0..3 {
+        block_on(marks.exchange(&replica, |_, news| told.push(news.mark.store_lease), &mut schedule))
+            .unwrap();
+    }
+    assert_eq!(told, [Duration::ZERO, store_lease]);
+}
+
 /// Each process is killed with a write under way. All of those land in the end.
 #[test]
 fn marks_outlast_the_late_writes_of_any_number_of_earlier_processes() {
