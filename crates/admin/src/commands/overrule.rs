@@ -1,10 +1,11 @@
 //! `deputy override`: has a shard that would wait for good go on with one of its copies.
 
-use std::thread::sleep;
+use std::sync::Mutex;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use deputy_cluster::ClusterOption;
+use deputy_cluster::{Cluster, ClusterOption};
 use deputy_net::Roster;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{
@@ -20,6 +21,8 @@ const ELECTION_TIME: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server records an override with several calls to the store. One that dies meanwhile is missed by its heartbeats.
 const RECORDING_TIME: Duration = Duration::from_secs(600);
+/// Each has a connection to every server.
+const SHARDS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -114,19 +117,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut longer_notice = Duration::ZERO;
     announce_roster(&mut admin, &statuses)?;
     let mut choices = Vec::new();
-    for &shard in &waiting {
-        if is_lost(shard) {
-            admin.make_empty_copy(shard, cluster.replicas.into())?;
+    for group in
+        waiting.chunk_by(|&a, &b| !is_lost(a) && !is_lost(b)).flat_map(|it| it.chunks(SHARDS_AT_ONCE))
+    {
+        if is_lost(group[0]) {
+            admin.make_empty_copy(group[0], cluster.replicas.into())?;
         }
-        match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
-            Ok(choice) => {
-                longer_notice = longer_notice.max(choice.longer_notice());
-                println!("Shard {shard} will {}", going_on(&choice));
-                choices.push((shard, choice));
+        let mut failure = None;
+        for (shard, outcome) in run_together(&cluster, &asked, group) {
+            match outcome {
+                Ok(choice) => {
+                    longer_notice = longer_notice.max(choice.longer_notice());
+                    println!("Shard {shard} will {}", going_on(&choice));
+                    choices.push((shard, choice));
+                }
+                Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
+                Err(error) => {
+                    _ = failure.get_or_insert(error.context(format!("cannot override shard {shard}")))
+                }
             }
-            Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
-            Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
         }
+        failure.map_or(Ok(()), Err)?;
     }
     println!(
         "Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout."
@@ -141,7 +152,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut admin = Admin::new(&cluster)?;
     let mut all_serve = await_leaders(&mut admin, shards.clone(), patience);
     for (shard, choice) in choices {
-        if !all_serve && asked.finish(&mut ShardServers { admin: &mut admin, shard }, &choice)? {
+        if !all_serve
+            && asked
+                .finish(&mut ShardServers { admin: &mut admin, shard, recording: &Mutex::new(()) }, &choice)?
+        {
             println!("Shard {shard} had lost that order in a crash, and will {}", going_on(&choice));
             all_serve = await_leaders(&mut admin, shards.clone(), patience);
         }
@@ -160,6 +174,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
+}
+
+/// An override asks all servers twice, and each time outwaits those that are silent. So several shards do that at once.
+fn run_together(
+    cluster: &Cluster,
+    asked: &Override,
+    shards: &[ShardId],
+) -> Vec<(ShardId, anyhow::Result<Choice>)> {
+    let recording = &Mutex::new(());
+    let run = |shard| {
+        let mut admin = Admin::new(cluster)?;
+        admin.readmitted = asked.from;
+        asked.run(&mut ShardServers { admin: &mut admin, shard, recording })
+    };
+    thread::scope(|scope| {
+        let runs = Vec::from_iter(shards.iter().map(|&shard| (shard, scope.spawn(move || run(shard)))));
+        runs.into_iter()
+            .map(|(shard, run)| (shard, run.join().expect("an override does not panic")))
+            .collect()
+    })
 }
 
 fn repair(admin: &mut Admin) -> anyhow::Result<bool> {
@@ -243,6 +277,8 @@ fn going_on(choice: &Choice) -> String {
 struct ShardServers<'a> {
     admin: &'a mut Admin,
     shard: ShardId,
+    /// Shards take turns at the store.
+    recording: &'a Mutex<()>,
 }
 
 impl Servers for ShardServers<'_> {
@@ -253,6 +289,7 @@ impl Servers for ShardServers<'_> {
     }
 
     fn record(&mut self, server: ServerId, known: Mark, kept: Position) -> anyhow::Result<Mark> {
+        let _turn = self.recording.lock().unwrap();
         let usual = std::mem::replace(&mut self.admin.timeout, RECORDING_TIME);
         let mark = self.admin.call(server, &Call::RecordOverride { shard: self.shard, known, kept });
         self.admin.timeout = usual;
