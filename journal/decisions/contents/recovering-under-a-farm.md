@@ -85,3 +85,9 @@ What would last is that the dead server's shards need both of their other replic
 
 A job stays on the shard where it began, and new jobs are spread evenly. So an added shard has its share after the length of one job.
 With jobs of about 33 s, two added shards had 8%, 30%, 90% and 105% of the others' changes in four spans of 9 s. The farm's twentieth was after a quarter of a job, which fits. Nothing was changed.
+
+## The override
+
+It took 8 s for each shard. An override asks all servers twice, and each time outwaits the silent one for 3 s.
+A shorter wait would weaken the check that a server which is named as stopped does not run. So eight shards now wait together, and only take turns at recording the override in the store.
+With twelve shards and one hung server of three, the last order was given after 15 s instead of 76, and all served after 40 s instead of 101. That is one run of each, and `fsck` and the files were right after both.
