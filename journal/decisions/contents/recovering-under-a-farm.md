@@ -39,7 +39,7 @@ It is of no use to them: the index remembers a million sightings, which is the l
 | **Each shard's leader passes on only its share of 128 repeats a second** | Chosen. Up to 64 clients that are spread over the shards lose nothing |
 
 No message had to change, since a large batch's first offer comes before that batch is saved. Offers of up to 64 KiB can come later, so they all pass.
-With 200 workers and a restart of all servers, the peak was 7,900 chunks a second against 10,100. Little more could be expected, as they repeat only 400 offers a second. **The gain at full size is arithmetic.**
+With 200 workers on eight shards and a restart of all servers, the peak was 7,900 chunks a second against 10,100. Little more could be expected, as they repeat only 400 offers a second. With 400 workers and the index's server stopped, it was 10,100 against 17,000, from 3,000 before the fault. **The gain at full size is arithmetic.**
 
 ## One cold index for each fault, not two
 
@@ -52,6 +52,9 @@ The lead went back to the preferred server within seconds of each election.
 | **A leader with a busy index puts itself first in the placement** | Chosen. The log then says where the lead will stay, and a placement that comes later counts at once |
 
 Busy is a hundred questions in a second. In the run above, server 1 kept the lead. The price is that the leads stay uneven until the balancer finds a move worth while.
+
+**That was not enough.** With server 0 destroyed, shard 0 changed leaders a second time, 17 and 32 s later, in two runs of two. Its new server was now the busiest, and the balancer relieved it of its heaviest shard.
+A shard that has moved should then rest, but the balancer runs on shard 0's leader, so each such move makes a new one that knows of no rest. It now passes over a busy index, unless that server is slow.
 
 ## Long events
 
@@ -77,6 +80,7 @@ Writers waited for only 5 s of it, and then uploaded whatever was in the unread 
 ## A destroyed server
 
 **It was not reproduced.** `--faults destroy` stops a server and leaves its connections hanging. With 500 workers at three quarters of their cap, its two shards had leaders after 0.8 s, and no second of the next 36 was under 90%. That server did not have the index.
+When the index's server was stopped, with 400 workers at 90% of their cap, the rate was under 90% for 3 s in both runs, and once more for a second when the balancer moved the index.
 
 The farm's own readings suggest that its 62 s were no outage. The rate had been 2.3 to 2.4 million for six minutes, 2.8 for the two and a half before the fault, and was 2.1 to 2.5 for the two after. One reading of 2.55 ended the 62 s.
 What would last is that the dead server's shards need both of their other replicas for each commit, on hosts that withhold cores. Its mounts and its shards' writers also repeated their offers. Neither is proved to be the cause. Its errands are made again after a second or so, and lanes belong to no server.
