@@ -55,6 +55,7 @@ Busy is a hundred questions in a second. In the run above, server 1 kept the lea
 
 **That was not enough.** With server 0 destroyed, shard 0 changed leaders a second time, 17 and 32 s later, in two runs of two. Its new server was now the busiest, and the balancer relieved it of its heaviest shard.
 A shard that has moved should then rest, but the balancer runs on shard 0's leader, so each such move makes a new one that knows of no rest. It now passes over a busy index, unless that server is slow.
+In a third run it moved shard 1 instead, after 17 s, and the index stayed for the whole minute.
 
 ## Long events
 
@@ -80,7 +81,7 @@ Writers waited for only 5 s of it, and then uploaded whatever was in the unread 
 ## A destroyed server
 
 **It was not reproduced.** `--faults destroy` stops a server and leaves its connections hanging. With 500 workers at three quarters of their cap, its two shards had leaders after 0.8 s, and no second of the next 36 was under 90%. That server did not have the index.
-When the index's server was stopped, with 400 workers at 90% of their cap, the rate was under 90% for 3 s in both runs, and once more for a second when the balancer moved the index.
+When the index's server was stopped, with 400 workers at 90% of their cap, the rate was back after 3 s in all three runs. Two of them had one later second of 86 or 87%.
 
 The farm's own readings suggest that its 62 s were no outage. The rate had been 2.3 to 2.4 million for six minutes, 2.8 for the two and a half before the fault, and was 2.1 to 2.5 for the two after. One reading of 2.55 ended the 62 s.
 What would last is that the dead server's shards need both of their other replicas for each commit, on hosts that withhold cores. Its mounts and its shards' writers also repeated their offers. Neither is proved to be the cause. Its errands are made again after a second or so, and lanes belong to no server.
