@@ -41,8 +41,6 @@ pub(crate) struct Rig {
     pub(crate) is_link_dead: bool,
     /// By their askers.
     pub(crate) answers: BTreeMap<PackId, Vec<Whereabouts>>,
-    pub(crate) busy: Duration,
-    pub(crate) longest: Duration,
     last_asker: u32,
 }
 
@@ -84,8 +82,6 @@ impl Rig {
             is_index_stalled: false,
             is_link_dead: false,
             answers: BTreeMap::new(),
-            busy: Duration::ZERO,
-            longest: Duration::ZERO,
             last_asker: 0,
         };
         rig.elect();
@@ -156,10 +152,7 @@ impl Rig {
     }
 
     pub(crate) fn tell(&mut self, event: Event<'_>) {
-        let began = std::time::Instant::now();
         self.index.handle(Times { serving: self.now, real: self.now }, event);
-        let time = began.elapsed();
-        (self.busy, self.longest) = (self.busy + time, self.longest.max(time));
     }
 
     fn settle(&mut self) {
