@@ -94,6 +94,11 @@ impl Change {
         &self.cluster
     }
 
+    /// Whether an earlier change has dismissed `server`, or begun to.
+    pub(crate) fn has_left(&self, server: ServerId) -> bool {
+        self.roster.generation > 0 && server <= self.roster.last_id && self.cluster.server(server).is_none()
+    }
+
     /// An id above any that a server has had, and for which no credentials lie here.
     pub(crate) fn fresh_id(&self) -> ServerId {
         let mut id = self.last_id.next();

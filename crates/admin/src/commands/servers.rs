@@ -82,6 +82,10 @@ pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
         "--address {} is server {old}'s own. To give it a new disk, just start it on an empty directory",
         server.address
     );
+    ensure!(
+        !change.has_left(old) || change.cluster().server(new).is_some(),
+        "server {old} has left the cluster already. To add a server, use add-server"
+    );
     change.admit(server)?;
     change.rebalance(Some(old))?;
     change.dismiss(old)?;
@@ -102,9 +106,11 @@ pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// One that has left will do, since the command may have been interrupted after that step.
 fn member(change: &Change, id: u32) -> anyhow::Result<ServerId> {
-    ensure!(change.cluster().server(ServerId(id)).is_some(), "there is no server {id}");
-    Ok(ServerId(id))
+    let id = ServerId(id);
+    ensure!(change.cluster().server(id).is_some() || change.has_left(id), "there is no server {id}");
+    Ok(id)
 }
 
 impl Newcomer {

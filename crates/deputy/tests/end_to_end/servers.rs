@@ -11,7 +11,7 @@ use deputy_local::{Condition, Node, Signal, reserve_ports};
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{Batch, Instant, MAX_REQUEST_BYTES, Reply, Request, Seq, ServerId, ShardId};
 
-use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
 use crate::tree::Tree;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -143,6 +143,22 @@ fn a_replacement_with_a_mistyped_address_is_abandoned_and_done_again() {
         succeed(&mut cluster.command(&format!("replace-server 0 --address {right}")));
     });
     assert_eq!(cluster.description().server_ids(), [1, 2, 4].map(ServerId));
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+/// Nobody can tell whether an interrupted command had taken its last step.
+#[test]
+fn a_replacement_or_removal_that_is_complete_can_be_run_again() {
+    let cluster = TestCluster::up("--mounts 0 --shards 1");
+    replace(&cluster, 0);
+    let address = cluster.description().server(ServerId(3)).unwrap().address.clone();
+    succeed(&mut cluster.command(&format!("replace-server 0 --address {address}")));
+    succeed(&mut cluster.command("remove-server 0"));
+
+    let unused = reserve_ports(cluster.layout.root(), 1).unwrap()[0];
+    assert!(fail(&mut cluster.command(&format!("replace-server 0 --address {unused}"))).contains("has left"));
+    assert!(fail(&mut cluster.command("remove-server 4")).contains("there is no server 4"));
+    assert_eq!(cluster.description().server_ids(), [1, 2, 3].map(ServerId));
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
 
