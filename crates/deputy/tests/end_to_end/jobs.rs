@@ -192,6 +192,40 @@ fn a_signal_ends_the_wait_for_a_save_with_failure() {
     assert!(job.end().1.contains("interrupted before"));
 }
 
+/// Returns once a job that has saved all has waited longer than its mount's `--save-timeout` for the end of its claim.
+fn end_job_without_servers(cluster: &TestCluster) -> Job {
+    let mut mount = cluster.command("mount --save-timeout 5s");
+    fs::create_dir(cluster.mount(2)).unwrap();
+    mount.arg(cluster.mount(2));
+    cluster.start(Node::Mount(2), mount);
+    eventually("it is mounted", || cluster.mount(2).join("job").exists());
+    let mut job = Job::start(&mut job(&cluster.mount(2).join("job"), "echo; read"));
+    job.line();
+    cluster.kill(&cluster.servers());
+    job.go_on();
+    let mut said = BufReader::new(job.supervisor.stderr.as_mut().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("the end of the claim")));
+    job
+}
+
+#[test]
+fn a_job_that_ends_while_the_servers_are_away_leaves_no_claim() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = end_job_without_servers(&cluster);
+    cluster.revive();
+    assert_eq!(job.end().0, Some(0));
+    fs::write(cluster.mount(1).join("job/later"), "").unwrap();
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_the_end_of_a_claim() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = end_job_without_servers(&cluster);
+    kill_process(job.supervisor(), Signal::TERM).unwrap();
+    let (_, said) = job.end();
+    assert!(said.contains("the next job here may need --force"), "{said}");
+}
+
 #[test]
 fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
     let cluster = cluster_with("mkdir loser other; echo 0 >loser/dam");

@@ -101,10 +101,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     shared.caveat.iter().for_each(|caveat| warn!("{caveat}"));
     let (orders, on_order) = (link::receive(&link)?, sender.clone());
     let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
-    thread::Builder::new().name("orders".into()).spawn(pass_on)?;
+    let keeper = thread::Builder::new().name("orders".into()).spawn(pass_on)?;
     let machines = home.clone();
     put_in_place(&shared, &link, &sender, move |root| graft::replace(&machines, root, is_nested))?;
     let claimed = start(true)?;
+    // The keeper waits for that as for the job's save: until the servers answer, or a signal ends it.
+    claimed.departure.await_end_of_claim_while(move || !keeper.is_finished());
     shared.mount.host().sibling.get_or_init(|| claimed.mount);
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
 

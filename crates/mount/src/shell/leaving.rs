@@ -1,7 +1,8 @@
 //! The end of a mount: take no more calls, save what is pending, give the rights back.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{OnceLock, mpsc};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ const END_OF_CLAIM: CallId = CallId(3);
 /// For a goodbye that only spares others the recall timeout. No `stat` recalls names, so one that ends those is worth more.
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How soon a wait for the servers ends once nobody wants its outcome.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Departure {
     fs: &'static Mount,
@@ -26,12 +29,13 @@ pub(crate) struct Departure {
     outcome: OnceLock<Result<(), String>>,
     tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
     abort: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    is_awaited: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Departure {
     pub(crate) fn new(fs: &'static Mount, save_timeout: Duration) -> Departure {
-        let (creates, is_unmounted, outcome, tidy_up, abort) = Default::default();
-        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up, abort }
+        let (creates, is_unmounted, outcome, tidy_up, abort, is_awaited) = Default::default();
+        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up, abort, is_awaited }
     }
 
     /// Has `umount` wait for `tidy_up` too.
@@ -42,6 +46,11 @@ impl Departure {
     /// Has the connection ended by `abort` before the claim is.
     pub(crate) fn before_end_of_claim(&self, abort: impl Fn() + Send + Sync + 'static) {
         self.abort.get_or_init(|| Box::new(abort));
+    }
+
+    /// Once all is saved, the end of the claim waits for the servers for as long as `is_awaited`.
+    pub(crate) fn await_end_of_claim_while(&self, is_awaited: impl Fn() -> bool + Send + Sync + 'static) {
+        self.is_awaited.get_or_init(|| Box::new(is_awaited));
     }
 
     /// The main thread reports the outcome.
@@ -62,13 +71,7 @@ impl Departure {
                 self.empty_kernels_cache();
                 abort();
             }
-            if self.fs.is_claimed()
-                && self.call(
-                    op::Unclaim {},
-                    END_OF_CLAIM,
-                    if saved.is_ok() { self.save_timeout } else { GOODBYE_TIMEOUT },
-                ) != Some(Ok(()))
-            {
+            if self.fs.is_claimed() && !self.end_claim(saved.is_ok()) {
                 tracing::warn!(
                     "the servers have not confirmed the end of the claim; the next job here may need --force"
                 );
@@ -125,21 +128,33 @@ impl Departure {
         while !self.fs.stop_calls() && began.elapsed() <= timeout {
             thread::sleep(POLL_INTERVAL);
         }
-        match self.call(op::SyncAll {}, OWN_CALL, timeout.saturating_sub(began.elapsed())) {
-            Some(outcome) => outcome.map_err(|error| error.to_string()),
-            None => Err(unsaved()),
+        match self.call(op::SyncAll {}, OWN_CALL).recv_timeout(timeout.saturating_sub(began.elapsed())) {
+            Ok(outcome) => outcome.map_err(|error| error.to_string()),
+            Err(_) => Err(unsaved()),
         }
     }
 
-    /// `None` if it takes too long.
-    fn call(
-        &self,
-        call: impl Operation<Output = ()>,
-        id: CallId,
-        timeout: Duration,
-    ) -> Option<Result<(), FsError>> {
+    /// Returns whether the servers have confirmed that.
+    fn end_claim(&self, is_saved: bool) -> bool {
+        let answer = self.call(op::Unclaim {}, END_OF_CLAIM);
+        let mut outcome = answer.recv_timeout(if is_saved { self.save_timeout } else { GOODBYE_TIMEOUT });
+        let must_wait = |outcome: &Result<_, _>| {
+            matches!(outcome, Err(RecvTimeoutError::Timeout))
+                && is_saved
+                && self.is_awaited.get().is_some_and(|is_awaited| is_awaited())
+        };
+        if must_wait(&outcome) {
+            tracing::warn!("waiting for the servers to confirm the end of the claim");
+        }
+        while must_wait(&outcome) {
+            outcome = answer.recv_timeout(LOOK_INTERVAL);
+        }
+        outcome == Ok(Ok(()))
+    }
+
+    fn call(&self, call: impl Operation<Output = ()>, id: CallId) -> Receiver<Result<(), FsError>> {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.fs.host().driver.call(id, Caller::default(), call, move |outcome| _ = sender.send(outcome));
-        receiver.recv_timeout(timeout).ok()
+        receiver
     }
 }
