@@ -1,12 +1,15 @@
 //! The directory of a job: what others may do there, and what the job's kernel keeps.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
+use std::thread;
 
+use deputy_admin::Admin;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, bash, list, stop, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, list, stop, succeed};
 use crate::jobs::{Job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
@@ -49,6 +52,33 @@ fn a_claim_outlasts_its_daemon_and_keeps_the_next_job_out_until_that_forces_it()
         for dir in mnt1/job mnt1; do "$0" run $dir -- true 2>&1 | grep -o '[^ ]* is claimed by' || :; done
         "$0" run mnt1/job --force -- rm f; rmdir mnt0/job"#;
     assert_eq!(on_another_machine(&cluster, script), "1\n. is claimed by\n./job is claimed by\n");
+}
+
+/// A job's first entry moves its directory, mostly to a shard that is asked earlier. Since a listing is always under way,
+/// about one move in four comes between the two shards' answers.
+#[test]
+#[should_panic(expected = "known issue: a running job is not listed")]
+fn a_job_is_listed_while_its_directory_moves_to_another_shard() {
+    let cluster = TestCluster::up("--mounts 2 --shards 8");
+    bash(&cluster.mount(1), "mkdir {0..63}; sync -f .");
+    bash(&cluster.mount(0), "touch {0..63}/first; sync -f .");
+    let parents = (0..64).map(|name| cluster.mount(0).join(name.to_string()));
+    let parent = parents.max_by_key(|it| it.join("first").metadata().unwrap().ino()).unwrap();
+    let mut admin = Admin::new(&cluster.description()).unwrap();
+    for name in 0..200 {
+        let script = "echo; read; touch first; sync -f .; echo; read";
+        let mut job = Job::start(&mut job(&parent.join(name.to_string()), script));
+        job.line();
+        thread::scope(|scope| {
+            let moving = scope.spawn(|| (job.go_on(), job.line()));
+            while !moving.is_finished() {
+                let is_missing = admin.jobs().is_ok_and(|jobs| jobs.is_empty());
+                assert!(!is_missing, "known issue: a running job is not listed");
+            }
+        });
+        job.go_on();
+        assert_eq!(job.end().0, Some(0));
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `deputy run --keep`: the servers remove a job's tree after a time.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -8,7 +9,7 @@ use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
-use crate::jobs::{Job, evict_job, on_another_machine};
+use crate::jobs::{Job, evict_job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
 /// Until this is dropped no tree's time begins to count, since the servers lack a client's credentials.
@@ -80,6 +81,30 @@ fn a_kept_tree_is_removed_in_its_time_unless_it_is_claimed_again_or_renamed() {
     assert_eq!(list(&cluster.mount(1)), ["above", "claimed", "later", "linked", "old", "partly", "renamed"]);
     assert_eq!(list(&cluster.mount(1).join("above")), ["job"]);
     succeed(&mut cluster.command("fsck"));
+}
+
+/// The job has found its directory by the time that its daemon reads the credentials, and a FIFO holds it up there.
+#[test]
+#[should_panic(expected = "known issue: the job did not start")]
+fn a_job_starts_though_its_directory_expires_just_then() {
+    let cluster = cluster_with("true");
+    let respite = NoRemovals::begin(&cluster);
+    bash(&cluster.mount(0), &format!("{DEPUTY} run job --keep 0s -- touch old"));
+    let credentials = cluster.description().credentials_dir();
+    let secret = fs::read(credentials.join("mount-0.pem")).unwrap();
+    bash(&credentials, "mv mount-0.pem aside; mkfifo -m 600 mount-0.pem");
+
+    let mut second = Job::start(&mut job(&cluster.mount(0).join("job"), "touch new"));
+    let mut fifo = File::options().write(true).open(credentials.join("mount-0.pem")).unwrap();
+    bash(&credentials, "mv aside mount-0.pem");
+    drop(respite);
+    eventually("the tree has gone", || list(&cluster.mount(1)).is_empty());
+    fifo.write_all(&secret).unwrap();
+    drop(fifo);
+
+    let (status, said) = second.end();
+    assert!(!said.contains("No such file or directory"), "known issue: the job did not start: {said}");
+    assert_eq!((status, list(&cluster.mount(1).join("job"))), (Some(0), vec!["new".into()]), "{said}");
 }
 
 /// A run that dies before its claim leaves an empty directory.
