@@ -1,7 +1,9 @@
 # The promises of format 10, checked from outside
 
 **The check found one way to lose saved data, which needed no fault:** [a job that `--force` had put out could change its successor's tree](../bugs/jobs/ousted-job-changes-its-successors-tree.md). That is fixed in f37b6410, and did not come again in three runs of the new load.
-Nothing else that was saved was lost. The check also found three needless errors, which are open, and met three known issues.
+Nothing else that was saved was lost. The check also found three needless errors, of which two are fixed, and met three known issues.
+
+[A second check](#the-second-check) added upgrades, revocations and jobs without root. It lost nothing, and found that `deputy jobs` can miss a job, and that a reader can starve.
 
 ## How it was checked
 
@@ -16,7 +18,7 @@ Its `outside.py` says how to run it, also on six servers and with the earlier lo
 
 ## The promises
 
-A rule's name is a function in that commit's `rules.py`. "Nothing" means nothing in this check. [PROMISES.md](../../docs/PROMISES.md#the-other-promises) lists the product's own tests.
+A rule's name is a function in that commit's `rules.py`. "Nothing" means nothing in the first check. [PROMISES.md](../../docs/PROMISES.md#the-other-promises) lists the product's own tests.
 
 | Area | Promise | Checked by |
 |---|---|---|
@@ -127,3 +129,64 @@ To show that the rules can fail, `forge.py` spoiled the record of 13007 in 14 wa
 ### Dead log files
 
 An older script had given no verdict on busy cores. It fills the shared log beside a quiet shard, under a `--disk-bytes` of 800 MiB. On eight free cores, before the fix, the fullest server took 528 MiB.
+
+## The second check
+
+It was written from the manual too, by somebody who had written none of the product, and who then mended two of the first check's findings. Its code is in the commit "Check upgrades, revocations and jobs without root from outside", which the next commit reverts.
+Its `run-all` makes eight runs, four at a time, and prints one summary. That took 9 and 10 minutes on eight shared cores of a machine whose load was 110 to 170 on 32 cores.
+
+| Area | Promise | Rule |
+|---|---|---|
+| Upgrades | Servers, mounts and jobs of neighbouring formats work together, and each can go back until `--finish` | All rules, with `--upgrade` |
+| | `--finish` names an old server or mount, and no shard has the new format before it | `operators_answers` |
+| | It succeeds when it is run again after it, a server or all servers were killed. The new format outlasts further faults | `operators_answers` |
+| | Afterwards an old server exits, an old command fails, and an old mount gives `EPROTONOSUPPORT` | `operators_answers` |
+| Revocations | Once `revoke` has returned, that mount saves nothing more and gives no old answer, even if it was paused | `revocations` |
+| | What it had synced stays | `revocations`, `contents` |
+| | A new mount with that certificate gives `EKEYREVOKED`, also after a power cut on all servers | `revocations` |
+| Jobs without root | Claims, workspaces, caches, quotas and `--keep` hold as they do for root | The rules of those |
+| | A step runs as the user, and the job's end also saves what it wrote outside its directory | `fixed_answers`, `contents` |
+| | Another user can't run a step, finish the job or use its directory. The user can't use `--force` or raise the quota | `strangers` |
+| Claims | A move across the directory's edge leaves the file on one side at least, with two such moves in opposite directions | `edges` |
+| | An append of up to 1,000 pieces, by `O_APPEND` or by `RWF_APPEND` alone, is whole for other mounts and after a loss | `appends` |
+| | `deputy jobs` lists a job while it runs, and not once it has succeeded | `listed_jobs` |
+| Moves | A silent server's replicas are replaced with no operator | `operators_answers`, under the storm `destruction` |
+
+An upgrade goes to the feature `next-format`. Nodes go forward and back amid the storms, and so does the build that jobs and the operator use. Then all go forward, `--finish` is struck, and the storms go on.
+No client is killed for the minute before `--finish`, since it waits for every client that has lost touch, even one of the new build.
+
+"Start" is b937aa29. "Mended" is 0883208b with the two fixes, and so has neither the index's approval of whole packs nor the joined parts of bundles. "Calls" is the earlier load, with jobs.
+
+| Load and cluster | Start: seed, size, faults | Broken | Mended: seed, size, faults | Broken |
+|---|---|---|---|---|
+| Calls, three servers, S3, upgrade | 14011: 122,230; 47 | Starved reader; waits of 5.1 and 5.6 s; a known `SIGBUS` | 14021: 152,047; 43 | Starved reader; a wait of 6.1 s |
+| Calls, three servers | 14014: 218,259; 49 | - | 14024: 136,784; 45 | - |
+| Calls, six servers, S3 | 14015: 62,540; 50 | A wait of 5.7 s | 14025: 91,908; 46 | - |
+| Calls, six servers | 14018: 168,950; 58 | - | 14028: 151,191; 51 | - |
+| Episodes, three servers | 14012: 814; 39 | Claim stays | 14022: 936; 32 | Not listed |
+| Episodes, six servers, upgrade | 14013: 1,405; 60 | Not listed, expiry (4) | 14023: 1,114; 64 | Expiry |
+| Episodes, seven servers, destructions | 14016: 906; 42 | Claim stays, not listed, expiry (3) | 14026: 816; 31 | - |
+| Episodes, six servers, S3, three times the busy writers | 14017: 412; 39 | Expiry | 14027: 499; 40 | Expiry |
+
+- **Not listed:** [`deputy jobs` left out a job whose directory was moving.](../bugs/jobs/moving-job-is-not-listed.md)
+- **Starved reader:** [a job's read through the page cache waited up to 18 s.](../bugs/kernel/reader-through-pages-starves.md)
+- **The other waits** were not traced. Three were beside a paused or dead node or a hidden server, and the one of 5.6 s was a `splice` of a file that all mounts wrote.
+
+The four runs of episodes on the mended build judged 104 revocations with 1,806 later changes, 145 jobs that strangers tried, 238 looks at moves that a loss had cut short, and 1,090 reads of logs.
+`forge.py` spoiled each of two records in 36 ways. All were caught, and each of the 98 counted promises broke under some forgery.
+
+### Trials, and the checker's own mistakes
+
+Seeds 14001 to 14006 ran on the first build while the rules were written. 14002 (calls, six servers, S3) held over 276,058 calls. 14003 found the missing job, and 14004 and 14005 met the expiry. These alarms changed the checker:
+
+| Alarm | Cause | Change |
+|---|---|---|
+| A revocation hung | The checker forked with a file open on a mount that it had paused | The writer has a process of its own |
+| Two appends and one write were short | Each one's daemon was killed during the call. No other mount saw a part of those appends | That failure of its own mount excuses a short count |
+| Three refusals did not say why | The checker kept only the end of the text | It keeps all |
+| A mapping showed an empty file | `SIGBUS` for a file's first fault beside a `copy_file_range`, which is a known issue | It is reported as known |
+
+### The farm's two violations of progress
+
+The records of [that run](the-farm-through-failures.md#the-full-size-2c5bb1b) are lost, so this is by reading. `deputy check` allows a call 30 s. But it recorded a *probe*, which is a `chmod` and an `fsync` on every shard in turn, as one call.
+With 40 shards, syncs of 0.75 s would break that rule, and just two mounts probe. A probe that has taken a second now goes on as another call, so the limit holds for each shard's sync.
