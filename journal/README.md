@@ -268,6 +268,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A job succeeded over what its killed inner job had written elsewhere](bugs/jobs/killed-inner-job-leaves-work-unsaved.md)
 - [A job's listing did not show one moment](bugs/jobs/listings-in-a-claim.md)
 - [A move across a claim's edge lost a saved file](bugs/jobs/move-across-a-claims-edge.md)
+- [`deputy jobs` leaves out a job whose directory is moving](bugs/jobs/moving-job-is-not-listed.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
 - [A job that was put out could change its successor's tree](bugs/jobs/ousted-job-changes-its-successors-tree.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bugs/jobs/outer-job-kills-an-inner-daemon.md)
@@ -355,6 +356,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A read got a zero that was never in the file](bugs/kernel/read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bugs/kernel/read-only-remount.md)
 - [A user could overwrite a file that it might only read](bugs/kernel/reader-overwrites-a-file.md)
+- [A read through the page cache can wait for many of other mounts' writes](bugs/kernel/reader-through-pages-starves.md)
 - [Merely reading a program kept other mounts from writing it](bugs/kernel/reading-a-program-refuses-writers.md)
 - [Readings of `/proc/locks` piled up, a thread each](bugs/kernel/readings-of-the-lock-table-pile-up.md)
 - [On Linux 6.18 a refused write left a mapping with `SIGBUS`](bugs/kernel/refused-write-voids-a-held-page.md)
