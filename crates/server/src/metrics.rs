@@ -94,7 +94,7 @@ const OF_CORE: &[Metric<deputy_shard::Status>] = &[
 
 #[rustfmt::skip]
 const OF_INDEX: &[Metric<IndexCounts>] = &[
-    (Counter, "deputy_index_questions", "Batches that have asked where their bytes are", |c| c.questions),
+    (Counter, "deputy_index_questions", "Questions about chunks or shared packs", |c| c.questions),
     (Counter, "deputy_index_put_off", "Questions that it could not answer", |c| c.put_off),
     (Counter, "deputy_index_told_to_wait", "Answers that some bytes are coming", |c| c.told_to_wait),
     (Counter, "deputy_index_roll_calls", "Times that shared packs were listed before an answer", |c| c.roll_calls.count),

@@ -65,7 +65,7 @@ That growth ends when the sag came, and it would stay. It is gradual, so the ste
 
 **Not explained:** after the collapse the workers took in 160 to 400 MB/s, against 42.
 
-## What was changed
+## What was changed first
 
 None of it has run on many machines.
 
@@ -80,19 +80,20 @@ The count of a missing link begins again when the servers are changed, or when o
 
 Longer election timeouts for shard 0 would slow every real failover, and a larger burst would pass them. A smaller limit than a million would cap the index at that many hashes for each roll call.
 
-## What to do next, in this order
+## What followed
 
-1. **Keep the copies warm** (steps 3 and 4, about 20 lines in `copy.rs`). Forget a pack only if its sample is `Unknown` or elsewhere, and ask again only for that pack's hashes. Places stay true, and each use still needs its sample confirmed. Merge lists of reads, keeping the younger of two.
-2. **Send each pack's sample once for many questions.** A copy can gather its questions for 50 ms, and send their samples together. Better, it asks only for the next roll call, and the index answers with the packs that have passed it. The index's work then follows the packs, not the batches. This removes the guessed cause of the sag, so measure that first.
-   Copies should then remember mostly dead packs too, and count for themselves whether half of one is asked for.
-3. **Don't take a slow index for a dead link** (step 2). Repeat only the oldest question by a detour, and send all that way only if its answer comes by the detour first.
-4. **Don't give shard 0's lead back for preference while its index is busy,** or not before several minutes (step 6). An operator's or the balancer's new placement should still count at once.
-5. Move the index to a thread of its own. Then none of its events can delay a heartbeat. Taking stock and growing the catalogue's table are still single events, and were not timed.
+| Cause | Remedy |
+|---|---|
+| The copies spare the index less and less | [A copy has its packs approved as a bitmap](approving-packs.md). Gathering the samples, as was planned here, would have gained little |
+| The copies go cold (steps 3 and 4) | [They forget only packs that are gone, and merge lists of reads](approving-packs.md#the-options) |
+| A slow index is taken for a dead link (step 2) | [Pings tell them apart](approving-packs.md#the-options) |
+| Each election costs two cold starts (step 6) | [A busy index keeps its lead](recovering-under-a-farm.md#one-cold-index-for-each-fault-not-two) |
+| Every client repeats its offers, which was overlooked here | [Leaders pass on only a few](recovering-under-a-farm.md#repeated-offers) |
+
+The index still runs on shard 0's thread. On a thread of its own, none of its events could delay a heartbeat.
 
 ## How to reproduce it on one machine
 
 The long event: `cargo run --release -p deputy-index --example bursts`, at 4360b36c. The tests in `crates/index/tests/bursts.rs` count the same in answers for each tick.
 
-The rest has not been tried. Use `LOCAL=1 scripts/bench-machines` as in [spreading shared packs](spreading-shared-packs.md#measured), with `REVISION_INTERVAL` in `farm/projects.rs` at one second, so that every file has been edited after 100 s.
-Record the index's counters from `deputy status` every five seconds. If the guess is right, its hashes for each saved file rise severalfold over those 100 s. They should rise again when the collector finds the first packs mostly dead.
-For the cold start, stop shard 0's leader for 1.2 s with `SIGSTOP`, and see how long that ratio and the uploaded bytes take to come back. One machine asks too little to fill a roll call, unless the leader's process is held to a tenth of a core.
+The growth of the index's work shows [in a model of the full size](approving-packs.md#measured), but only a little [in a farm of a tenth of the files](recovering-under-a-farm.md#a-farm-that-ages-ten-times-as-fast). The collapse itself has not been reproduced.

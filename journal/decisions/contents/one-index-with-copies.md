@@ -24,6 +24,8 @@ A pack that is mostly dead stays only while half of its chunks are asked for, an
 
 Notes between shards go by two routes. These are long, so they take the second route only for 30 s after the index has owed an answer for half a second.
 
+Samples proved too many once a tree's files lay scattered over many packs. [Approvals of packs](approving-packs.md) have replaced them, and the rules for mostly dead packs and for the second route.
+
 ## A new leader
 
 With one index, an election would have had one server read every shared pack in use before it shared any. Writers wait five seconds for that, and then upload. So each copy in use fetches the times of the index's reads twice a minute, and gives them to the next leader.
