@@ -34,6 +34,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 ### Contents
 
 - [A store that has aged, and fewer requests to it](decisions/contents/aged-store.md)
+- [Approving packs, and not samples](decisions/contents/approving-packs.md)
 - [Many small packs as one object](decisions/contents/bundles.md)
 - [Clones hold their packs at the keeper, under a loan from the borrower](decisions/contents/clones.md)
 - [Collecting packs by mark and sweep](decisions/contents/collection.md)
