@@ -132,7 +132,7 @@ An older script had given no verdict on busy cores. It fills the shared log besi
 
 ## The second check
 
-It was written from the manual too, by somebody who had written none of the product, and who then mended two of the first check's findings. Its code is in the commit "Check upgrades, revocations and jobs without root from outside", which the next commit reverts.
+It was written from the manual too, by somebody who had written none of the product, and who then mended two of the first check's findings. Its code is in commit 4a68a5c8, which the next commit reverts.
 Its `run-all` makes eight runs, four at a time, and prints one summary. That took 9 and 10 minutes on eight shared cores of a machine whose load was 110 to 170 on 32 cores.
 
 | Area | Promise | Rule |
@@ -174,6 +174,9 @@ No client is killed for the minute before `--finish`, since it waits for every c
 
 The four runs of episodes on the mended build judged 104 revocations with 1,806 later changes, 145 jobs that strangers tried, 238 looks at moves that a loss had cut short, and 1,090 reads of logs.
 `forge.py` spoiled each of two records in 36 ways. All were caught, and each of the 98 counted promises broke under some forgery.
+
+Two more runs on six servers used a build with the index's approval of whole packs, and without the two fixes. 14032 (episodes) met only the missing job and the expiry.
+14031 (194,060 calls, S3) had one `EFAULT`, for a read into a mapping. Its record and its mount's log show the known case of a file's first fault beside a `copy_file_range`. The committed rules don't mark that one as known.
 
 ### Trials, and the checker's own mistakes
 

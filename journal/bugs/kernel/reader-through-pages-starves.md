@@ -1,6 +1,6 @@
 # A read through the page cache can wait for many of other mounts' writes
 
-**Open, and not traced. Found by** [the outside check](../../measurements/new-promises-under-faults.md), in two of its six runs of calls on S3. The machine had four times as many runnable threads as cores.
+**Open, and not traced. Found by** [the outside check](../../measurements/new-promises-under-faults.md), in two of its seven runs of calls on S3. The machine had four times as many runnable threads as cores.
 
 **How it shows.** Five mounts keep writing one small file. A job reads a part of it by `splice` or through a mapping, and waits 5.7 to 18 s. The bytes are right.
 
