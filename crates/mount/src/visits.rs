@@ -101,6 +101,14 @@ impl Visits {
         Some(answer.visit)
     }
 
+    /// `thread` has closed a descriptor whose locks are lost. That may have been before its jobs began. It may block, as a look does.
+    pub(crate) fn report_lost_lock(&self, thread: u32) {
+        lineage_of(thread)
+            .into_iter()
+            .flat_map(|(jobs, _)| jobs)
+            .for_each(|job| self.notes.report_lost_lock(job));
+    }
+
     /// Call before each change, lock or `open` that `thread` asks for.
     ///
     /// It may block: whoever looks at a process just as that ends is left to free its memory, which can wait for a mount.

@@ -11,7 +11,9 @@
 **Fix.** Every lock leaves a second kind of note, which asks for no save. The mount remembers with it how many locks it had lost by then. At the job's end it waits until it is sure of its locks (`ConfirmLocks`), and marks the note if that count has grown. A mount that has died can't answer, which fails the job too. To leave the note after the grant would spare a job that is refused, but miss a loss that comes in between.
 
 A tester of this fix got 0 from `flock FILE deputy run …`, whose lock is taken before the job exists. So a `close` of a descriptor that has asked for a lock leaves the note too, and the job's daemon closes each inherited one as it starts. The supervisor could not do that, since it would end its own `fcntl` locks.
-To check every inherited file at the end would fail a job whose input is on a mount that has been restarted. An inherited lock still fails no job if it was lost before the start, or if no note can be left. Only its descriptor reports that.
+To check every inherited file at the end would fail a job whose input is on a mount that has been restarted. An inherited lock still fails no job if no note can be left. Only its descriptor reports that (`a_job_from_a_setuid_launcher_fails_if…`, which is expected to fail).
+
+A lock that had been lost before the job's start failed no job either, since its note began with the mount's count of lost locks as it was by then. But the daemon's `close` of that descriptor fails, so the mount now marks the note of any job that closes a descriptor which has asked for a lock and reports a loss. The job still runs, and then gives 125.
 
 Where no note can be left, a change is saved at once. A lock has no such way out, so it gets `ENOLCK`. That also goes for a caller whose ancestors can't be found.
 
@@ -22,4 +24,4 @@ Where no note can be left, a change is saved at once. A lock has no such way out
 
 **Cost.** A job that has asked for a lock on another mount waits while that is paused, or holds any lock without a lease. It fails if that dies or loses anybody's lock, even if it has unlocked long before. A job with another `/run`, or from a setuid launcher, can use SQLite only on its own mount. Each thread that takes locks has its ancestors looked up ten times a second.
 
-**Tests.** `jobs::a_job_fails_if_another_mount_loses_its_lock…` and `…its_shared_lock`, `a_job_with_a_shared_lock_on_another_mount…`, `a_job_with_a_lock_on_another_mount…` and `a_job_from_a_setuid_launcher_gets_locks…`.
+**Tests.** `jobs::a_job_fails_if_another_mount_loses_its_lock…` and `…its_shared_lock`, `a_job_fails_if_a_lock_that_it_inherits_was_lost…`, `a_job_with_a_shared_lock_on_another_mount…`, `a_job_with_a_lock_on_another_mount…` and `a_job_from_a_setuid_launcher_gets_locks…`.

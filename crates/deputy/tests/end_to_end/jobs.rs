@@ -891,6 +891,40 @@ fn a_job_fails_if_a_lock_that_it_has_inherited_is_lost_but_not_for_a_file_withou
     assert_eq!(jobs.each_mut().map(|job| (job.go_on(), job.end().0).1), [LOST, Some(0)]);
 }
 
+/// A shell that has locked `name` on another mount, and has `then` printed a line.
+fn start_locker(cluster: &TestCluster, name: &str, then: &str) -> Job {
+    let script = format!("exec 9<mnt1/{name}; flock 9; {then}");
+    let mut job =
+        Job::start(Command::new("sh").args(["-ec", &script, DEPUTY]).current_dir(cluster.layout.root()));
+    job.line();
+    job
+}
+
+#[test]
+fn a_job_fails_if_a_lock_that_it_inherits_was_lost_before_it_began_but_not_for_one_taken_since() {
+    let cluster = cluster_with("touch old new");
+    let start = |name| {
+        start_locker(&cluster, name, &format!(r#"echo; read line; exec "$0" run mnt0/{name}-job -- true"#))
+    };
+    let old = start("old");
+    lose_the_other_mounts_locks(&cluster);
+    accept_loss(&cluster.mount(1));
+    assert_eq!([old, start("new")].each_mut().map(|job| (job.go_on(), job.end().0).1), [LOST, Some(0)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a job that gets no note")]
+fn a_job_from_a_setuid_launcher_fails_if_an_inherited_lock_is_lost() {
+    let cluster = cluster_with("touch lock");
+    let launch = r#"exec setpriv --ruid 4321 "$0" run mnt0/job -- sh -c 'echo; read line'"#;
+    let mut job = start_locker(&cluster, "lock", launch);
+    lose_the_other_mounts_locks(&cluster);
+    job.go_on();
+    let status = job.end().0;
+    assert_ne!(status, Some(0), "known issue: a job that gets no note succeeds over a lost lock");
+    assert_eq!(status, LOST);
+}
+
 #[test]
 fn a_job_with_a_lock_on_another_mount_waits_for_no_strangers_work() {
     let cluster = cluster_with("touch lock; mkdir job");

@@ -882,10 +882,11 @@ impl Filesystem for Adapter {
         }
         let (fs, origin) = self.begin(request);
         let closing = fs.host().read_ahead.closing(handle(file), Tid(request.pid()));
-        let visit = self.visit(request, Some(Stake::Locks));
+        let (visit, visits, thread) = (self.visit(request, Some(Stake::Locks)), self.visits, request.pid());
         self.acknowledge(reply, async move {
             closing.await;
-            if fs.host().read_ahead.may_lock(handle(file)) {
+            let may_lock = fs.host().read_ahead.may_lock(handle(file));
+            if may_lock {
                 // A job may have inherited the lock. Its daemon closes all that it has inherited, before the command starts.
                 visit.await;
                 // A process that is being killed loses its locks all the same.
@@ -893,7 +894,11 @@ impl Filesystem for Adapter {
             }
             let landed = fs.save_landed(origin, Ino(ino.0)).await;
             fs.host().page_holder.close(NodeId(ino.0)).await;
-            fs.flush(origin, (Ino(ino.0), handle(file)), owner.0).await.and(landed)
+            let flushed = fs.flush(origin, (Ino(ino.0), handle(file)), owner.0).await;
+            if may_lock && flushed == Err(deputy_filesystem::Errno::IO) {
+                fs.host().pool.unblock(move || visits.report_lost_lock(thread)).await;
+            }
+            flushed.and(landed)
         });
     }
 

@@ -47,6 +47,8 @@ struct Left {
     file: File,
     /// By the time that it was left.
     lost_locks: u64,
+    /// The job has been seen to have a lock that is lost.
+    has_lost_lock: bool,
 }
 
 impl Left {
@@ -77,7 +79,7 @@ impl Notes {
             left.extract_if(.., |note| interests.lacks(note.job.name)).for_each(|over| self.remove(&over));
             make_dir()?;
             let file = File::options().append(true).create(true).open(self.path(job, stake))?;
-            left.push(Left { job, stake, file, lost_locks });
+            left.push(Left { job, stake, file, lost_locks, has_lost_lock: false });
         }
         Ok(())
     }
@@ -89,11 +91,19 @@ impl Notes {
         }
     }
 
+    /// One of `job`'s own, which may be older than its note.
+    pub(super) fn report_lost_lock(&self, job: Job) {
+        let mut left = self.left.lock();
+        left.iter_mut()
+            .filter(|it| (it.job, it.stake) == (job, Stake::Locks))
+            .for_each(|it| it.has_lost_lock = true);
+    }
+
     /// No job takes its locks for sound before it has had this done.
     pub(crate) fn report_lost_locks(&self) -> io::Result<()> {
         let (lost_locks, left) = ((self.lost_locks)(), self.left.lock());
         left.iter()
-            .filter(|it| it.stake == Stake::Locks && it.lost_locks < lost_locks)
+            .filter(|it| it.stake == Stake::Locks && (it.has_lost_lock || it.lost_locks < lost_locks))
             .try_for_each(Left::mark)
     }
 
