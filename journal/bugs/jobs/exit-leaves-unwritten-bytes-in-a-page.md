@@ -10,6 +10,7 @@ Now it asserts that the page has the bytes before it kills the writer. With an `
 
 **Cost.** A process that leaves such a descriptor to its exit waits about a millisecond, and the file's pages are filled again. Nothing in `/proc` tells an `exit` that has killed threads from one that has not.
 
-**What is left,** by reading: another thread's `exec` kills a writer too. Its pages are then dropped only when a process exits with that descriptor, and so not if it has `O_CLOEXEC`.
+**What is left:** another thread's `exec` kills a writer too. Its pages are then dropped only when a process exits with that descriptor, and so not if it has `O_CLOEXEC`. `a_write_in_a_claim_that_another_threads_exec_ends…` is expected to fail on old kernels.
+To drop them at any `close` during an `exec` would cost each program that a build tool starts a millisecond, and the pages of every file that the tool has open for writing. That was not built.
 
 **Test.** `a_write_in_a_claim_that_another_threads_exit_ends…`, which also runs on Linux 6.12.

@@ -60,6 +60,6 @@ Each operation checks that where it checks the marker, so an overlay that comes 
 
 **Cost.** A store on s3fs or ceph-fuse that was made elsewhere stops until an operator creates the file, which `status` names. Each operation of a server on a directory makes one `fstatfs` more.
 
-**What is left,** by reading. FUSE has no id, nor has an overlay one of its own before Linux 6.6, so there a permit holds for others of its kind, or on the same upper disk. `deputy up` below an overlay on the whole cluster saves into that, with the servers' disks.
+**What is left,** by reading but for `a_server_whose_store_is_allowed_on_fuse…`, which is expected to fail. FUSE has no id, nor has an overlay one of its own before Linux 6.6, so there a permit holds for others of its kind, or on the same upper disk. `deputy up` below an overlay on the whole cluster saves into that, with the servers' disks.
 
 **Tests.** In `moved_store`: `an_only_server_below_an_overlay…`, `servers_that_are_all_below_one_overlay…`, `a_cluster_that_is_copied_whole…` and `a_sole_replica_on_overlayfs…`.

@@ -12,4 +12,5 @@ Now a `stat` of a file that is open for reading waits until the kernel has its s
 
 **Tests.** `races: a_getattr_that_has_seen_an_append…`, `nor_to_one_from_before_a_chmod…` and `sim: a_stat_shows_no_size_that_a_starved_writer…`.
 
-**What is left.** By reading, a `stat` between two parts of one large write can still show more than the kernel has, if its reply is discarded.
+**What is left.** A `stat` between two parts of one large write can still show more than the kernel has, if its reply is discarded. The simulator shows that in `nor_one_that_a_writer_between_two_parts…`, which is expected to fail.
+Such a `stat` can't wait for the write's end, since the writer may be waiting for a page of its buffer for any length of time.

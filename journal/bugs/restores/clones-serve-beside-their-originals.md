@@ -25,5 +25,5 @@ That was found by reading, and the episode `ClonesOfHungServers` then failed in 
 A server that has outwaited a twin now starts cold only beside members that have made sure of having none, or have reported for 15 s. Both objections to the dropped option fall away: servers that have restarted in place wait for nobody, and a member without the store holds the others up for 15 s at most.
 After a reboot of all, it costs nothing unless one starts over 40 s after the rest.
 
-**What is left.** A clone that can't ask its original, since it lacks the store, says nothing in those 15 s.
+**What is left.** A clone that can't ask its original, since it lacks the store, says nothing in those 15 s. The episode `LateCloneWithoutStore` shows that: 16 of 20 seeds fail, and its test is expected to. To wait longer would let any member without the store hold up a cold start after a reboot.
 And a store that takes no empty object has no beacons of a server that has rebooted meanwhile, so its clone asks nobody.

@@ -16,7 +16,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, pr
 use crate::doubts::{start, three_mounts};
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, list, stop};
 use crate::jobs::{Job, job_arguments};
-use crate::mapped_pages::{READ, after_a_read_into, start_python};
+use crate::mapped_pages::{READ, after_a_read_into, fail_on_old_kernels, start_python};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::read_buffers::has_thread_in;
 
@@ -94,11 +94,20 @@ fn a_write_in_a_claim_that_is_killed_before_the_daemon_has_read_it_leaves_nothin
 /// The thread that closes the file has had no fatal signal.
 #[test]
 fn a_write_in_a_claim_that_another_threads_exit_ends_leaves_nothing_in_its_page() {
-    let write = "import signal, threading; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); \
-                 threading.Thread(target=os.pwrite, args=(file, b'new', 0)).start(); \
-                 signal.sigwait([signal.SIGUSR1]); os._exit(0)";
-    ends_an_unread_write(write, Signal::USR1);
+    ends_an_unread_write(&format!("{WRITE_IN_A_THREAD}; os._exit(0)"), Signal::USR1);
 }
+
+/// Nor is it exiting. This is expected to fail on the kernels where it is known to.
+#[test]
+fn a_write_in_a_claim_that_another_threads_exec_ends_leaves_nothing_in_its_page() {
+    let exec =
+        || ends_an_unread_write(&format!("{WRITE_IN_A_THREAD}; os.execlp('true', 'true')"), Signal::USR1);
+    fail_on_old_kernels(exec, PAGE_KEEPS_THE_WRITE);
+}
+
+const WRITE_IN_A_THREAD: &str = "import signal, threading; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); \
+    threading.Thread(target=os.pwrite, args=(file, b'new', 0)).start(); signal.sigwait([signal.SIGUSR1])";
+const PAGE_KEEPS_THE_WRITE: &str = "the page has bytes that the file never had";
 
 fn ends_an_unread_write(write: &str, signal: Signal) {
     let cluster = three_mounts();
@@ -118,7 +127,7 @@ fn ends_an_unread_write(write: &str, signal: Signal) {
     writer.wait().unwrap();
     // An `open` waits for the drop.
     File::open(claim.dir.join("f")).unwrap();
-    assert_eq!(mapping.load(0), b'o');
+    assert_eq!(mapping.load(0), b'o', "{PAGE_KEEPS_THE_WRITE}");
     let paths = [claim.dir.join("f"), cluster.mount(1).join("job/f")];
     assert_eq!(paths.map(|it| fs::read_to_string(it).unwrap()), ["old\n"; 2]);
 }

@@ -354,7 +354,7 @@ pub(crate) fn is_old_kernel() -> bool {
     ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
 }
 
-fn fail_on_old_kernels(test: fn(), issue: &str) {
+pub(crate) fn fail_on_old_kernels(test: fn(), issue: &str) {
     if is_old_kernel() {
         let failure = std::panic::catch_unwind(test).expect_err("the known issue has gone");
         assert!(failure.downcast::<String>().unwrap().contains(issue));

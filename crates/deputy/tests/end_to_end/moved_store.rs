@@ -172,6 +172,23 @@ fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_ta
     });
 }
 
+/// A copy on another mount of FUSE stands for an overlay of that kind.
+#[test]
+#[should_panic(expected = "known issue: one permit holds for all of FUSE")]
+fn a_server_whose_store_is_allowed_on_fuse_refuses_another_mount_of_fuse_that_covers_it() {
+    let outer = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let store = outer.mount(0).join("store");
+    let options = "--mounts 0 --shards 1 --servers 1 --replicas 1";
+    let cluster = TestCluster::up(&format!("{options} --store {}", store.display()));
+    cluster.kill(&[Server(0)]);
+    bash(&outer.mount(1), &format!("cp -a store copy; mount --bind copy {}", store.display()));
+    let _cover = Cover(store);
+    succeed(cluster.up_command().arg("--no-wait"));
+    let is_refused = || cluster.status()["problems"].to_string().contains("is on overlayfs or FUSE");
+    eventually("it serves, or refuses to", || cluster.status()["available"] == true || is_refused());
+    assert!(is_refused(), "known issue: one permit holds for all of FUSE");
+}
+
 #[test]
 fn an_only_server_below_an_overlay_confirms_nothing_that_a_mount_outside_cannot_read() {
     let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1 --servers 1 --replicas 1 --no-start");

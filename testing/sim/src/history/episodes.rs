@@ -33,12 +33,14 @@ pub enum Episode {
     Clones,
     /// The same, while the originals can read the store, and their writes to it hang.
     ClonesOfHungServers,
-    /// As `Clones`, but the only clone whose original can answer is started last, and much later. That is a known issue.
+    /// As `Clones`, but the only clone whose original can answer is started last, and much later.
     LateClone,
+    /// The same, and it can't ask, since it lacks the store. That is a known issue.
+    LateCloneWithoutStore,
 }
 
 impl Episode {
-    /// But for the two that stage one case each.
+    /// But for those that stage one case each.
     pub const ALL: [Episode; 8] = {
         use Episode::*;
         [Restarts, OldDisks, FullStore, OldStore, StoreLosesPower, StrayServer, MissedDisk, Clones]
@@ -47,9 +49,12 @@ impl Episode {
 
 /// Runs these on one farm, with all else drawn from `seed`. Panics if a promise is broken.
 pub fn run_episodes(seed: u64, episodes: &[Episode]) {
-    let needs_peers = episodes
-        .iter()
-        .any(|it| matches!(it, Episode::StrayServer | Episode::MissedDisk | Episode::LateClone));
+    let needs_peers = episodes.iter().any(|it| {
+        matches!(
+            it,
+            Episode::StrayServer | Episode::MissedDisk | Episode::LateClone | Episode::LateCloneWithoutStore
+        )
+    });
     let mut farm = Farm::new(seed, [3, 3, 5, 1][seed as usize % if needs_peers { 3 } else { 4 }]);
     for episode in episodes {
         farm.load = Load::Files;
@@ -64,7 +69,8 @@ pub fn run_episodes(seed: u64, episodes: &[Episode]) {
             Episode::MissedDisk => farm.missed_disk(),
             Episode::Clones => farm.clones(),
             Episode::ClonesOfHungServers => farm.clones_of_hung_servers(),
-            Episode::LateClone => farm.late_clone(),
+            Episode::LateClone => farm.late_clone(Access::Open),
+            Episode::LateCloneWithoutStore => farm.late_clone(Access::None),
         }
     }
     farm.settle();
@@ -333,15 +339,18 @@ impl Farm {
         self.machines.drain(self.all());
     }
 
-    fn late_clone(&mut self) {
+    fn late_clone(&mut self, access: Access) {
         let clones = self.clone_all();
         for server in self.all().skip(1) {
             self.set_access(server, Access::None);
             self.start(clones.start + server);
         }
         self.run_for(secs(70));
+        self.set_access(clones.start, access);
         self.start(clones.start);
         self.run_up_to(secs(2));
+        // An original that saves would show the clones that they are behind.
+        self.run_for(if access == Access::Open { Duration::ZERO } else { secs(20) });
         self.load = Load::Names;
         self.run_for(secs(20));
         self.machines.drain(clones);

@@ -201,7 +201,18 @@ fn a_store_beyond_the_old_end_outlasts_a_starved_truncation_whose_size_a_stat_ha
 /// The kernel discards the reply to the `stat`.
 #[test]
 fn a_stat_shows_no_size_that_a_starved_writer_has_yet_to_give_the_kernel() {
-    let race = with_a_page(async |thread: &mut Thread, file: &File| {
+    stat_beside_a_write(true, "a splice would end too soon");
+}
+
+/// The writer has run, and waits for the memory of its next part.
+#[test]
+#[should_panic(expected = "known issue: a stat amid a write")]
+fn nor_one_that_a_writer_between_two_parts_has_yet_to() {
+    stat_beside_a_write(false, "known issue: a stat amid a write leaves an old size");
+}
+
+fn stat_beside_a_write(is_starved: bool, complaint: &'static str) {
+    let race = with_a_page(async move |thread: &mut Thread, file: &File| {
         let (machine, inode) = (Rc::clone(&thread.machine), Rc::clone(file.inode()));
         let flags = Opening(libc::O_WRONLY);
         let writer = thread.open(&path(&machine.vfs.root, "f"), flags).await.unwrap();
@@ -213,14 +224,19 @@ fn a_stat_shows_no_size_that_a_starved_writer_has_yet_to_give_the_kernel() {
         machine.scheduler.spawn(Side::Kernel, async move {
             let _lock = starved.lock(&inode.lock).await;
             starved.fuse_write(write).await.unwrap();
-            starved.machine.scheduler.sleep(secs(3)).await;
+            let pause = starved.machine.scheduler.sleep(secs(3));
+            if is_starved {
+                pause.await
+            } else {
+                starved.asleep(pause).await
+            }
             starved.machine.vfs.modify(&inode, |cached| cached.attr.size = 5);
         });
         thread.asleep(machine.scheduler.sleep(secs(1))).await;
         assert_eq!(file.inode().attr().size, 3);
         next_call(thread);
         assert_eq!(thread.fuse_getattr(file.inode().node, None).await.unwrap().attr.size, 5);
-        assert_eq!(file.inode().attr().size, 5, "a splice would end too soon");
+        assert_eq!(file.inode().attr().size, 5, "{complaint}");
         thread.close(writer).await;
     });
     assert_eq!(race.end().0, Ok(()));
