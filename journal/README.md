@@ -295,6 +295,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Callers outside the mount's PID namespace](bugs/kernel/callers-without-an-id.md)
 - [`CAP_CHOWN` alone gave away another's setuid file](bugs/kernel/cap-chown-gives-away-a-setuid-file.md)
 - [On old kernels a rename or unlock after `munmap` overtook scattered stores](bugs/kernel/change-overtakes-scattered-stores.md)
+- [A check of access never ended while another mount kept changing the ACL](bugs/kernel/check-starves-beside-a-changing-acl.md)
 - [A `chmod` zeroed bytes in a cached page](bugs/kernel/chmod-zeroes-a-page.md)
 - [A mapping kept its clean pages after the lease, if many others had stores](bugs/kernel/clean-pages-behind-stores.md)
 - [A read gave `EIO` if its descriptor was closed meanwhile](bugs/kernel/closed-descriptor-fails-a-read.md)

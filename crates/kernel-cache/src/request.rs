@@ -69,6 +69,7 @@ impl CallKind {
             | Call::StatSealed { .. }
             | Call::LearnTimes { .. }
             | Call::GetXattrs { .. }
+            | Call::GetAttrAndXattrs { .. }
             | Call::ReadLink { .. } => CallKind::PathWalk,
             Call::Make { .. }
             | Call::Create { .. }

@@ -77,6 +77,8 @@ operations! {
     LearnTimes { dir: Ino } -> ();
     SetAttr { ino: Ino, handle: Option<Handle>, set: args::SetAttr } -> Stat;
     GetXattrs { ino: Ino } -> Xattrs;
+    /// `GetAttr` and `GetXattrs` from one look. Between two, another client could change the inode every time.
+    GetAttrAndXattrs { ino: Ino } -> Box<(Stat, Xattrs)>;
     ChangeXattr { ino: Ino, change: XattrChange } -> ();
     ReadLink { ino: Ino } -> Bytes;
     List { dir: Ino } -> Listing;

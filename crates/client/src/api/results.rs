@@ -172,6 +172,7 @@ results! {
     Departed(Departure),
     Stat(Stat),
     Xattrs(Xattrs),
+    StatAndXattrs(Box<(Stat, Xattrs)>),
     Link(Bytes),
     Listing(Listing),
     Created(Created),

@@ -5,8 +5,9 @@ use deputy_proto::{Acl, Attr, Ino, Intent, Kind, MAX_XATTR_BYTES, Mode, Xattrs};
 
 use super::attempt::Attempt;
 use super::files::ensure_writable;
+use super::lookup;
 use super::permission::{Access, SET_GID};
-use crate::api::{FsError, SetAttr, XattrChange};
+use crate::api::{FsError, SetAttr, Stat, XattrChange};
 use crate::runtime::OpResult;
 
 const NAMESPACES: [&[u8]; 3] = [Xattrs::OF_USERS, b"trusted.", b"security."];
@@ -20,6 +21,10 @@ pub(super) fn get(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Xattrs> {
     };
     Access::new(at.call.caller(), attr, xattrs).read_xattrs()?;
     Ok(xattrs.shown_with(attr.perm).without_hidden())
+}
+
+pub(super) fn get_with_stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Box<(Stat, Xattrs)>> {
+    Ok(Box::new((lookup::stat(at, ino)?, get(at, ino)?)))
 }
 
 pub(super) fn change(at: &mut Attempt<'_>, ino: Ino, change: &XattrChange) -> OpResult<()> {

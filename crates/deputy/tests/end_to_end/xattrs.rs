@@ -3,16 +3,22 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use deputy_local::Node;
 use deputy_proto::Acl;
-use rustix::fs::{Access, AtFlags, XattrFlags, accessat, fgetxattr, getxattr, removexattr, setxattr};
+use rustix::fs::{
+    Access, AtFlags, XattrFlags, access, accessat, fgetxattr, fsetxattr, getxattr, removexattr, setxattr,
+};
 use rustix::io::Errno;
 
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, succeed, under_load, with_slowed_timeouts};
+use crate::harness::{
+    NO_TIMEOUTS, PATIENCE, TestCluster, bash, eventually, succeed, under_load, with_slowed_timeouts,
+};
 use crate::permissions::as_user;
 
 /// Mounts 0 and 1 have `--xattrs`, and anybody can reach them.
@@ -338,6 +344,31 @@ fn a_hidden_caller_gets_no_access_by_an_acl_that_was_set_after_its_group_lost_th
 fn a_hidden_caller_keeps_its_access_while_that_passes_from_its_group_to_its_name() {
     let steps = ["group(1234)", "acl(7)", "acl(7, 1234)", "group(3000)"];
     assert_eq!(try_during(TestCluster::up_with_hidden_calls, steps)[1], 0);
+}
+
+/// The ACL changes many times in each round trip.
+#[test]
+fn a_check_of_access_ends_though_another_mount_never_stops_changing_the_acl() {
+    for up in [TestCluster::up, TestCluster::up_with_hidden_calls] {
+        let cluster = up(&format!("--mounts 2 --servers 1 --shards 1 --rtt-us 50000 {NO_TIMEOUTS}"));
+        bash(&cluster.mount(0), "touch f; chown 77 f; setfacl -m u:1000:r f; sync -f .");
+        let (file, user) = (fs::File::open(cluster.mount(0).join("f")).unwrap(), AtomicU32::new(1000));
+        let (name, mut first) = ("system.posix_acl_access", [0; 44]);
+        assert_eq!(fgetxattr(&file, name, &mut first), Ok(44));
+        let change = |_| {
+            // The id of the second entry.
+            let acl = [&first[..16], &user.fetch_add(1, SeqCst).to_le_bytes(), &first[20..]].concat();
+            fsetxattr(&file, name, &acl, XattrFlags::empty()).unwrap();
+        };
+        let ((tell, told), path) = (mpsc::channel(), cluster.mount(1).join("f"));
+        let mut outcome = None;
+        under_load(1, change, || {
+            eventually("the changes have begun", || user.load(SeqCst) > 1100);
+            thread::spawn(move || tell.send((0..5).try_for_each(|_| access(&path, Access::READ_OK))));
+            outcome = told.recv_timeout(PATIENCE).ok();
+        });
+        assert_eq!(outcome, Some(Ok(())));
+    }
 }
 
 #[test]

@@ -42,7 +42,9 @@ impl SecondPasses {
                 pass.has_looked |= *place == pass.place;
                 false
             }
-            Call::GetAttr { ino } | Call::ReadLink { ino } => pass.has_looked && ino != pass.place.dir,
+            Call::GetAttr { ino } | Call::GetAttrAndXattrs { ino } | Call::ReadLink { ino } => {
+                pass.has_looked && ino != pass.place.dir
+            }
             Call::Create { .. } | Call::Open { .. } => true,
             _ => false,
         };

@@ -36,7 +36,7 @@ impl<H: Host> Filesystem<H> {
             match Box::pin(self.host.is_checking_access(thread)).await {
                 Some(true) => value = Some(Box::pin(self.acl_for_check(origin, node, xattrs)).await?),
                 None if self.inspect_cache(|cache| cache.may_be_checking(thread, node)) => {
-                    return Box::pin(self.acl_for_either(origin, node, xattrs)).await;
+                    return Box::pin(self.acl_for_either(origin, node)).await;
                 }
                 _ => {}
             }
@@ -56,11 +56,14 @@ impl<H: Host> Filesystem<H> {
 
     /// The kernel joins an ACL with the mode from the caller's getattr, and with whatever owners it has
     /// when the caller next runs. So for a check of access it gets one that decides alone, and is of one moment.
-    async fn acl_for_check(&self, origin: Origin, node: NodeId, mut xattrs: Xattrs) -> Result<Bytes> {
+    async fn acl_for_check(&self, origin: Origin, node: NodeId, xattrs: Xattrs) -> Result<Bytes> {
         let gate = self.inspect_cache(|it| it.gate_passed(origin.request.thread, it.ino(node)));
-        let Gate { perm, uid, gid, .. } = match gate.filter(|it| it.acl == xattrs.acl_digest()) {
-            Some(gate) => gate,
-            None => self.stat_with(origin, node, &mut xattrs).await.map(|it| Gate::new(&it.attr, it.acl))?,
+        let (Gate { perm, uid, gid, .. }, xattrs) = match gate.filter(|it| it.acl == xattrs.acl_digest()) {
+            Some(gate) => (gate, xattrs),
+            None => {
+                let (stat, xattrs) = self.stat_with_xattrs(origin, node).await?;
+                (Gate::new(&stat.attr, stat.acl), xattrs)
+            }
         };
         // Linux ignores one whose mask is empty.
         let stored = xattrs.get(Xattrs::ACCESS_ACL).filter(|_| perm & 0o070 != 0);
@@ -69,15 +72,10 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// For a caller that may be in a check, or be a program that reads the ACL: see `checks.rs` in `deputy_kernel_cache`.
-    async fn acl_for_either(
-        &self,
-        mut origin: Origin,
-        node: NodeId,
-        mut xattrs: Xattrs,
-    ) -> Result<Cacheable<Option<Bytes>>> {
+    async fn acl_for_either(&self, mut origin: Origin, node: NodeId) -> Result<Cacheable<Option<Bytes>>> {
         let searches = self.must_guard_search(node);
         loop {
-            let stat = self.stat_with(origin, node, &mut xattrs).await?;
+            let (stat, xattrs) = self.stat_with_xattrs(origin, node).await?;
             let check = self.with(|it| it.begin_check(self.host.now(), origin.request, node, &stat)).await;
             if let Some(ticket) = check.ticket {
                 self.hold(origin.request.thread, ticket).await?;
@@ -96,15 +94,13 @@ impl<H: Host> Filesystem<H> {
         }
     }
 
-    /// Brings `xattrs` up to date until their ACL is that of the attributes.
-    async fn stat_with(&self, origin: Origin, node: NodeId, xattrs: &mut Xattrs) -> Result<Stat> {
+    /// The attributes, and the extended ones whose ACL goes with those. One look gives both, unless a right has come during it.
+    async fn stat_with_xattrs(&self, origin: Origin, node: NodeId) -> Result<(Stat, Xattrs)> {
         loop {
-            let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
-            if stat.acl != xattrs.acl_digest() {
-                *xattrs = self.xattrs(origin, node).await?;
-            }
+            let (stat, xattrs) =
+                *self.call(origin.about(node), op::GetAttrAndXattrs { ino: self.ino(node) }).await?;
             if stat.acl == xattrs.acl_digest() {
-                return Ok(stat);
+                return Ok((stat, xattrs));
             }
         }
     }
