@@ -17,4 +17,4 @@
 
 **Test.** `xattrs::a_check_of_access_ends_though_another_mount…`. Its round trip of 50 ms outlasts the pauses of a busy machine.
 
-**What is left.** On a mount that can't read stacks, a check still waits while the inode's *owners* keep changing. Only root can do that with users, but an owner can with two of its groups.
+**What is left,** by reading. On a mount that can't read stacks, a check can still wait while the inode's owner or group keeps changing, since the kernel must first be given those.
