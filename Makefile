@@ -51,7 +51,8 @@ planted-bugs:
 # The second build is made apart, so that target/release/deputy never has the tests' format.
 test-upgrade: build
 	cargo build --locked --release --package deputy --features next-format --target-dir target/next-format
-	scripts/in-memory scripts/test-upgrade target/release/deputy target/next-format/release/deputy
+	scripts/in-memory scripts/test-upgrade target/release/deputy target/next-format/release/deputy 3
+	scripts/in-memory scripts/test-upgrade target/release/deputy target/next-format/release/deputy 6
 
 test-tools:
 	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES)
