@@ -240,7 +240,12 @@ impl Health {
                 "Calls that need it wait. Once every shard has a leader: deputy fsck --repair",
             );
         }
-        for replica in replicas.iter().filter(|replica| !replica.caught_up) {
+        // Such a server holds back what it has read from the store, which is not at fault. That wait is reported once.
+        let outwaits_a_twin = |replica: &ReplicaHealth| {
+            replica.waiting == Some(Waiting::Store)
+                && statuses.answers().any(|it| it.id == replica.server && it.twin == Some(Twin::MayRun))
+        };
+        for replica in replicas.iter().filter(|replica| !replica.caught_up && !outwaits_a_twin(replica)) {
             if let Some((what, advice)) = replica.trouble() {
                 self.report(format!("server {}: {what}", replica.server), Some(id), advice);
             }
@@ -488,6 +493,18 @@ mod tests {
             let mut health = Health::without_problems(ClusterId::default());
             health.assess_shard(ShardId(0), &statuses);
             assert_eq!(health.problems[0].advice.contains("Bring a majority"), is_asked);
+        }
+    }
+
+    #[test]
+    fn no_override_is_advised_while_a_rebooted_server_outwaits_the_store_lease() {
+        for (twin, is_advised) in [(None, true), (Some(Twin::MayRun), false)] {
+            let mut server = ServerStatus { twin, ..server_with(ServerId(0), &[]) };
+            server.shards[0].replica.waiting = Some(Waiting::Store);
+            let statuses = ClusterStatus { servers: [(server.id, Ok(server))].into() };
+            let mut health = Health::without_problems(ClusterId::default());
+            health.assess_shard(ShardId(0), &statuses);
+            assert_eq!(health.problems.iter().any(|it| it.advice.contains("override")), is_advised);
         }
     }
 
