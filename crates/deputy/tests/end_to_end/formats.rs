@@ -7,13 +7,13 @@ use std::process::Command;
 
 use deputy_cluster::Cluster;
 use deputy_local::{Node, reserve_ports};
-use deputy_proto::{Claim, Format, Ino, Name, PackId, ServerId};
+use deputy_proto::{Claim, Format, Ino, Name, PackId, Seal, ServerId};
 use deputy_replica::{Role, checkpoint};
 use deputy_shard::{Shard, Snapshot};
 use deputy_store::Key;
 use deputy_store::format::{ChecksumSeed, Layout};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
 use crate::revocation::assert_cannot_mount;
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
@@ -101,6 +101,11 @@ fn a_crashed_format_8_cluster_opens_whole_and_again_after_another_crash() {
     opens_whole_twice(recorded("8.tar.xz"));
 }
 
+#[test]
+fn a_crashed_format_10_cluster_opens_whole_and_again_after_another_crash() {
+    opens_whole_twice(recorded("10.tar.xz"));
+}
+
 fn opens_whole_twice(cluster: TestCluster) {
     start(&cluster);
     assert_is_whole(&cluster, &cluster.mount(0), &[]);
@@ -122,6 +127,11 @@ fn a_format_7_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_pl
 #[test]
 fn a_format_8_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_place() {
     opens_with_each_file_in_one_place(recorded("8-busy.tar.xz"));
+}
+
+#[test]
+fn a_format_10_cluster_that_was_killed_among_moves_opens_with_each_file_in_one_place() {
+    opens_with_each_file_in_one_place(recorded("10-busy.tar.xz"));
 }
 
 fn opens_with_each_file_in_one_place(cluster: TestCluster) {
@@ -146,6 +156,11 @@ fn a_blank_server_catches_up_with_two_format_8_disks() {
     brings_a_blank_server_up_to_date(recorded("8.tar.xz"));
 }
 
+#[test]
+fn a_blank_server_catches_up_with_two_format_10_disks() {
+    brings_a_blank_server_up_to_date(recorded("10.tar.xz"));
+}
+
 fn brings_a_blank_server_up_to_date(cluster: TestCluster) {
     fs::remove_dir_all(cluster.layout.disk(2)).unwrap();
     start(&cluster);
@@ -167,6 +182,11 @@ fn a_format_7_cluster_goes_on_with_new_numbers_and_checkpoints() {
 #[test]
 fn a_format_8_cluster_goes_on_with_new_numbers_and_checkpoints() {
     goes_on_with_new_numbers_and_checkpoints(recorded("8.tar.xz"));
+}
+
+#[test]
+fn a_format_10_cluster_goes_on_with_new_numbers_and_checkpoints() {
+    goes_on_with_new_numbers_and_checkpoints(recorded("10.tar.xz"));
 }
 
 fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
@@ -203,7 +223,21 @@ fn format_8_packs_are_rewritten_and_deleted_as_their_files_go() {
     collects_its_packs(recorded("8.tar.xz"));
 }
 
+/// `rm` can't remove its claimed and sealed trees. And its dead mounts keep the files that they have read, until they are evicted.
+#[test]
+fn format_10_packs_are_rewritten_and_deleted_as_their_files_go() {
+    let removal = format!(
+        "for it in ./*; do {DEPUTY} remove --force $it; done; sync -f .
+        for k in 0 1; do {DEPUTY} evict --cluster ../cluster.toml --worker mount-$k; done"
+    );
+    collects_its_packs_after(recorded("10.tar.xz"), &removal);
+}
+
 fn collects_its_packs(cluster: TestCluster) {
+    collects_its_packs_after(cluster, "rm -r ./*; sync -f .");
+}
+
+fn collects_its_packs_after(cluster: TestCluster, removal_of_all: &str) {
     let hasty = Cluster { shared_pack_grace: std::time::Duration::from_secs(3), ..cluster.description() };
     hasty.save(&cluster.layout.cluster_file()).unwrap();
     let before = stored_bytes(&cluster);
@@ -213,7 +247,7 @@ fn collects_its_packs(cluster: TestCluster) {
     restart(&cluster);
     assert_is_whole(&cluster, &cluster.mount(1), &[r"/tree[0-9]*/[2-9]", r"/tree[0-9]*/[1-3][0-9]"]);
     succeed(&mut cluster.command("fsck"));
-    bash(&cluster.mount(0), "rm -r ./*; sync -f .");
+    bash(&cluster.mount(0), removal_of_all);
     eventually("no pack is left", || stored_bytes(&cluster) == 0);
 }
 
@@ -438,6 +472,9 @@ fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
 
     let trees = snapshots.each_ref().map(Snapshot::namespace);
     assert!(trees.iter().any(|it| it.all_xattrs().any(|(_, xattrs)| Claim::of(xattrs).is_some())));
+    assert!(trees.iter().any(|it| it.all_xattrs().any(|(_, xattrs)| Seal::of(xattrs).is_some())));
+    assert!(snapshots.iter().any(Snapshot::has_borrowed));
+    assert!(snapshots.iter().any(|it| !it.holds().is_empty()));
     assert!(trees.iter().any(|it| it.stamp_pages().next().is_some()));
     assert!(trees.iter().any(|it| it.expiries().next().is_some()));
     assert!(trees.iter().filter(|it| it.charge_pages().next().is_some()).count() > 1);
@@ -449,10 +486,36 @@ fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
 
 #[test]
 fn a_crashed_cluster_of_todays_format_opens_whole_and_its_claims_quotas_and_revocations_still_bind() {
-    let cluster = crashed_in_todays_format();
-    assert_checkpoints_hold_what_is_new_in_format_10(&cluster);
-    start(&cluster);
-    assert_is_whole(&cluster, &cluster.mount(0), &[]);
+    opens_whole_and_still_binds(&crashed_in_todays_format());
+}
+
+#[test]
+fn a_crashed_format_10_cluster_keeps_its_claims_seals_quotas_and_revocations_and_removes_its_expired_tree() {
+    let cluster = recorded("10.tar.xz");
+    opens_whole_and_still_binds(&cluster);
+    assert_eq!(list(&cluster.mount(1).join("expiring")), ["tree"]);
+    // The time of a dead job's tree begins at its eviction.
+    succeed(&mut cluster.command("evict --worker mount-0"));
+    eventually("that tree has expired", || list(&cluster.mount(1).join("expiring")).is_empty());
+}
+
+#[test]
+fn the_recorded_format_10_cluster_has_a_prepared_transaction_bundles_lanes_and_moved_shards() {
+    let cluster = recorded("10.tar.xz");
+    assert!(checkpoint_of(&cluster, 2).prepared_inodes().next().is_some());
+    let packs_of = |shard| Vec::from_iter(checkpoint_of(&cluster, shard).extents().map(|it| it.pack));
+    let packs = [0, 1, 2].map(packs_of);
+    assert!(packs.iter().flatten().any(|pack| pack.lane() > Some(0)));
+    // The first shard's bundle is in its checkpoint, and the second's only in its log.
+    assert_eq!([0, 1].map(|shard| packs[shard].iter().any(|pack| pack.is_bundle())), [true, false]);
+    bash(cluster.layout.root(), "ls store/*/1/0-*r store/*/0/*s");
+    assert!(cluster.description().servers.iter().map(|it| it.id.0).eq([0, 2, 4]));
+}
+
+fn opens_whole_and_still_binds(cluster: &TestCluster) {
+    assert_checkpoints_hold_what_is_new_in_format_10(cluster);
+    start(cluster);
+    assert_is_whole(cluster, &cluster.mount(0), &[]);
     succeed(&mut cluster.command("fsck"));
     assert_eq!(cluster.status()["shards"].as_array().unwrap().len(), 4);
     for (half, spare_mount) in HALVES.into_iter().zip(2..) {
@@ -464,7 +527,9 @@ fn a_crashed_cluster_of_todays_format_opens_whole_and_its_claims_quotas_and_revo
         assert_eq!(run("stat -f -c '%c %d' team"), format!("5000 {}\n", 5000 - used), "{half}");
         assert!(run("touch team/job/c; ! touch team/job/d 2>&1").contains("quota exceeded"), "{half}");
 
-        assert_cannot_mount(&cluster, spare_mount, half);
+        assert!(run("! touch cloned/sealed/new 2>&1").contains("Read-only"), "{half}");
+
+        assert_cannot_mount(cluster, spare_mount, half);
     }
 }
 
