@@ -17,14 +17,12 @@ pub(crate) struct Errand(Driver);
 impl Errand {
     /// `liveness/src/earshot.rs` must know the `purpose`, or it takes this client for a sign that mounts can be heard.
     pub(crate) fn start(shared: &Shared, purpose: &str) -> anyhow::Result<Errand> {
-        let (credentials, roster) = (
-            Credentials::load(&shared.client_credentials, shared.credentials.cluster())?,
-            shared.membership.roster(),
-        );
+        let credentials = Credentials::load(&shared.client_credentials, shared.credentials.cluster())?;
+        let addresses = shared.addresses();
         let (servers, label) =
-            (roster.addresses.keys().copied().collect(), format!("server-{}:{purpose}", shared.id));
+            (addresses.keys().copied().collect(), format!("server-{}:{purpose}", shared.id));
         let config = Config::new(shared.first_shards, servers, label);
-        let dialer = Dialer::new(&credentials, roster.addresses, Duration::ZERO)?;
+        let dialer = Dialer::new(&credentials, addresses, Duration::ZERO)?;
         Ok(Errand(Driver::start_in_server(config, dialer, shared.store.clone())?))
     }
 

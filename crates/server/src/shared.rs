@@ -85,6 +85,14 @@ impl Shared {
         self.stopping.load(Relaxed)
     }
 
+    /// Where to dial every server, this one included. The roster's own addresses may be former ones, or, in the trial
+    /// of a backup, those of the live cluster.
+    pub(crate) fn addresses(&self) -> deputy_net::Addresses {
+        let mut addresses = self.membership.peer_addresses();
+        addresses.insert(self.id, self.own_address.to_string());
+        addresses
+    }
+
     /// Takes up `roster` if it is news, and passes it on to replicas, servers and clients.
     pub(crate) fn adopt(&self, roster: Roster) {
         self.membership.adopt(roster, |roster| {

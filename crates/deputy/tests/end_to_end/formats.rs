@@ -494,7 +494,7 @@ fn a_crashed_format_10_cluster_keeps_its_claims_seals_quotas_and_revocations_and
     let cluster = recorded("10.tar.xz");
     opens_whole_and_still_binds(&cluster);
     assert_eq!(list(&cluster.mount(1).join("expiring")), ["tree"]);
-    // The time of a dead job's tree begins at its eviction.
+    // The time of a dead job's tree begins at its eviction. A server removes it as a client, and must not dial the recorded roster's ports.
     succeed(&mut cluster.command("evict --worker mount-0"));
     eventually("that tree has expired", || list(&cluster.mount(1).join("expiring")).is_empty());
 }

@@ -52,8 +52,7 @@ impl HomeShell {
     }
 
     pub(super) fn follow_roster(&mut self, shared: &Shared) {
-        let mut addresses = shared.membership.peer_addresses();
-        addresses.insert(shared.id, shared.own_address.to_string());
+        let addresses = shared.addresses();
         self.locations.retain(|server, location| addresses.get(server) == Some(&location.name));
         self.core.set_servers(addresses.keys().copied().collect());
         for (server, name) in addresses {
