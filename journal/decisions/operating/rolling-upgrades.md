@@ -30,6 +30,6 @@ From now on a field can't be added to a message, not even to the status: it take
 The script now takes the number of servers, and `make test-upgrade` runs it with three and with six, where mounts go through home servers. Jobs run throughout: each clones a sealed tree under a quota, and its output is checked at the end.
 A job of the new build starts on a mount of the old, a job of the old build must hold `--finish` up and can be finished by the new, and one job's steps come before and after `--finish`, with its claim still binding.
 
-With release builds of b937aa29 it passed six runs of six with three servers and as many with six, with 1,166 to 2,357 saved files and about 65 jobs each. That was on a machine whose load was over 100. Nothing had to be mended.
+With release builds of b937aa29 it passed six runs of six with three servers and as many with six, with 1,166 to 2,357 saved files and about 65 jobs each. That was on a machine whose load was over 100. Nothing had to be mended. One more run of each size passed with the index's new notes and the joined parts of bundles.
 
 **From format 8.** The changelog's steps were followed once, on a cluster that a build of ab3137f8 had made with `deputy init`. It was healthy a second after its servers had started, the old build refused its disks, and the old build served from the backup.
