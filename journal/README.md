@@ -422,6 +422,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A removed file keeps its room for up to 20 s after its last close (open)](bugs/operating/room-comes-back-late.md)
 - [`deputy down`, interrupted and run again, succeeded over lost work](bugs/operating/second-down-hides-a-loss.md)
 - [A second mount covered a live one, and `sync -f` missed its loss](bugs/operating/second-mount-covers-the-first.md)
+- [A server's own client dialled the servers' former addresses](bugs/operating/servers-own-client-dials-old-addresses.md)
 - [A shard that went down held up all that a distant mount had on others](bugs/operating/shard-outage-holds-up-a-distant-mount.md)
 - [S6: silent connections block `deputy loss`](bugs/operating/silent-connections-block-loss.md)
 - [`status` forgot that clients could not reach a server](bugs/operating/status-forgets-an-unreachable-server.md)
