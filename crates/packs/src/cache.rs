@@ -23,10 +23,14 @@ const MAX_WINDOW: u32 = 16;
 /// What an entry costs besides its blocks, roughly.
 const ENTRY_BYTES: usize = 256;
 
+/// With the number of eras that had passed, unless its pack outlasts them.
+type Key = (Option<u64>, SegmentId);
+
 pub(crate) struct Cache {
-    entries: LruCache<SegmentId, Entry, FxBuildHasher>,
+    past_eras: u64,
+    entries: LruCache<Key, Entry, FxBuildHasher>,
     /// What the disk cache had, with the weight of each. It counts in `bytes`.
-    loaded: LruCache<SegmentId, (Arc<Runs>, usize), FxBuildHasher>,
+    loaded: LruCache<Key, (Arc<Runs>, usize), FxBuildHasher>,
     loaded_bytes: usize,
     bytes: usize,
     capacity_bytes: usize,
@@ -47,6 +51,7 @@ pub(crate) struct Ahead {
 impl Cache {
     pub(crate) fn new(capacity_bytes: usize) -> Cache {
         Cache {
+            past_eras: 0,
             entries: LruCache::unbounded_with_hasher(FxBuildHasher),
             loaded: LruCache::unbounded_with_hasher(FxBuildHasher),
             loaded_bytes: 0,
@@ -55,8 +60,18 @@ impl Cache {
         }
     }
 
-    pub(crate) fn clear(&mut self) {
-        *self = Cache::new(self.capacity_bytes);
+    /// What belongs to that era can no longer be found, and is pushed out in time.
+    pub(crate) fn end_era(&mut self) {
+        self.past_eras += 1;
+    }
+
+    /// What an upload or fetch brings is kept only if this has not risen since it began.
+    pub(crate) fn past_eras(&self) -> u64 {
+        self.past_eras
+    }
+
+    fn key(&self, id: SegmentId) -> Key {
+        ((!id.pack.outlasts_eras()).then_some(self.past_eras), id)
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -64,13 +79,13 @@ impl Cache {
     }
 
     pub(crate) fn contains(&self, id: SegmentId) -> bool {
-        self.entries.contains(&id)
+        self.entries.contains(&self.key(id))
     }
 
     pub(crate) fn insert(&mut self, id: SegmentId, segment: Arc<Segment>, window: u32) {
         self.remove(id);
         self.bytes += weight(&segment);
-        self.entries.put(id, Entry { segment, window });
+        self.entries.put(self.key(id), Entry { segment, window });
         self.shrink(false);
     }
 
@@ -79,7 +94,7 @@ impl Cache {
     }
 
     fn insert_weighing(&mut self, id: SegmentId, new: usize, runs: Arc<Runs>) {
-        let old = self.loaded.put(id, (runs, new)).map_or(0, |(_, weight)| weight);
+        let old = self.loaded.put(self.key(id), (runs, new)).map_or(0, |(_, weight)| weight);
         (self.bytes, self.loaded_bytes) = (self.bytes + new - old, self.loaded_bytes + new - old);
         self.shrink(true);
     }
@@ -91,17 +106,17 @@ impl Cache {
         range: Range<u32>,
         pieces: &[(SegmentId, u32, Bytes)],
     ) {
-        if self.loaded.get(&id).is_some_and(|(runs, _)| runs.covers(&range)) {
+        if self.loaded.get(&self.key(id)).is_some_and(|(runs, _)| runs.covers(&range)) {
             return;
         }
-        let (mut runs, weight) = self.loaded.pop(&id).unwrap_or_default();
+        let (mut runs, weight) = self.loaded.pop(&self.key(id)).unwrap_or_default();
         (self.bytes, self.loaded_bytes) = (self.bytes - weight, self.loaded_bytes - weight);
         pieces.iter().for_each(|(_, offset, bytes)| Arc::make_mut(&mut runs).add(*offset, bytes));
         self.insert_weighing(id, ENTRY_BYTES + runs.weight() - runs.len(), runs);
     }
 
     pub(crate) fn loaded(&mut self, id: SegmentId) -> Option<Arc<Runs>> {
-        self.loaded.get(&id).map(|(runs, _)| runs.clone())
+        self.loaded.get(&self.key(id)).map(|(runs, _)| runs.clone())
     }
 
     /// Either kind pushes the other out, down to a quarter of the room.
@@ -118,19 +133,19 @@ impl Cache {
     }
 
     pub(crate) fn remove(&mut self, id: SegmentId) {
-        self.bytes -= self.entries.pop(&id).map_or(0, |entry| weight(&entry.segment));
+        self.bytes -= self.entries.pop(&self.key(id)).map_or(0, |entry| weight(&entry.segment));
     }
 
     /// Uses a segment. What should be fetched because of that is added to `ahead`.
     pub(crate) fn get(&mut self, id: SegmentId, ahead: &mut Vec<Ahead>) -> Option<Arc<Segment>> {
-        let entry = self.entries.get_mut(&id)?;
+        let entry = self.entries.get_mut(&self.key(id))?;
         let (segment, window) = (entry.segment.clone(), std::mem::take(&mut entry.window));
         // A pack's length is known only once its first segment is here. Until then, only that segment is asked
         // for, and the pack is taken to be as long as the one before.
         let (mut id, mut segments_in_pack, mut is_length_known) = (id, segment.segments_in_pack, true);
         for _ in 0..window {
             id = successor(id, segments_in_pack);
-            let cached = self.entries.peek(&id);
+            let cached = self.entries.peek(&self.key(id));
             if id.index == 0 {
                 segments_in_pack = cached.map_or(segments_in_pack, |entry| entry.segment.segments_in_pack);
                 is_length_known = cached.is_some();
@@ -150,7 +165,7 @@ impl Cache {
                 SegmentId { pack: PackId { batch: Seq(id.pack.batch.0.wrapping_sub(1)), ..id.pack }, ..id }
             }
         };
-        if self.entries.contains(&before) { self.limit(2) } else { 0 }
+        if self.contains(before) { self.limit(2) } else { 0 }
     }
 
     /// Read-ahead must not push out what it has just fetched.

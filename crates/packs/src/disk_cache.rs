@@ -3,7 +3,8 @@
 //! It serves only reads. Whatever goes wrong with it costs a fetch, and no caller waits for its writes.
 //!
 //! A pack's name stands for the same bytes for good, unless the servers and the store are restored together. That begins an
-//! era, so files are named after the first shard's era, and nothing is used until that is known.
+//! era, so files are named after the first shard's era, and are not used until that is known. Those of packs whose names
+//! [outlast eras](PackId::outlasts_eras) are exempt.
 
 mod files;
 mod runs;
@@ -83,6 +84,13 @@ impl Gain {
     }
 }
 
+impl State {
+    /// The era that the files of `pack` are named after, if it may have any now.
+    fn era_of(&self, pack: PackId) -> Option<u64> {
+        if pack.outlasts_eras() { Some(0) } else { self.era.filter(|_| may_keep(pack)) }
+    }
+}
+
 /// An override can give the end of a resident pack other bytes. A shared pack with no signature may have been read before it was
 /// [endorsed](deputy_store::endorsements), while a client had changed it.
 fn may_keep(pack: PackId) -> bool {
@@ -150,12 +158,15 @@ impl DiskCache {
 
     fn queue(self: &Arc<DiskCache>, gains: impl IntoIterator<Item = (SegmentId, Gain)>) {
         let mut state = self.state.lock();
-        let Some(era) = state.era.filter(|_| state.queued_bytes < MAX_QUEUED_BYTES) else { return };
-        for (id, gain) in gains.into_iter().filter(|(id, _)| may_keep(id.pack)) {
+        if state.queued_bytes >= MAX_QUEUED_BYTES {
+            return;
+        }
+        for (id, gain) in gains {
+            let Some(era) = state.era_of(id.pack) else { continue };
             state.queued_bytes += gain.len();
             state.queued.entry((era, id)).or_default().push(gain);
         }
-        if !mem::replace(&mut state.is_writing, true) {
+        if !state.queued.is_empty() && !mem::replace(&mut state.is_writing, true) {
             // A new thread would inherit the caller's core and priority.
             let cache = self.clone();
             self.runtime.spawn(async { tokio::task::spawn_blocking(move || cache.write_queued()).await });
@@ -202,7 +213,7 @@ impl DiskCache {
         id: SegmentId,
         wanted: Option<Range<u32>>,
     ) -> Option<Runs> {
-        let (cache, era) = (self.clone(), self.state.lock().era.filter(|_| may_keep(id.pack))?);
+        let (cache, era) = (self.clone(), self.state.lock().era_of(id.pack)?);
         if self.is_stalled() {
             return None;
         }

@@ -108,7 +108,6 @@ impl Packs {
             confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
             era: None,
-            past_eras: 0,
         };
         Packs::with_state(store, Arc::new(Mutex::new(state)), disk, false)
     }
@@ -172,7 +171,7 @@ impl Packs {
         let parts = Parts::new(parts);
         state.uploading.insert(pack, Upload { orders: orders.clone(), bytes: parts.len(), tried_at: None });
         state.queued.insert(pack, is_urgent.clone());
-        let era = state.past_eras;
+        let era = state.cache.past_eras();
         drop(state);
         self.inner.runtime.spawn(async move {
             inner.upload((pack, era), parts, was_stored, &orders, &is_urgent).await;
@@ -273,12 +272,12 @@ impl Packs {
     }
 
     /// Lets the disk cache be used, for the history in which the first shard's era has this `name`, unless that is unknown.
-    /// Forgets what is in memory from another, in which packs may have had the same names.
+    /// Forgets what is in memory from another, in which packs may have had the same names. Most shared packs
+    /// [can't](PackId::outlasts_eras), and are kept: a whole farm would fetch its sources again after a cold start.
     pub fn enter_era(&self, name: Option<u64>) {
         let mut state = self.inner.state.lock();
         if std::mem::replace(&mut state.era, name) != name || name.is_none() {
-            state.past_eras += 1;
-            state.cache.clear();
+            state.cache.end_era();
             state.places = Places::new();
             state.fetching.clear();
         }
@@ -345,8 +344,6 @@ struct State {
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
     era: Option<u64>,
-    /// What an upload or fetch brings is kept only if this has not risen since it began.
-    past_eras: u64,
 }
 
 impl State {
@@ -426,7 +423,7 @@ impl Inner {
             stored.into_segments(&self.objects)
         };
         let mut state = self.state.lock();
-        if era == state.past_eras {
+        if era == state.cache.past_eras() {
             segments
                 .into_iter()
                 .for_each(|(id, segment)| self.remember(&mut state, id, Arc::new(segment), 0));
@@ -442,7 +439,7 @@ impl Inner {
         for pieces in pieces.chunk_by(|piece, next| piece.0 == next.0) {
             let ((id, start, _), (_, last, bytes)) = (&pieces[0], &pieces[pieces.len() - 1]);
             let mut state = self.state.lock();
-            if era.is_none_or(|era| era == state.past_eras) {
+            if era.is_none_or(|era| era == state.cache.past_eras()) {
                 state.cache.add_pieces(*id, *start..last + bytes.len() as u32, pieces);
             }
         }
@@ -532,7 +529,7 @@ impl Inner {
 
     /// One segment's part of a read: from memory, the disk or the store.
     async fn nearest(self: &Arc<Inner>, id: SegmentId, offset: u32, len: u32) -> Result<Held, ReadError> {
-        let (era, part) = (self.state.lock().past_eras, part_in(id.index, offset, len));
+        let (era, part) = (self.state.lock().cache.past_eras(), part_in(id.index, offset, len));
         // A build reads a few small files out of most segments. Whoever comes back to one is likely to want the rest.
         let wanted = part.clone().filter(|_| self.state.lock().cache.loaded(id).is_none());
         if let Some(disk) = self.disk.as_ref().filter(|_| !self.state.lock().cache.contains(id))
@@ -541,7 +538,7 @@ impl Inner {
         {
             let mut state = self.state.lock();
             state.counters.loaded_bytes += runs.len() as u64;
-            if era == state.past_eras {
+            if era == state.cache.past_eras() {
                 state.cache.insert_loaded(id, runs.clone());
             }
             return Ok(Held::Loaded(runs));
@@ -618,7 +615,7 @@ impl Inner {
         scope: Scope,
     ) -> &'a mut Fetch {
         state.fetching.entry(id).or_insert_with(|| {
-            let task = self.runtime.spawn(self.clone().fetch((id, state.past_eras), window, scope));
+            let task = self.runtime.spawn(self.clone().fetch((id, state.cache.past_eras()), window, scope));
             let objects = self.objects.clone();
             let result =
                 task.map(move |ended| ended.map_err(|error| Failure::Store(objects.error(error)))?);
@@ -651,7 +648,7 @@ impl Inner {
             tracing::error!(object = %self.objects.path(id.pack), %damage, "a pack is damaged");
         }
         let mut state = self.state.lock();
-        if era != state.past_eras {
+        if era != state.cache.past_eras() {
             return result;
         }
         state.fetching.remove(&id);

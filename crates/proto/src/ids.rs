@@ -174,6 +174,12 @@ impl PackId {
             .then_some((self.batch.0 % u64::from(Self::LANES)) as u8)
     }
 
+    /// Whether its name stands for the same bytes in every history. A lane's packs are numbered from a hash of their era's start, and
+    /// every restore begins an era. Other names may have been issued before eras had such a hash.
+    pub fn outlasts_eras(self) -> bool {
+        self.lane().is_some()
+    }
+
     /// The one in its name.
     pub fn number(self) -> u64 {
         let batch = self.whole().batch.0;

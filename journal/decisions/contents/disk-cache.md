@@ -27,3 +27,17 @@ The price is a cold cache after each cold start, though few of those are restore
 **A mount that stayed through such a restore** went on with its caches until the first shard had welcomed it. Another shard could serve before that, and its new files then got the bytes of old packs.
 Now any shard's news of an era suspends the caches until the first has answered a later request (`client/src/session/eras.rs`). To name files by each shard's own date would have cached a shared pack once for each shard.
 The mount could also resume a session whose id the new history had given to another mount with the same certificate. An era that comes again with another date now ends it.
+
+## Shared packs outlast eras
+
+**A cold start emptied every cache of a farm, and the farm never came back.** [On 16 servers](../../measurements/the-farm-through-failures.md) it went from 2.7 to 0.5 million changes a second in the four minutes after the shards had leaders again.
+Each generator took in 24 MB/s, against 1.7 before, nearly all from shared packs: builds were reading their sources. A source of 14 KB cost a segment of 1 MB, since edits had scattered them.
+The eight nodes with shared packs sent 140 MB/s each. One had 4,174 connections, and its listings took over 15 s. A roll call needs every lane, so the index put off nine questions in ten.
+
+A lane's pack is numbered from a hash of its era's start, and the first era never comes twice. So no other history has a pack of that name, and the index [already rests on that](approving-packs.md). The caches now keep those packs in every era, and while the era is unknown.
+
+| Not chosen | Why |
+|---|---|
+| Keep all packs if the new era continues the same history | A mount would need each shard's list of eras, and a new message. A job's own packs are a small part of what it reads |
+| Keep all signed shared packs | Some were named before eras had a hash |
+| Remove the other entries from memory as an era ends | A mount hears of it once for each shard, and each time would walk the whole cache. So their keys have the count of eras, and they are pushed out in time |

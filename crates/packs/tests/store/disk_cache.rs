@@ -266,3 +266,30 @@ fn neither_memory_nor_disk_gives_an_earlier_pack_while_the_era_is_unknown() {
     });
     assert_eq!(counts, [1, 2, 3, 3]);
 }
+
+/// Otherwise every worker of a farm would fetch its sources again after a cold start.
+#[test]
+fn memory_and_disk_give_a_lanes_pack_in_every_era() {
+    let worker = Worker::beside(0);
+    let (of_a_lane, older) = (PackId::in_lane(1, 1, 0), PackId::shared(1, 1).signed());
+    let in_memory = Packs::keeping_all(worker.site.store(), Worker::LIMIT as usize);
+    in_memory.enter_era(Some(1));
+    worker.fetches(|on_disk| {
+        for packs in [&in_memory, on_disk] {
+            [of_a_lane, older].into_iter().for_each(|pack| packs.keep(pack, 0, vec![contents(pack, 0, 6)]));
+        }
+    });
+    assert!(in_memory.read_cached(older, 0, 6).is_some());
+
+    for era in [None, Some(2)] {
+        in_memory.enter_era(era);
+        let found = [of_a_lane, older].map(|pack| in_memory.read_cached(pack, 0, 6));
+        assert_eq!(found, [Some(contents(of_a_lane, 0, 6)), None]);
+
+        let on_disk = Packs::with_disk_cache(worker.site.store(), 0, Some(worker.settings()));
+        on_disk.enter_era(era);
+        // The store has neither.
+        let found = [of_a_lane, older].map(|pack| read(&on_disk, pack, 0, 6).is_ok());
+        assert_eq!(found, [true, false]);
+    }
+}
