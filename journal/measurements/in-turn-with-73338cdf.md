@@ -1,7 +1,7 @@
 # The farm and the Linux job, in turn with 73338cdf
 
 The merge of 73338cdf was to make neither the farm nor the Linux job more than a tenth slower. At 5eb830df [the job was about that much slower](figures-before-homes.md#the-merge). **At d552b967 the condition holds.**
-By medians, its farm is 19% faster, though the ranges overlap, and its job takes 12% less time. [The manual](../../docs/PERFORMANCE.md#the-farm-on-one-machine) has every run.
+By medians, its farm is 19% faster, though the ranges overlap, and its job takes 12% less time. [The manual](../../docs/PERFORMANCE.md#the-farm-on-one-machine) has every run of the farm, and [another entry](jobs-at-the-release.md#the-linux-job) those of the job.
 
 Each turn ran the farm and then the job, with no warm-up, and d552b967's turns ran the job on ext4 in between. The host withheld 41, 113 and 33 s of processor time from 73338cdf's turns, and 54, 26 and 22 s from d552b967's longer ones.
 So the middle turn of 73338cdf was the most disturbed, and its job was no slower than the other two.

@@ -15,7 +15,7 @@ The host was noisy: the same `tar` took 6.6 s at the start and 4.6 s at the end.
 | The reader follows its program at an `open`, a `link` and a getattr of the root too. The daemon's own errands don't count as another caller | `cp -al`, uv and absolute paths are mostly such requests | With the trial's other switches, 20,000 absolute `stat`s took 0.58 s against 0.72. Not timed apart |
 | The follower yields while it watches, and doubts only if it has not been preempted | It used to spin while its program was waiting for that same core. After each false alarm it rested for 32 requests, which came to a third of all | The yield alone: 6.09 s against 6.61 for `tar`, within the noise. The rest was timed only with everything else |
 
-[Together](../../../docs/PERFORMANCE.md#a-job), in three turns with fe4b623d, hard links take 2.3 s against 5.8, and absolute paths 0.59 against 0.75. `tar` gained 15, 1 and 4%, and `rm` nothing that shows beside the noise.
+[Together](../../measurements/jobs-at-the-release.md#other-work-in-a-job), in three turns with fe4b623d, hard links take 2.3 s against 5.8, and absolute paths 0.59 against 0.75. `tar` gained 15, 1 and 4%, and `rm` nothing that shows beside the noise.
 The whole Linux job was not timed in turn. At 1df1cea9 its `make` took 24.3 s, against 22.7 at fe4b623d on another machine, whose host withheld a third as much time. So a loss there is not ruled out.
 
 ## What was tried for `tar`
