@@ -15,6 +15,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [Do the judges see the worst bugs?](measurements/fixes-taken-out.md)
 - [The farm at full size](measurements/full-size.md)
 - [The farm and the Linux job, in turn with 73338cdf](measurements/in-turn-with-73338cdf.md)
+- [Jobs at the release: what they wait for](measurements/jobs-at-the-release.md)
 - [The farm with contents on many machines](measurements/many-machines.md)
 - [The promises of format 10, checked from outside](measurements/new-promises-under-faults.md)
 - [The farm under overload, with homes](measurements/overload.md)
