@@ -10,7 +10,7 @@ Times are from 32 idle virtual cores with Linux 6.18, 0.5 ms from three servers,
 |---|---|---|
 | `tar` | The reader follows it to another core 2,400 to 3,700 times for 9,879 files | [Every way that was tried](../decisions/jobs/links-loads-and-following.md#what-was-tried-for-tar) gains nothing, or can leave a program bound or slower |
 | An empty job | No fixed sleep showed. Under `strace`, which doubles its time, the first session and `mkdir` take 19 to 26 ms, and their save 6 to 9. After the claim, its directory is looked up on three connections in turn, at 4 to 8 ms each | To overlap the lookups would spare about 10 ms of 90, and would reorder recalls around a new claim |
-| uv | On a busy machine with Linux 7.3, the clone of its 22,656 names takes 0.4 s, uv 1.9 to 2.4, and the publication 0.4 to 0.5. A clone is one thread's work, in which no function has more than 5% | uv's own part is its absolute paths, each of which must ask for the directories above the claim. To skip the publication of an unchanged cache would break "the last to finish wins" |
+| uv | On a busy machine with Linux 7.3, the clone of its 22,656 names takes 0.4 s, uv 2.0 to 2.4, and the publication 0.4 to 0.5. A clone is one thread's work, in which no function has much over 5% | uv's own part is its absolute paths, each of which must ask for the directories above the claim. To skip the publication of an unchanged cache would break "the last to finish wins" |
 
 **A wrong guess:** that starting 16 worker threads is much of an empty job. Twenty jobs took 1.65; 1.68; 1.82; 1.90; 1.86; 1.68 s with them, and 1.62; 1.65; 1.98; 1.96; 1.78; 1.70 s without.
 
