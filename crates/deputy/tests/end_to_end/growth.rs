@@ -180,3 +180,30 @@ fn after_disks_from_before_an_addition_are_restored_an_override_goes_on_and_reus
     assert_eq!(&numbers() & &used, kept);
     check_jobs(&cluster);
 }
+
+/// An override takes eight shards at a time. No disk is restored, so nothing may be lost.
+#[test]
+fn one_override_revives_more_shards_than_it_takes_at_once() {
+    const SHARDS: usize = 10;
+    let cluster = TestCluster::up(&format!("--mounts 2 --servers 3 --shards {SHARDS}"));
+    use_every_shard(&cluster, "job", SHARDS);
+    let names = list(&cluster.mount(0));
+    cluster.await_replication();
+    eventually("every server has its vote", || cluster.status()["healthy"] == true);
+    kill_everything(&cluster);
+    [1, 2].into_iter().for_each(|id| cluster.start_server(id, ""));
+    let counts = |said: &str, verb| -> [usize; SHARDS] {
+        std::array::from_fn(|shard| said.matches(&format!("Shard {shard} {verb} go on with")).count())
+    };
+    eventually("every shard waits", || {
+        counts(&fail(&mut cluster.command("override --stopped 0")), "would") == [1; SHARDS]
+    });
+
+    let said = succeed(&mut cluster.command("override --stopped 0 --accept-data-loss"));
+    assert_eq!(counts(&said, "will"), [1; SHARDS], "{said}");
+    eventually("every shard serves without server 0", || cluster.status()["available"] == true);
+    cluster.revive();
+    eventually("server 0 has caught up", || cluster.status()["healthy"] == true);
+    assert_eq!(list(&cluster.mount(0)), names);
+    check_jobs(&cluster);
+}
