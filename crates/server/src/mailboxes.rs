@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use deputy_net::{Link, Roster, StoreNews};
-use deputy_proto::{Principal, Reply, ServerId, ShardId, Spaces};
+use deputy_proto::{Echo, Principal, Reply, ServerId, ShardId, Spaces, Stamp};
 use deputy_shard::ConnId;
 use mio::Poll;
 
@@ -35,10 +35,16 @@ pub(crate) fn slot_of(conn: ConnId) -> usize {
     (conn.0 >> WORKER_BITS) as usize % MAX_CONNECTIONS
 }
 
+fn news_of(stamp: Stamp, echo: Option<Echo>) -> StoreNews {
+    echo.map_or(StoreNews::Stamp(stamp), |echo| StoreNews::Echoed(stamp, echo))
+}
+
 /// The way to reach the workers from other threads.
 pub(crate) struct Mailboxes {
     by_worker: Vec<Mailbox>,
     admitted: AtomicU64,
+    /// The last that was announced.
+    stamp: Mutex<Option<(Stamp, Option<Echo>)>>,
     /// What the home has last heard of all shards. It goes the other way.
     pub(crate) spaces: Mutex<Spaces>,
     /// The same, of the servers that most homes find slow.
@@ -54,6 +60,7 @@ impl Mailboxes {
             Arc::new(Mailboxes {
                 by_worker,
                 admitted: AtomicU64::new(0),
+                stamp: Mutex::default(),
                 spaces: Mutex::default(),
                 slow_servers: Mutex::default(),
             }),
@@ -101,6 +108,30 @@ impl Mailboxes {
 
     pub(crate) fn announce_news(&self, news: StoreNews) {
         self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Store(news)]));
+    }
+
+    pub(crate) fn announce_stamp(&self, stamp: Stamp, echo: Option<Echo>) {
+        let mut last = self.stamp.lock().unwrap();
+        *last = Some((stamp, echo));
+        self.announce_news(news_of(stamp, echo));
+    }
+
+    /// Whether that is the last stamp that was announced, and has no echo.
+    pub(crate) fn lacks_echo(&self, stamp: Stamp) -> bool {
+        *self.stamp.lock().unwrap() == Some((stamp, None))
+    }
+
+    /// Does nothing if another stamp has been announced since.
+    pub(crate) fn add_echo(&self, stamp: Stamp, echo: Echo) {
+        if let Some(last) = self.stamp.lock().unwrap().as_mut().filter(|it| it.0 == stamp) {
+            last.1 = Some(echo);
+            self.announce_news(StoreNews::Echoed(stamp, echo));
+        }
+    }
+
+    /// What a new client is told of `stamp`.
+    pub(crate) fn news_of(&self, stamp: Stamp) -> StoreNews {
+        news_of(stamp, self.stamp.lock().unwrap().filter(|it| it.0 == stamp).and_then(|it| it.1))
     }
 
     pub(crate) fn on_room(&self, shard: ShardId) {

@@ -207,7 +207,7 @@ impl Worker {
 
     fn store_news(&self) -> impl Iterator<Item = StoreNews> + use<> {
         let news = [
-            self.shared.marks.stamps().for_clients().map(StoreNews::Stamp),
+            self.shared.marks.stamps().for_clients().map(|it| self.shared.mailboxes.news_of(it)),
             (self.shared.store.endorsement_stage() != Stage::Open).then_some(StoreNews::Endorsed),
             self.shared.store.is_doubted().then_some(StoreNews::Doubted),
         ];

@@ -27,6 +27,10 @@ const READ_PATIENCE: Duration = Duration::from_millis(500);
 /// A mount may be late to hear of the newer ones.
 const KEPT: usize = 4;
 
+fn new_echo(shards: u16) -> Echo {
+    Echo { shard: ShardId((nonce() % u64::from(shards)) as u16), nonce: nonce() }
+}
+
 /// No session has the number 0, so the collector deletes those that are left.
 fn new_key(Echo { shard, nonce }: Echo) -> NewKey {
     NewKey::with_nonce(PackId { shard, ..SCRATCH }, nonce)
@@ -47,8 +51,8 @@ impl Echoes {
             let mut written = VecDeque::new();
             while latest.changed().await.is_ok() {
                 let Some(stamp) = *latest.borrow_and_update() else { continue };
-                let echo = Echo { shard: ShardId((nonce() % u64::from(shards)) as u16), nonce: nonce() };
-                let mut write = tokio::spawn(write(objects.clone(), echo));
+                let echo = new_echo(shards);
+                let mut write = tokio::spawn(write(objects.clone(), stamp, echo));
                 let is_written = matches!(timeout(WRITE_PATIENCE, &mut write).await, Ok(Ok(true)));
                 announce(stamp, is_written.then_some(echo));
                 written.push_back(new_key(echo).key());
@@ -65,9 +69,11 @@ impl Echoes {
 }
 
 /// Like any write, it succeeds only if the stamp is there afterwards.
-async fn write(objects: Arc<Objects>, echo: Echo) -> bool {
+async fn write(objects: Arc<Objects>, stamp: Stamp, echo: Echo) -> bool {
     let write = objects.write(new_key(echo), vec![Bytes::from_static(b"\n")], ReadBack::Samples);
     matches!(timeout(DISCARD_PATIENCE, write).await, Ok(Ok(_)))
+        // A server's own writes look only for its marks, which a copy from before a cold start has too.
+        && (matches!(stamp, Stamp::Marks(_)) || objects.in_time(objects.has_stamp(stamp)).await == Ok(Ok(true)))
 }
 
 impl Objects {
@@ -92,6 +98,12 @@ impl Objects {
 }
 
 impl Store {
+    /// Writes one echo of `stamp`, among the packs of the first so many `shards`, and leaves it to the collector. Blocks.
+    pub fn write_echo(&self, stamp: Stamp, shards: u16) -> Option<Echo> {
+        let echo = new_echo(shards);
+        self.runtime().block_on(write(self.objects.clone(), stamp, echo)).then_some(echo)
+    }
+
     /// Like [`expect_stamp`](Store::expect_stamp), for a stamp that has an `echo`.
     pub fn expect_echo(&self, stamp: Stamp, echo: Echo) {
         self.expect(Some(stamp), Some(new_key(echo).key()));

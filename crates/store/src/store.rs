@@ -221,6 +221,10 @@ pub(crate) struct ExpectedStamp {
     pub(crate) echo: Mutex<Option<Key>>,
     /// The last whose own object a write has missed.
     pub(crate) missed: Mutex<Option<Key>>,
+    /// Whoever has it looks for the stamp by a listing.
+    pub(crate) turn: tokio::sync::Mutex<()>,
+    /// Of the last such look to end: when it began, and what it found.
+    pub(crate) listed: Mutex<Option<(Instant, Result<bool, StoreError>)>>,
 }
 
 enum Backend {

@@ -94,6 +94,30 @@ fn an_upload_without_the_echo_counts_only_if_the_stamp_is_there() {
     assert_eq!([upload(stamp, gone), upload(Stamp::Spent(u64::MAX), gone)], [true, false]);
 }
 
+/// As after a cold start: the stamp is a spent ticket, which only a listing shows.
+fn spend_a_ticket(site: &Site) -> Stamp {
+    (0..2).for_each(|number| site.store().add_ticket(number).unwrap());
+    site.store().delete_tickets_below(1).unwrap();
+    Stamp::Spent(1)
+}
+
+#[test]
+fn a_spent_ticket_gets_an_echo_only_in_a_store_that_lacks_it() {
+    let site = Site::garage();
+    site.store().add_ticket(0).unwrap();
+    assert_eq!(site.store().write_echo(Stamp::Spent(1), 4), None);
+    let stamp = spend_a_ticket(&site);
+    let (echo, (store, requests)) = (site.store().write_echo(stamp, 4).unwrap(), watched(&site));
+    let client = Packs::new(store.clone(), 0);
+    // A look that is slow, as on a starved machine, is followed by one for the stamp.
+    let needs_no_listing = |batch| {
+        store.expect_echo(stamp, echo);
+        wait(start_upload(&client, pack(batch), 10));
+        !requests().iter().any(|it| it.contains("list-type"))
+    };
+    assert!((1..100).any(needs_no_listing));
+}
+
 /// Some requests go to a bucket that has neither marks nor marker.
 #[test]
 fn an_upload_that_looks_for_marks_notices_that_the_address_leads_to_another_bucket_too() {
