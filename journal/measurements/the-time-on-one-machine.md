@@ -65,3 +65,23 @@ The rest of the sweep is four dependent misses of the cache for each part. It lo
 To look only at the parts of changed files would save about 0.4 cores. But replicas must drop the same parts at the same entry, so that needs a new format.
 
 Not tried: optimising with a profile, which suits one so flat, and hashing several small files at once, for which the `blake3` crate has no public function.
+
+## Afterwards: 15964d4d
+
+This build also has changes to credit, beats and the index, and ran on another such machine, so its gain over b937aa29 can't be put down to any one. It saved 673,000 to 716,000 a second. [The manual](../../docs/PERFORMANCE.md#the-farm-on-one-machine) has every run, in turn with ab3137f8.
+
+| Median cores; µs for a change | ab3137f8 | 15964d4d | Times its floor |
+|---|---|---|---|
+| Replicas of shards | 5.1; 10.5 | 6.1; 9.0 | 7 |
+| Clients' sockets | 2.7; 5.5 | 2.7; 4.0 | 5 |
+| Logs | 0.9; 1.8 | 0.9; 1.4 | 5 |
+| Links between servers | 0.8; 1.7 | 1.0; 1.5 | 5 |
+| The servers' work on the store, and checkpoints | 2.8; 5.8 | Each under 0.05 cores, in those 14 s | |
+| The generator's sessions | 7.5; 14.7 | 9.7; 13.8 | 4 |
+| Its hashing and uploads | 4.8; 9.4 | 4.4; 6.3 | 2.5 |
+
+The generator's 16 threads no longer sleep: they run for 60% of the time, and wait for a processor for the rest. Yet about 6 cores are idle or wait for the disk. The beats may bunch the work, which is not traced. A worker still waits 137 to 150 ms for its thread.
+
+**With `--empty` a loss is not ruled out.** This build saved 1.73 to 1.87 million a second, where [a34b264f had saved 2.10 to 2.21](in-turn-with-73338cdf.md#the-farm-on-one-machine) on another machine. The two have not run in turn.
+
+While `scripts/bench-size 100 --empty` filled ab3137f8, 24,498 calls failed. Their error was not kept, so it is only a guess that its servers had no more room.
