@@ -492,6 +492,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [After an override, newly synced files gave EIO (L7)](bugs/restores/holes-are-shared-after-an-override.md)
 - [A late upload replaced a saved file after servers and store were restored](bugs/restores/late-upload-after-a-restore.md)
 - [A late write put the marks back for good](bugs/restores/late-write-puts-the-marks-back.md)
+- [Listings starved a cold start](bugs/restores/listings-starve-a-cold-start.md)
 - [A disk from a time that a restore gave up replaced the good replicas](bugs/restores/lost-disk-joins-without-the-store.md)
 - [Beyond 64 waiters for locks, one was passed over](bugs/restores/many-lock-waiters-are-passed-over.md)
 - [A mount with no session was not told that an override had given up its work](bugs/restores/mount-without-a-session-misses-an-override.md)

@@ -147,7 +147,7 @@ mod tests {
 
     use super::*;
 
-    /// The first `count` of them wait for the turn together, and the ticket is spent once the first has its answer.
+    /// What `count` looks find that wait for the turn together, and then a later one. The first to have its answer spends the ticket.
     fn looks_while_a_ticket_is_spent(count: usize) -> (Vec<bool>, bool) {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
