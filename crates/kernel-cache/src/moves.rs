@@ -48,6 +48,8 @@ pub(crate) struct Moves {
     decoys: FxHashMap<Tid, (Name, Instant)>,
     /// Renames between directories that are under way. One holds the lock, and may move any ancestor.
     renames: u32,
+    /// The new name of each directory that a rename under way is moving. That rename has the name's parent locked.
+    arrivals: Vec<(Dentry, Ino)>,
 }
 
 #[derive(Clone, Copy)]
@@ -196,12 +198,18 @@ impl Moves {
         }
     }
 
-    pub(crate) fn begin_rename(&mut self, from: &Dentry, to: &Dentry) {
+    pub(crate) fn begin_rename(&mut self, from: &Dentry, to: &Dentry, dir: Option<Ino>) {
+        self.arrivals.extend(dir.map(|dir| (to.clone(), dir)));
         self.renames += u32::from(from.parent != to.parent);
     }
 
     pub(crate) fn end_rename(&mut self, from: &Dentry, to: &Dentry) {
+        self.arrivals.retain(|(at, _)| at != to);
         self.renames -= u32::from(from.parent != to.parent);
+    }
+
+    pub(crate) fn is_arriving(&self, ino: Ino, dentry: &Dentry) -> bool {
+        self.arrivals.iter().any(|(at, dir)| *dir == ino && at == dentry)
     }
 
     /// A call about `about` has ended, and is yet to be answered.

@@ -3,7 +3,7 @@
 Found while testing the clients.
 
 **How it showed.** On one mount under Linux 6.12, with no fault, one program polled a directory's name. Another renamed that directory, or took the poller's right to search its parent.
-What was mounted below was gone in up to 50 tries of 50, and `getcwd` inside gave `ENOENT`. Linux 7.3 shows neither. Why not is not traced.
+What was mounted below was gone in up to 50 tries of 50, and `getcwd` inside gave `ENOENT`. Linux 7.3 shows neither. It has [a rarer race](#on-73-a-lookup-ahead-of-the-answer).
 
 **Cause.** Since [the timeouts went](stale-names.md), each step of a path revalidates its dentry, without the directory's lock. At any answer but the same node, `EINTR` or `ENOMEM`, the kernel drops the dentry and detaches its mounts.
 The mount said "absent" as soon as the client core had made the rename, about the very dentry that the kernel was to move. And it said `EACCES` if the `chmod` came between the kernel's check and the core's.
@@ -62,6 +62,31 @@ But asking for 200 ms still left 3 failures in 31, so there is another, which is
 
 Those threads now need 50 ms. And the old defence is back, behind the rule: a lookup that finds the old name absent gets the same node if its stack shows a revalidation. A mount that can't read stacks has only the rule.
 That left 1 failure in 86 runs, of 30 renames each. A guess: a lookup that is read after the move comes with the new name and the old parent, which the defence does not match. [It was right](woken-thread-passes-for-asleep.md), and the other way is traced there.
+
+## On 7.3: a lookup ahead of the answer
+
+`exchanges::an_exchange_beside_lookups_unmounts_nothing` failed once, on a busy machine with Linux 7.3, where none of the above is switched on.
+
+**Cause.** By its threads' stacks, that kernel follows a failed revalidation with a lookup under the parent's lock. That waits for the rename, and keeps the dentry if it gets the same node. But the mount gave it another.
+A revalidation had been answered after the client core had made the exchange, and before the mount had noted that. It found each directory under its new name, which passed for another mount's move.
+If the directory had last left that very name, `retire_moved` could then retire its node. Between two parents, the directory got a second node at once. How that comes to displace the first was not traced.
+
+**Fix.** A lookup that finds a directory where a rename of this mount is taking it waits for that rename's answer, and looks again (`Reply::is_ahead_of_rename`). Its caller would have waited for the parent's lock in any case.
+It applies to plain renames too, whose target is revalidated likewise. To switch `departures.rs` on for 7.3 would probably do as well, but brings its waits behind starved threads, and was not tried.
+
+Threads called `stat` on the three names, on four cores that each also had a busy loop. The mounts below were checked and put back after every fourth exchange. Test builds, one run each:
+
+| Mounts lost, of exchanges | Before | After |
+|---|---|---|
+| One parent, 3 threads | 4 of 17,526, and 0 of 43,016 | 0 of 48,388 |
+| One parent, 12 threads | 17 of 16,971 | 0 of 16,697 |
+| The test's mix, 12 threads | 0 of 71,716 | 0 of 73,007 |
+| The same with `--sync`, which widens the window | 882 of 9,512 | 0 of 11,652 |
+| That with 3 threads | 637 of 18,424 | 0 of 14,960 |
+| Two parents, `--sync`, 12 threads | 108 of 6,394 | 0 of 6,581 |
+
+**Test.** `an_exchange_beside_lookups_that_come_before_its_answer…` holds the window open by pausing the servers. It failed in 5 runs of 5 without the fix.
+The simulator could not see this: its kernel drops the dentry at any failed revalidation, and has no mounts.
 
 ## What 73338cdf did
 

@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -83,6 +84,27 @@ fn an_exchange_beside_lookups_unmounts_nothing() {
         },
     );
     assert_eq!(below.each_ref().map(|it| list(&it.0)), [["kept"]; 3]);
+}
+
+/// The client core has made the second exchange by then, but the kernel has not heard so.
+#[test]
+fn an_exchange_beside_lookups_that_come_before_its_answer_unmounts_nothing() {
+    let cluster = TestCluster::up(&format!("--sync {NO_TIMEOUTS}"));
+    let (here, names) = (&cluster.mount(0), ["a", "b"]);
+    let below = names.map(|name| Cover::new(here.join(name).join("out"), "size=4k"));
+    below.iter().for_each(|it| fs::write(it.0.join("kept"), "").unwrap());
+    exchange(here, "a", "b").unwrap();
+    cluster.pause(&cluster.servers());
+    thread::scope(|scope| {
+        scope.spawn(|| exchange(here, "a", "b").unwrap());
+        thread::sleep(Duration::from_millis(300));
+        for name in names {
+            scope.spawn(move || ino(here.join(name)));
+        }
+        thread::sleep(Duration::from_millis(300));
+        cluster.resume(&cluster.servers());
+    });
+    assert_eq!(below.each_ref().map(|it| list(&it.0)), [["kept"]; 2]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
 
 use super::attributes::attr_reply;
+use super::revalidations::LOOK_INTERVAL;
 use super::{Filesystem, Origin};
 use crate::errno::{Errno, Result, errno};
 use crate::host::{Host, Mounted};
@@ -79,7 +80,12 @@ impl<H: Host> Filesystem<H> {
                 && !self.host.has_pass_to_spare(origin.request.thread).await;
             let is_new = |ino| sealed_top.is_some() && !self.inspect_cache(|cache| cache.has(ino));
             let is_new = truth.is_some_and(is_new);
+            let mut is_early = false;
             let say = |cache: &mut Reply<'_>| match result {
+                _ if truth.is_some_and(|ino| cache.is_ahead_of_rename(ino, &dentry)) => {
+                    is_early = true;
+                    None
+                }
                 _ if cache.must_look_again(dentry.parent) => None,
                 LookupResult::Found(found) => {
                     if must_not_move {
@@ -98,6 +104,10 @@ impl<H: Host> Filesystem<H> {
             };
             if let Some(reply) = self.try_reply(origin, say).await {
                 return Ok(reply.map(|reply| self.with_timeouts(&dentry, reply, truth, (sealed_top, is_new))));
+            }
+            // Its caller would wait for the rename's lock in any case.
+            if is_early {
+                self.host.sleep(LOOK_INTERVAL).await;
             }
             origin.request.began = self.host.now();
         }

@@ -12,7 +12,7 @@ use crate::errno::{Errno, Result};
 use crate::host::Host;
 use crate::reply::Cacheable;
 
-const LOOK_INTERVAL: Duration = Duration::from_micros(500);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_micros(500);
 
 impl<H: Host> Filesystem<H> {
     /// Before a rename is answered: sees to it that no lookup is on its way when the kernel moves a directory's dentry.
