@@ -14,6 +14,7 @@ use deputy_store::Key;
 use deputy_store::format::{ChecksumSeed, Layout};
 
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
+use crate::kept_trees::NoRemovals;
 use crate::revocation::assert_cannot_mount;
 
 const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
@@ -195,7 +196,10 @@ fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     start(&cluster);
     let numbers =
         |dir: &Path| BTreeSet::from_iter(bash(dir, "find . -printf '%i\n'").lines().map(String::from));
+    // Reading a dead job's kept tree evicts that job, and the tree must not expire under `find`.
+    let respite = NoRemovals::begin(&cluster);
     let old = numbers(&cluster.mount(0));
+    drop(respite);
     bash(&cluster.mount(0), "mkdir new; cp -r in-logs/tree* new; touch new/{1..2000}; sync -f .");
     assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
     eventually("a checkpoint is in the newest format", || {

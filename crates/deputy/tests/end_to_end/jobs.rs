@@ -13,7 +13,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 
 use crate::behind_the_store::devices_of;
-use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed};
+use crate::harness::{
+    DEPUTY, NO_TIMEOUTS, TestCluster, accept_loss, bash, eventually, list, loss, stop, succeed,
+};
 use crate::loss::{Cgroup, cluster_with, lose, without_store};
 use crate::syncfs::{await_child, is_running};
 
@@ -192,6 +194,13 @@ fn a_signal_ends_the_wait_for_a_save_with_failure() {
     assert!(job.end().1.contains("interrupted before"));
 }
 
+/// Past its lease, a job without servers would wait for its save, and never get to the end of its claim.
+fn cluster_with_long_leases() -> TestCluster {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir job; sync -f .");
+    cluster
+}
+
 /// Returns once a job that has saved all has waited longer than its mount's `--save-timeout` for the end of its claim.
 fn end_job_without_servers(cluster: &TestCluster) -> Job {
     let mut mount = cluster.command("mount --save-timeout 5s");
@@ -210,7 +219,7 @@ fn end_job_without_servers(cluster: &TestCluster) -> Job {
 
 #[test]
 fn a_job_that_ends_while_the_servers_are_away_leaves_no_claim() {
-    let cluster = cluster_with("mkdir job");
+    let cluster = cluster_with_long_leases();
     let mut job = end_job_without_servers(&cluster);
     cluster.revive();
     assert_eq!(job.end().0, Some(0));
@@ -219,7 +228,7 @@ fn a_job_that_ends_while_the_servers_are_away_leaves_no_claim() {
 
 #[test]
 fn a_signal_ends_the_wait_for_the_end_of_a_claim() {
-    let cluster = cluster_with("mkdir job");
+    let cluster = cluster_with_long_leases();
     let mut job = end_job_without_servers(&cluster);
     kill_process(job.supervisor(), Signal::TERM).unwrap();
     let (_, said) = job.end();

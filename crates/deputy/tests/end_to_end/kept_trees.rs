@@ -13,10 +13,10 @@ use crate::jobs::{Job, evict_job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
 /// Until this is dropped no tree's time begins to count, since the servers lack a client's credentials.
-struct NoRemovals([PathBuf; 2]);
+pub(crate) struct NoRemovals([PathBuf; 2]);
 
 impl NoRemovals {
-    fn begin(cluster: &TestCluster) -> NoRemovals {
+    pub(crate) fn begin(cluster: &TestCluster) -> NoRemovals {
         let paths = [cluster.description().client_credentials(), cluster.scratch().join("client.pem")];
         fs::rename(&paths[0], &paths[1]).unwrap();
         NoRemovals(paths)
