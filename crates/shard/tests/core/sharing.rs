@@ -405,6 +405,18 @@ fn a_damaged_pack_is_mended_from_bytes_that_were_shared_before_its_list_was_know
     }
 }
 
+/// The store has lost the list too, so a checkup can mend the pack only if the index brings that.
+#[test]
+#[should_panic(expected = "known issue: a new leader lacks the list")]
+fn a_lost_pack_is_mended_though_the_index_has_a_new_leader_since() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    rig.restart(config(5 * SECOND));
+    rig.greet(0);
+    rig.send(0, Request::Damaged { pack });
+    let list = rig.checkups.pop().unwrap().list;
+    assert_eq!(list, [0, 1, 2, 3].map(chunk), "known issue: a new leader lacks the list");
+}
+
 #[test]
 fn a_damaged_pack_is_checked_in_the_next_round_after_a_failed_checkup_or_a_report() {
     let (mut rig, pack) = rig_with_shared_pack();
