@@ -176,7 +176,8 @@ impl Callers for Linux {
     }
 
     fn has_few_pieces(&self, thread: Tid) -> bool {
-        self.call_reader.read(Task::from(thread)).ok().flatten().is_some_and(|call| has_few_pieces(&call))
+        let call = self.call_reader.read(Task::from(thread)).ok().flatten();
+        call.is_some_and(|call| has_few_pieces(&call, self.pages_of_a_request))
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

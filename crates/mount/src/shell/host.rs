@@ -32,6 +32,7 @@ use super::overdue::Overdue;
 use super::page_holder::{PageHolder, most_holds};
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
+use super::system_call::USUAL_PAGES;
 use super::tasks::{Pool, SharedWork, run};
 use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
@@ -66,6 +67,7 @@ pub(crate) struct Linux {
     pub(super) caches_reads: AtomicBool,
     pub(super) sees_calls: bool,
     pub(super) call_reader: CallReader,
+    pub(super) pages_of_a_request: usize,
     top_name: Option<Name>,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
@@ -120,6 +122,7 @@ impl Linux {
             caches_reads: AtomicBool::new(false),
             sees_calls,
             call_reader: CallReader::default(),
+            pages_of_a_request: pages_of_a_request(),
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,
@@ -321,6 +324,12 @@ fn sync_range(file: &File, flags: u32) -> io::Result<()> {
     if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
+/// A connection keeps the limit that it began with. Before Linux 6.13 that is no setting.
+fn pages_of_a_request() -> usize {
+    let limit = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok();
+    limit.and_then(|it| it.trim().parse().ok()).map_or(USUAL_PAGES, |it| USUAL_PAGES.min(it))
+}
+
 fn kernel_version() -> [u32; 2] {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let mut numbers = release.split(|it: char| !it.is_ascii_digit());
@@ -430,7 +439,7 @@ impl Kernel for Linux {
     }
 
     fn pages_of_a_request(&self) -> usize {
-        256
+        self.pages_of_a_request
     }
 
     fn page_bytes(&self) -> u64 {

@@ -249,10 +249,14 @@ impl Batch {
     }
 }
 
-pub(super) fn has_few_pieces(call: &str) -> bool {
+/// Those of a request, unless `fs.fuse.max_pages_limit` is lower.
+pub(super) const USUAL_PAGES: usize = 256;
+
+/// Whether they surely fit into one request, which has room for so many `pages`.
+pub(super) fn has_few_pieces(call: &str, pages: usize) -> bool {
     let takes_list = number(call).is_some_and(|it| LIST_WRITES.contains(&it) || LIST_WRITES_32.contains(&it));
     let is_long = argument(call, 2).is_some_and(|len| u64::from(len as u32) > Vector::MAX_UNSPLIT_LEN);
-    read_flag(call).is_some() && !(takes_list && is_long)
+    pages >= USUAL_PAGES && read_flag(call).is_some() && !(takes_list && is_long)
 }
 
 /// The pieces that a thread has given to `write`, `writev` or their like.
@@ -263,8 +267,8 @@ pub(super) struct Vector {
 }
 
 impl Vector {
-    /// Of the 256 pages of a request, each piece can take two, and their bytes up to 32 more.
-    const MAX_UNSPLIT_LEN: u64 = (256 - 32) / 2;
+    /// Of the pages of a request, each piece can take two, and their bytes up to 32 more.
+    const MAX_UNSPLIT_LEN: u64 = (USUAL_PAGES as u64 - 32) / 2;
     /// The longest append that is promised to be whole.
     const MAX_BYTES: u64 = 128 << 10;
 
@@ -354,6 +358,12 @@ mod tests {
         );
         let hidden = [flag(libc::SYS_pwritev2, "0x0"), flag(libc::SYS_io_submit, "0x7f"), append_flag("")];
         assert_eq!(hidden, [AppendFlag::Hidden; 3]);
+    }
+
+    #[test]
+    fn no_call_has_few_pieces_if_requests_are_smaller_than_usual() {
+        let call = format!("{} 0x3 0x1 0x40 0x0 0x0 0x10 0x7f 0x7f\n", libc::SYS_pwritev2);
+        assert_eq!([USUAL_PAGES, 32].map(|pages| has_few_pieces(&call, pages)), [true, false]);
     }
 
     #[test]
