@@ -23,7 +23,7 @@
 
 **Tests.** `store: stamp::looks_share_a_listing_only_if_it_began_after_them`, `packs: aged::a_spent_ticket_gets_an_echo_only_in_a_store_that_lacks_it`, and those in `server/src/herald.rs`.
 
-**Not reproduced on one machine.** With 12 servers, 1,500 sessions on 16 to 200 threads and MinIO on three cores, the old build had all leaders back within 1.2 to 4.4 s in six runs. So the gain is not measured there. In runs with two shards, which overloaded the machine, both builds evicted workers: the old one 0, 12 and 1, and the new one 3, 7 and 0.
+**Not reproduced on one machine.** With 12 servers, 1,500 sessions on 16 to 200 threads and MinIO on three cores, the old build had all leaders back within 1.2 to 4.4 s in six runs. So the gain is not measured there. [On the full farm](../../measurements/the-farm-through-failures.md#the-whole-run-c3ce021d), with two other fixes, the first shards had leaders after 7 s and the last after 29. In runs with two shards, which overloaded the machine, both builds evicted workers: the old one 0, 12 and 1, and the new one 3, 7 and 0.
 
 **What is left, by reading.** A server with no replica writes no marks, so its stamp stays the spent ticket. Once the collector has deleted the echo, each mount that has its home there lists the tickets every 2 s while it uploads.
 
