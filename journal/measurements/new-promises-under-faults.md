@@ -193,3 +193,20 @@ Seeds 14001 to 14006 ran on the first build while the rules were written. 14002 
 
 The records of [that run](the-farm-through-failures.md#the-full-size-2c5bb1b) are lost, so this is by reading. `deputy check` allows a call 30 s. But it recorded a *probe*, which is a `chmod` and an `fsync` on every shard in turn, as one call.
 With 40 shards, syncs of 0.75 s would break that rule, and just two mounts probe. A probe that has taken a second now goes on as another call, so the limit holds for each shard's sync.
+
+## After the last change: a8e13cab
+
+The same checker (4a68a5c8) ran eight times on the build that has this release's last change to the program, four at a time on 32 cores. **Every promise held, and no known issue was met.** All 108 forged records were caught.
+
+| Seed | Load; servers; store | Size | Faults |
+|---|---|---|---|
+| 14211 | Calls; 3; S3, with a rolling upgrade | 729,400 calls | 57 |
+| 14212 | Episodes; 3 | 26,984 lines | 38 |
+| 14213 | Episodes; 6, with a rolling upgrade | 44,354 lines | 65 |
+| 14214 | Calls; 3 | 398,506 calls | 48 |
+| 14215 | Calls; 6; S3 | 327,501 calls | 65 |
+| 14216 | Episodes; 7, with destroyed servers | 27,384 lines | 45 |
+| 14217 | Episodes; 6; S3, beside a crowd | 21,314 lines | 45 |
+| 14218 | Calls; 6 | 404,348 calls | 62 |
+
+Four runs from seed 14201, of the build before, were stopped within a minute to take in that last change, and have no verdict.

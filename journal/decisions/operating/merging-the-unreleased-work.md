@@ -43,3 +43,6 @@ The slowest run of each is the one from which the host withheld most. The reques
 That is not traced. Our first suspect is the lookup that tells whether a change is a job's work on another mount, which each change in a claim now makes.
 
 The scripts of old bugs found one more lost fix. A read from the disk cache kept a whole megabyte alive for a few bytes, so a scattered file took gigabytes again. No test in the repository had seen that, since its clusters had no disk cache.
+
+**The last conditions were met at a8e13cab.** [Every promise held](../../measurements/new-promises-under-faults.md#after-the-last-change-a8e13cab) there. All 180 scripts of old bugs held at c3ce021d, nine of them after corrections for intended changes, such as claims and bundles.
+At d552b967 the Linux job took 79 s against 73338cdf's 90, and the farm made 539,000 to 589,000 changes a second against 457,000 to 559,000.
