@@ -7,6 +7,7 @@ mod clone;
 mod quotas;
 mod remove;
 mod seal;
+mod telling;
 mod unpack;
 mod walk;
 mod warm;
@@ -18,7 +19,7 @@ use deputy_client::{
     Call, CallId, Caller, Capability, Created, Credentials, FsError, Handle, LookupResult, NewInode,
     Operation, Standing, Stat, Victim, op,
 };
-use deputy_kernel_cache::{NodeId, Tid};
+use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Kind, OpenMode, Place, Target};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -194,41 +195,6 @@ impl<H: Host> Bulk<'_, H> {
         Ok(self.stat_at(place).await?.map(|stat| Target { ino: stat.ino, kind: stat.attr.kind }))
     }
 
-    /// For an `operation` that changes the name at `place`, or `ino`, or both. Puts the kernel right about those.
-    async fn change<O: Operation>(
-        &self,
-        place: Option<&Place>,
-        ino: Option<Ino>,
-        operation: O,
-    ) -> Result<O::Output> {
-        let (fs, call) = (self.fs, operation.into());
-        let _turn = if fs.is_claimed() { Some(self.turn.lock().await) } else { None };
-        let changed = || place.map(|it| it.dir).into_iter().chain(ino);
-        for it in changed() {
-            let takes_a_name = Some(it) == ino && matches!(call, Call::Unlink { .. } | Call::Rmdir { .. });
-            fs.before_unseen_change(it, takes_a_name).await;
-        }
-        let outcome = self.call(call).await;
-        if fs.is_claimed() {
-            match (place, ino) {
-                (Some(place), _) => self.forget_name(place).await,
-                // That takes its ACLs too.
-                (None, Some(ino)) if fs.kernel_has(ino) => {
-                    fs.host.invalidate_attributes(NodeId::of(ino)).await
-                }
-                _ => {}
-            }
-        }
-        changed().for_each(|it| fs.after_unseen_change(it));
-        outcome.map(O::output)
-    }
-
-    async fn forget_name(&self, place: &Place) {
-        if self.fs.kernel_has(place.dir) {
-            self.fs.host.forget_name(NodeId::of(place.dir), place.name.clone()).await;
-        }
-    }
-
     async fn make(&self, place: &Place, perm: u16, inode: NewInode) -> Result<Stat> {
         let is_device = matches!(inode, NewInode::Special { kind: Kind::CharDevice | Kind::BlockDevice, .. });
         if is_device && !self.has_on_machine(Capability::Mknod) {
@@ -261,25 +227,7 @@ impl<H: Host> Bulk<'_, H> {
             _ => op::Unlink { place: place.clone() }.into(),
         };
         let ino = op::Unlink::output(self.change(Some(place), Some(target.ino), call).await?).ino;
-        let is_freed = self.fs.by_kernel(ino, |has| (!has).then(|| self.fs.host.forget(ino)).is_some());
-        // Its room is free only when the kernel lets go of it.
-        if !is_freed && !self.fs.is_claimed() {
-            self.forget_name(place).await;
-        }
+        self.announce_removal(place, ino).await;
         Ok(())
-    }
-
-    /// A program may have opened a new file before it was complete.
-    async fn announce_size(&self, ino: Ino) {
-        if self.fs.is_claimed() && self.fs.kernel_has(ino) {
-            self.fs.host.drop_pages(NodeId::of(ino), 0..u64::MAX).await;
-            let _ = self.fs.host.own_stat(NodeId::of(ino)).await;
-        } else if self.fs.files.is_watched(ino) {
-            let now = self.fs.host.now();
-            let stat = self.call(op::GetAttr { ino }).await.ok();
-            if let Some(ticket) = self.fs.with(|cache| cache.resized(now, ino, stat.as_ref(), now)).await {
-                let _ = Box::pin(self.fs.hold_unless(ticket, || self.is_stopped())).await;
-            }
-        }
     }
 }
