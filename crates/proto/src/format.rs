@@ -14,6 +14,7 @@ pub enum Format {
     V8,
     /// No format has the number 9, which builds of format 8 send in their greetings.
     V10,
+    V11,
     /// Stands for a later release's, in tests of upgrades.
     #[cfg(any(feature = "probes", feature = "next-format"))]
     Next,
@@ -25,7 +26,7 @@ impl Format {
     /// Any older one is only read, and is left as soon as it has been.
     pub const OLDEST_WRITTEN: Format = Format::V10;
     #[cfg(not(feature = "next-format"))]
-    pub const NEWEST: Format = Format::V10;
+    pub const NEWEST: Format = Format::V11;
     #[cfg(feature = "next-format")]
     pub const NEWEST: Format = Format::Next;
 
@@ -47,6 +48,7 @@ impl TryFrom<u16> for Format {
             Format::V7,
             Format::V8,
             Format::V10,
+            Format::V11,
             #[cfg(any(feature = "probes", feature = "next-format"))]
             Format::Next,
         ];

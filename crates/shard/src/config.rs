@@ -83,7 +83,7 @@ impl Default for Policy {
             max_number_ranges: 256,
             shared_pack_grace: Duration::from_secs(180),
             started: Timestamp::default(),
-            format: Format::OLDEST_WRITTEN,
+            format: Format::NEWEST,
             shelve_after: Duration::from_secs(300),
             shelve_above_bytes: 64 << 20,
             bundle_from_packs: 64,

@@ -200,6 +200,7 @@ fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     let respite = NoRemovals::begin(&cluster);
     let old = numbers(&cluster.mount(0));
     drop(respite);
+    succeed(&mut cluster.command("upgrade --finish"));
     bash(&cluster.mount(0), "mkdir new; cp -r in-logs/tree* new; touch new/{1..2000}; sync -f .");
     assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
     eventually("a checkpoint is in the newest format", || {
@@ -471,7 +472,7 @@ fn crashed_in_todays_format() -> TestCluster {
 fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
     let snapshots = [0, 1, 2].map(|shard| checkpoint_of(cluster, shard));
     assert!(snapshots.len() > cluster.description().shards.into());
-    assert!(snapshots.iter().all(|it| it.format() == Format::V10));
+    assert!(snapshots.iter().all(|it| it.format() >= Format::V10));
     assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
 
     let trees = snapshots.each_ref().map(Snapshot::namespace);
