@@ -48,6 +48,7 @@ pub enum Job {
     /// Makes [`Kernel::pass_lock_in_turn`], and then drops the place for its thread's id.
     Witness(NodeId, Arc<OnceLock<Tid>>),
     EndUnlink(Ino),
+    GiveGate(Ino),
     EndAppend(Ino),
     EndDrop(Ino, Range<u64>),
     WatchRecipients,

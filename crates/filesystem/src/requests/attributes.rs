@@ -94,7 +94,7 @@ impl<H: Host> Filesystem<H> {
         if stat.may_be_sealed || stat.attr.kind == Kind::Dir && self.seals.top_over_names(node).is_some() {
             (stat, keepable) = Box::pin(self.stat_if_sealed(origin, node, stat)).await?;
         }
-        self.keep_if_fifo(origin, &stat).await?;
+        self.keep_if_fifo(origin, &stat).await;
         self.await_extension(origin.request.thread, &stat).await?;
         if let Some(handle) = handle {
             self.begin_cached_read((stat.ino, handle), origin.request.thread);
@@ -129,7 +129,12 @@ impl<H: Host> Filesystem<H> {
     pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
         let SetAttrRequest { node, handle, set, drops_privileges } = request;
         if self.host.is_own(origin.request.thread) {
-            return Box::pin(self.answer_own(origin, node, true)).await;
+            return match self.is_claimed() {
+                true => {
+                    Box::pin(self.claimed_own_setattr(origin, self.ino(node))).await.map(Cacheable::untracked)
+                }
+                false => Box::pin(self.answer_own(origin, node, true)).await,
+            };
         }
         // The kernel's notice of a write need not drop them: the write does if it must.
         let is_notice = set == SetAttr::default() && self.host.is_writing(origin.request.thread).await;

@@ -87,7 +87,7 @@ impl<H: Host> Filesystem<H> {
             return Err(Errno::OPNOTSUPP);
         }
         self.save_landed_in(origin, source, read.offset..read.offset.saturating_add(read.len.into())).await?;
-        let call = |call| self.claimed_change(self.as_unflagged_write(origin), ino, call);
+        let call = |call| self.claimed_extension(self.as_unflagged_write(origin), ino, call);
         share(&read, (handle, offset), call).await?.map(|len| len as u32).ok_or(Errno::OPNOTSUPP)
     }
 

@@ -35,7 +35,7 @@ impl Opening {
         self.0 & flag != 0
     }
 
-    fn can_read(self) -> bool {
+    pub(super) fn can_read(self) -> bool {
         self.0 & libc::O_ACCMODE != libc::O_WRONLY
     }
 
@@ -312,7 +312,7 @@ impl<H: Host> Filesystem<H> {
         self.outdate_reads(origin, ino, zeroed.clone()).await;
         if self.is_claimed() {
             return Cacheable::untracked(
-                Box::pin(self.claimed_change(self.as_unflagged_write(origin), ino, call)).await,
+                Box::pin(self.claimed_extension(self.as_unflagged_write(origin), ino, call)).await,
             );
         }
         let bypassed = hull(zeroed, self.await_cuts(origin, ino, offset.saturating_add(len)).await);

@@ -229,7 +229,7 @@ impl<H: Host> Filesystem<H> {
     pub fn origin(&self, id: CallId, [uid, gid]: [u32; 2], thread: Tid) -> Origin {
         let request = Request { thread, began: self.host.now() };
         let (umask, reads, watches, drops_privileges, node, has_taken_effect) = Default::default();
-        // Nothing that the kernel has gone by can have changed behind its back.
+        // Each request takes that back for a gate that the kernel may lack: see `claimed/gates.rs`.
         let is_exempt = self.is_claimed();
         Origin {
             id,
@@ -266,6 +266,10 @@ impl<H: Host> Filesystem<H> {
         } else if is_dying || may_be_dying || ends_at_any_signal {
             self.host.interrupt(id);
         }
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Ordering::SeqCst)
     }
 
     /// Refuses further calls, and interrupts those that wait to take effect. Returns whether none is left.
@@ -333,7 +337,7 @@ impl<H: Host> Filesystem<H> {
     fn result<O: Operation>(&self, outcome: Result<Done, FsError>, is_lock: bool) -> Result<O::Output> {
         outcome.map(O::output).map_err(|error| match error {
             // Its caller has had no signal.
-            FsError::Interrupted if self.is_leaving.load(Ordering::SeqCst) => Errno::NOTCONN,
+            FsError::Interrupted if self.is_leaving() => Errno::NOTCONN,
             error => errno(error, is_lock),
         })
     }
@@ -390,7 +394,7 @@ impl<H: Host> Filesystem<H> {
         }
         let mut calls = self.calls.lock();
         let is_closing = matches!(call, Call::Flush { .. } | Call::Unlock { .. });
-        if self.is_leaving.load(Ordering::SeqCst) && !is_closing && !has_taken_effect {
+        if self.is_leaving() && !is_closing && !has_taken_effect {
             return Err(Errno::NOTCONN);
         }
         calls.insert(

@@ -120,10 +120,7 @@ impl<H: Host> Filesystem<H> {
             Box::pin(self.follow_stores(origin, ino)).await?;
         }
         if self.is_claimed() {
-            return Box::pin(
-                self.changing(&[ino], self.claimed_change(origin, ino, op::ChangeXattr { ino, change })),
-            )
-            .await;
+            return Box::pin(self.claimed_change_xattr(origin, ino, change)).await;
         }
         let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
         self.changed(origin, ino);
@@ -131,6 +128,8 @@ impl<H: Host> Filesystem<H> {
     }
 
     async fn xattrs(&self, origin: Origin, node: NodeId) -> Result<Xattrs> {
-        self.call(origin.about(node), op::GetXattrs { ino: self.ino(node) }).await
+        let ino = self.ino(node);
+        let origin = if self.is_claimed() { self.through(origin, [ino]) } else { origin };
+        self.call(origin.about(node), op::GetXattrs { ino }).await
     }
 }

@@ -1,6 +1,6 @@
 //! Telling the kernel of a command's changes, which it has not asked for.
 
-use deputy_client::{Call, Operation, op};
+use deputy_client::{Operation, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Place};
 
@@ -16,32 +16,8 @@ impl<H: Host> Bulk<'_, H> {
         ino: Option<Ino>,
         operation: O,
     ) -> Result<O::Output> {
-        let (fs, call) = (self.fs, operation.into());
-        let _turn = if fs.is_claimed() { Some(self.turn.lock().await) } else { None };
-        let changed = || place.map(|it| it.dir).into_iter().chain(ino);
-        for it in changed() {
-            let takes_a_name = Some(it) == ino && matches!(call, Call::Unlink { .. } | Call::Rmdir { .. });
-            fs.before_unseen_change(it, takes_a_name).await;
-        }
-        let outcome = self.call(call).await;
-        if fs.is_claimed() {
-            match (place, ino) {
-                (Some(place), _) => self.forget_name(place).await,
-                // That takes its ACLs too.
-                (None, Some(ino)) if fs.kernel_has(ino) => {
-                    fs.host.invalidate_attributes(NodeId::of(ino)).await
-                }
-                _ => {}
-            }
-        }
-        changed().for_each(|it| fs.after_unseen_change(it));
-        outcome.map(O::output)
-    }
-
-    async fn forget_name(&self, place: &Place) {
-        if self.fs.kernel_has(place.dir) {
-            self.fs.host.forget_name(NodeId::of(place.dir), place.name.clone()).await;
-        }
+        let _turn = if self.fs.is_claimed() { Some(self.turn.lock().await) } else { None };
+        self.fs.unseen_change((place, ino), operation.into(), |call| self.call(call)).await.map(O::output)
     }
 
     /// Follows the change that has taken the name at `place` from `ino`.
@@ -49,7 +25,7 @@ impl<H: Host> Bulk<'_, H> {
         let is_freed = self.fs.by_kernel(ino, |has| (!has).then(|| self.fs.host.forget(ino)).is_some());
         // Its room is free only when the kernel lets go of it.
         if !is_freed && !self.fs.is_claimed() {
-            self.forget_name(place).await;
+            self.fs.forget_name(place).await;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Giving the kernel timeouts for attributes, and withdrawing them.
 
-use deputy_client::{Handle, Operation, SetAttr, Stat, op};
+use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind};
 
@@ -23,7 +23,8 @@ impl<H: Host> Filesystem<H> {
             let nodes = self.claimed.nodes.lock();
             (nodes.kept(ino), nodes.now())
         };
-        if let Some(kept) = kept {
+        // The kernel's cache is emptied once the job is leaving, and must stay so.
+        if let Some(kept) = kept.filter(|_| !self.is_leaving()) {
             return Ok(kept);
         }
         let stat = self.call(origin, op::GetAttr { ino }).await?;
@@ -53,22 +54,6 @@ impl<H: Host> Filesystem<H> {
         earlier.as_ref().map_or(reply, attr_reply)
     }
 
-    /// The kernel leaves a file's privileges to the daemon, and with them the question of who may take them away.
-    pub(super) fn for_change_of(&self, origin: Origin, stat: &Stat) -> Origin {
-        Origin { is_exempt: u32::from(stat.attr.perm) & (libc::S_ISUID | libc::S_ISGID) == 0, ..origin }
-    }
-
-    /// For a `change` of the attributes or the contents of `ino`.
-    pub(in crate::requests) async fn claimed_change<O: Operation>(
-        &self,
-        origin: Origin,
-        ino: Ino,
-        change: O,
-    ) -> Result<O::Output> {
-        let stat = self.call(origin, op::GetAttr { ino }).await?;
-        self.call(self.for_change_of(origin, &stat), change).await
-    }
-
     pub(in crate::requests) async fn claimed_setattr(
         &self,
         origin: Origin,
@@ -79,8 +64,11 @@ impl<H: Host> Filesystem<H> {
         if let Some(size) = set.size {
             self.outdate_reads(origin, ino, size..u64::MAX).await;
         }
-        let change = self.claimed_change(origin, ino, op::SetAttr { ino, handle, set });
-        let stat = self.changing_by_reply(ino, change).await?;
+        let change = async {
+            let before = self.call(origin, op::GetAttr { ino }).await?;
+            self.call(self.for_change_of(origin, &before), op::SetAttr { ino, handle, set }).await
+        };
+        let stat = self.changing_by_setattr(ino, change).await?;
         if set.size.is_some() {
             self.with_writes(ino, |file| (file.rest, file.before_writes) = Default::default());
         }
@@ -103,6 +91,17 @@ impl<H: Host> Filesystem<H> {
         }
         nodes.end_change(ino);
         outcome
+    }
+
+    /// The same for a setattr, which is the one reply that nothing has the kernel discard.
+    pub(super) async fn changing_by_setattr(
+        &self,
+        ino: Ino,
+        work: impl Future<Output = Result<Stat>>,
+    ) -> Result<Stat> {
+        let stat = self.changing_by_reply(ino, work).await?;
+        self.claimed.nodes.lock().get(ino).into_iter().for_each(|node| node.lacks_gate = false);
+        Ok(stat)
     }
 
     /// Does `work`, which may change the attributes of `inodes`.
@@ -128,7 +127,7 @@ impl<H: Host> Filesystem<H> {
     }
 
     /// Has the kernel file the same attributes with no timeout.
-    async fn withdraw(&self, ino: Ino) {
+    pub(super) async fn withdraw(&self, ino: Ino) {
         loop {
             let progress = self.claimed.withdrawals.next_progress();
             match self.claimed.nodes.lock().timeout(ino) {
@@ -157,5 +156,14 @@ impl<H: Host> Filesystem<H> {
         if had_timeout {
             self.host.invalidate_attributes(NodeId::of(ino)).await;
         }
+    }
+
+    /// The inode has kept its name after all. So the kernel must take replies again, beginning with one for the values that it has.
+    pub(super) async fn undo_last_change(&self, ino: Ino) {
+        match self.claimed.nodes.lock().timeout(ino) {
+            timeout @ Timeout::Outdated => *timeout = Timeout::None,
+            _ => return,
+        }
+        let _ = self.host.own_stat(NodeId::of(ino)).await;
     }
 }

@@ -46,6 +46,11 @@ impl<H: Host> Filesystem<H> {
         one: Dentry,
         other: Dentry,
     ) -> Result<()> {
+        let names = [(&self.place(&one), Some(true)), (&self.place(&other), Some(true))];
+        self.in_turn(origin, &names, self.exchange_in_turn(origin, one, other)).await
+    }
+
+    async fn exchange_in_turn(&self, origin: Origin, one: Dentry, other: Dentry) -> Result<()> {
         let (from, to) = (self.place(&one), self.place(&other));
         let first = self.occupant(origin, &one).await?.ok_or(Errno::NOENT)?;
         let second = self.occupant(origin, &other).await?.ok_or(Errno::NOENT)?;
@@ -65,7 +70,7 @@ impl<H: Host> Filesystem<H> {
             {
                 self.prepare_half(origin.id, dentry, dir).await;
             }
-            self.call(origin, op::Rename { from, to, victim: Victim::Exchanged }).await
+            self.call(self.through(origin, changed), op::Rename { from, to, victim: Victim::Exchanged }).await
         };
         let outcome = self.changing(&changed, exchange).await;
         if changes_dots {

@@ -43,7 +43,12 @@ impl<H: Host> Filesystem<H> {
         opening: Opening,
     ) -> Result<OpenReply> {
         self.await_doubted(ino, || self.host.is_dying(origin.request.thread)).await?;
-        let opened = self.call(origin, op::Open { ino, mode: self.mode_for(opening) }).await?;
+        let checked = Origin { reads: opening.can_read(), ..self.through(origin, [ino]) };
+        let mode = match opening.mode(true) {
+            OpenMode::EXECUTE if !checked.is_exempt => OpenMode::EXECUTE,
+            _ => self.mode_for(opening),
+        };
+        let opened = self.call(checked, op::Open { ino, mode }).await?;
         Ok(self.admit_claimed(origin, ino, opened.handle, opening).await)
     }
 
@@ -56,9 +61,10 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<(OpenReply, EntryReply)> {
         let (place, mode) = (self.place(&dentry), self.mode_for(opening));
         let exclusive = !place.is_nameless() || opening.has(libc::O_EXCL);
-        let (dir, call) = (place.dir, op::Create { place, perm, exclusive, truncate: false, mode });
-        let Created { found, handle, .. } = self.changing(&[dir], self.call(origin, call)).await?;
-        let entry = self.entry(&found.stat, None).await;
+        let call = op::Create { place: place.clone(), perm, exclusive, truncate: false, mode };
+        let create = self.call(self.through(origin, [place.dir]), call);
+        let Created { found, handle, .. } = self.naming(origin, &place, create).await?;
+        let entry = self.entry(origin, place.dir, found.stat, None).await;
         Ok((self.admit_claimed(origin, found.stat.ino, handle, opening).await, entry))
     }
 

@@ -24,9 +24,9 @@ pub(super) struct Listing {
     versions: Vec<u64>,
     last_position: u64,
     longest: usize,
-    /// Whether the latest version is not the first, and would fill the kernel's last page exactly. A reader of an earlier one would
-    /// search those pages for its offset, and the kernel would then take it to be at the end, without asking.
-    must_stay_uncached: bool,
+    /// The versions that would fill the kernel's last page exactly. A reader of another one would search those pages for its offset,
+    /// and the kernel would then take it to be at the end, without asking.
+    uncached: Vec<u64>,
 }
 
 struct Entry {
@@ -60,7 +60,7 @@ impl Listing {
         self.entries.sort_by_key(|it| it.position);
         self.versions.push(version);
         self.longest = self.longest.max(self.latest().count());
-        self.must_stay_uncached = version > END && self.bytes_in_last_page(page_bytes) == page_bytes;
+        self.uncached.extend((self.bytes_in_last_page(page_bytes) == page_bytes).then_some(version));
         self.forget_old_versions();
     }
 
@@ -81,12 +81,13 @@ impl Listing {
             let oldest = *removals.select_nth_unstable(surplus - 1).1;
             self.entries.retain(|it| it.removed.is_none_or(|removed| removed > oldest));
             self.versions.retain(|&it| it >= oldest);
+            self.uncached.retain(|&it| it >= oldest);
         }
     }
 
     /// Whether the kernel's pages must be dropped before the reply for `offset`. It adds nothing to a page that has gone.
     pub(super) fn needs_drop_at(&self, offset: u64) -> bool {
-        self.must_stay_uncached && self.versions.last().is_some_and(|latest| offset == latest + 1)
+        offset.checked_sub(1).is_some_and(|version| self.uncached.binary_search(&version).is_ok())
     }
 
     /// The entries for one reply. Fails if their version is no longer kept.
@@ -104,7 +105,7 @@ impl Listing {
             let Entry { position, name, target, .. } = rest.next()?;
             Some(DirEntry { name, target: *target, next: rest.peek().map_or(END, |_| version + position) })
         });
-        Ok(entries.take(if offset == 0 && self.must_stay_uncached { 1 } else { usize::MAX }))
+        Ok(entries.take(if offset == 0 && self.needs_drop_at(version + 1) { 1 } else { usize::MAX }))
     }
 }
 

@@ -9,10 +9,12 @@ mod cover;
 mod doubts;
 mod exchanges;
 mod files;
+mod gates;
 mod leading;
 mod listing;
 mod names;
 mod nodes;
+mod turns;
 mod unseen;
 mod writes;
 
@@ -25,6 +27,7 @@ use self::ancestors::Ancestors;
 use self::cover::Cover;
 use self::exchanges::Exchanges;
 use self::nodes::Nodes;
+use self::turns::Turns;
 use super::hold::Holds;
 use crate::busy_mutex::BusyMutex;
 
@@ -32,6 +35,7 @@ use crate::busy_mutex::BusyMutex;
 pub(super) struct Claimed {
     nodes: BusyMutex<Nodes>,
     withdrawals: Holds,
+    turns: Turns,
     /// These two are for a job's other connection.
     cover: Cover,
     ancestors: Ancestors,

@@ -18,12 +18,16 @@ pub(super) struct Nodes {
     /// Rises whenever a change begins or ends, or a node is forgotten.
     clock: u64,
     forgotten_at: u64,
+    /// When the daemon last made a change of its own.
+    unseen_at: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Node {
     lookups: u64,
-    timeout: Timeout,
+    /// The directory of the lookup that has brought it, unless the kernel is known to have filed that reply.
+    pub(super) found_in: Option<Ino>,
+    pub(super) timeout: Timeout,
     /// The changes under way. A descriptor that can write counts as one.
     changes: u32,
     changed_at: u64,
@@ -33,6 +37,12 @@ pub(super) struct Node {
     pub(super) told: Option<Timestamp>,
     /// The removals that the kernel has yet to count. It would count them twice if it took a reply that has.
     pub(super) unlinks: u32,
+    /// So many of those are known to be counted after all.
+    pub(super) counted_unlinks: u32,
+    /// The changes under way that may alter its gate, and whose replies have no attributes: see `gates.rs`.
+    gate_changes: u32,
+    /// One of those has ended, and the kernel may not have taken it.
+    pub(super) lacks_gate: bool,
     pub(super) may_have_pages: bool,
     pub(super) listing: Option<Box<Listing>>,
 }
@@ -51,7 +61,7 @@ pub(super) enum Timeout {
 impl Default for Nodes {
     fn default() -> Nodes {
         let root = (Ino::ROOT, Node { lookups: 1, ..Node::default() });
-        Nodes { known: FxHashMap::from_iter([root]), clock: 0, forgotten_at: 0 }
+        Nodes { known: FxHashMap::from_iter([root]), clock: 0, forgotten_at: 0, unseen_at: 0 }
     }
 }
 
@@ -82,14 +92,44 @@ impl Nodes {
     }
 
     pub(super) fn must_discard(&self, ino: Ino) -> bool {
-        self.known.get(&ino).is_some_and(|it| it.unlinks > 0 || matches!(it.timeout, Timeout::Outdated))
+        self.known
+            .get(&ino)
+            .is_some_and(|it| it.unlinks > it.counted_unlinks || matches!(it.timeout, Timeout::Outdated))
     }
 
     /// Counts a reference. Returns whether the kernel has had none at any time from `since` on.
-    pub(super) fn looked_up(&mut self, ino: Ino, since: u64) -> bool {
+    pub(super) fn looked_up(&mut self, ino: Ino, dir: Ino, since: u64) -> bool {
         let node = self.known.entry(ino).or_default();
         node.lookups += 1;
+        if node.lookups == 1 {
+            node.found_in = Some(dir);
+        }
         node.lookups == 1 && self.forgotten_at <= since
+    }
+
+    pub(super) fn note_unseen_change(&mut self) {
+        self.clock += 1;
+        self.unseen_at = self.clock;
+    }
+
+    pub(super) fn has_unseen_change(&self, since: u64) -> bool {
+        self.unseen_at > since
+    }
+
+    /// Whether the kernel is known to have the current one.
+    pub(super) fn has_gate(&self, ino: Ino) -> bool {
+        self.known.get(&ino).is_none_or(|it| it.gate_changes == 0 && !it.lacks_gate)
+    }
+
+    /// Only during a change, like its end.
+    pub(super) fn begin_gate_change(&mut self, ino: Ino) {
+        self.changing(ino).gate_changes += 1;
+    }
+
+    pub(super) fn end_gate_change(&mut self, ino: Ino, is_taken: bool) {
+        let node = self.changing(ino);
+        node.gate_changes -= 1;
+        node.lacks_gate |= !is_taken;
     }
 
     /// Counts a getattr. Returns whether a timeout would be worth giving, if the kernel has `attr`. A look at what it has makes the

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{CallId, Handle, Position, Stat, op};
+use deputy_client::{CallId, Handle, Operation, Position, Stat, op};
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Attr, Ino};
 
@@ -57,7 +57,7 @@ impl<H: Host> Filesystem<H> {
                 }
                 rest => _ = rest.take_if(|rest| !rest.is_uncounted),
             }
-            Ok(Some(file.write_backs - u64::from(file.whole_write_backs)))
+            Ok(Some(file.ended_write_backs()))
         })?;
         // These bytes have gone with the append's first part.
         let Some(write_backs) = write_backs else { return Ok(all) };
@@ -80,11 +80,7 @@ impl<H: Host> Filesystem<H> {
         let position = if is_at_end && is_whole { Position::End } else { Position::At(sent.start) };
         let extends = sent.end > before.attr.size;
         if extends {
-            self.with_writes(ino, |file| {
-                file.before_writes.drain(..file.before_writes.len().saturating_sub(MAX_PARTS - 1));
-                file.before_writes
-                    .push_back((before.attr.size, Some(before).filter(|_| file.write_backs == write_backs)));
-            });
+            self.note_extension(before, write_backs);
         }
         let mut outcome = match is_direct {
             true => self.write_past_pages(origin, &write, position, before.attr.size).await,
@@ -104,6 +100,33 @@ impl<H: Host> Filesystem<H> {
             Box::pin(self.expect_rest(thread, ino, rest, is_direct)).await;
         }
         Ok(all.min(write.data.len()))
+    }
+
+    /// A call is about to make a file longer. `write_backs` had ended when it asked for the attributes from `before`.
+    fn note_extension(&self, before: Stat, write_backs: u64) {
+        self.with_writes(before.ino, |file| {
+            file.before_writes.drain(..file.before_writes.len().saturating_sub(MAX_PARTS - 1));
+            file.before_writes
+                .push_back((before.attr.size, Some(before).filter(|_| file.write_backs == write_backs)));
+        });
+    }
+
+    /// For a copy or an allocation. As with a write, the kernel takes the new size only when it has the answer.
+    pub(in crate::requests) async fn claimed_extension<O: Operation>(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        change: O,
+    ) -> Result<O::Output> {
+        let write_backs = self.with_writes(ino, |file| file.ended_write_backs());
+        let before = self.call(origin, op::GetAttr { ino }).await?;
+        self.note_extension(before, write_backs);
+        let outcome = self.call(self.for_change_of(origin, &before), change).await;
+        let after = self.call(origin, op::GetAttr { ino }).await;
+        if outcome.is_err() || !after.is_ok_and(|it| it.attr.size > before.attr.size) {
+            self.with_writes(ino, |file| _ = file.before_writes.pop_back());
+        }
+        outcome
     }
 
     async fn put(&self, origin: Origin, write: &WriteRequest, position: Position) -> Result<()> {

@@ -24,6 +24,12 @@ pub(crate) struct Writes {
     pub(crate) rest: Option<Rest>,
 }
 
+impl Writes {
+    pub(crate) fn ended_write_backs(&self) -> u64 {
+        self.write_backs - u64::from(self.whole_write_backs)
+    }
+}
+
 /// The end of an append. It is in the file, and the kernel has yet to send it.
 pub(crate) struct Rest {
     pub(crate) thread: Tid,
