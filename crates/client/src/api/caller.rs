@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use deputy_proto::{AclDigest, Attr};
 
+use super::route::Route;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Caller {
     pub uid: u32,
@@ -22,6 +24,8 @@ pub struct Caller {
     /// Its change returns only once it is saved, as all do with [`Config::synchronous`](crate::Config::synchronous).
     pub synchronous: bool,
     pub standing: Standing,
+    /// The path that must still lead to where it acts. The kernel follows a program's.
+    pub route: Route,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -10,6 +10,7 @@ mod loss;
 pub mod op;
 mod pack_bytes;
 mod results;
+mod route;
 mod write_wait;
 
 pub use args::{
@@ -27,4 +28,6 @@ pub use results::{
     Created, Departure, Done, Found, Hindrance, Listing, LookupResult, Opened, Piece, SealedStat, Shared,
     Stat, Unnamed,
 };
+pub use route::Route;
+pub(crate) use route::{Checked, Hop};
 pub use write_wait::WriteWait;

@@ -14,6 +14,7 @@ mod meters;
 mod node;
 mod reservations;
 mod rights;
+mod routes;
 mod table;
 mod times;
 
@@ -52,6 +53,8 @@ pub(crate) struct Cache {
     /// Those of `nodes` that may have rights on names, and when to look for idle ones next.
     split_dirs: FxHashMap<Ino, Instant>,
     last_version: u64,
+    /// See `routes`.
+    route_epoch: u64,
     /// How many rights have gone again [unused](Node::is_unused).
     wasted_rights: u64,
     has_kernel: bool,
@@ -162,6 +165,9 @@ impl Cache {
         let node = self.nodes.remove(&ino)?;
         *self.count_from(node.home) -= 1;
         self.wasted_rights += u64::from(node.is_unused());
+        if node.is_on_route() {
+            self.begin_route_epoch(rt);
+        }
         if node.home != ino.origin() {
             self.note_home(rt, ino, node.home);
         }

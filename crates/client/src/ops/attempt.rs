@@ -122,7 +122,7 @@ impl<'a> Attempt<'a> {
     }
 
     #[inline]
-    fn usable(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
+    pub(super) fn usable(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
         let now = self.now();
         let Some(node) = self.wb.cache.get_mut(ino) else { return Ok(None) };
         if !(self.call.is_hurried && node.holds(Mode::Write)) {

@@ -22,6 +22,7 @@ mod quotas;
 mod relocate;
 mod resident;
 mod room;
+mod routes;
 mod seals;
 mod stat_fs;
 mod sync;

@@ -37,6 +37,7 @@ pub(super) fn change(at: &mut Attempt<'_>, ino: Ino, change: &XattrChange) -> Op
         node.set_xattrs(xattrs);
         node.set_attr(&SetAttr { perm: Some(perm), ..Default::default() }, time);
     });
+    at.wb.cache.note_new_permissions(at.wb.rt, ino);
     Ok(())
 }
 

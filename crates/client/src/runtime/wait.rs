@@ -30,6 +30,8 @@ pub(crate) enum Wait {
     Unlock,
     /// A call that was clearing the way for a relocation goes on.
     Relocation,
+    /// A directory on some call's route has been moved, removed, given up or given other permissions.
+    Route,
     /// The meter of the quota with this top changes.
     Meter(Ino),
     Time(Instant),

@@ -157,7 +157,18 @@ impl Origin {
         let Origin {
             uid, gid, umask, reads, watches, drops_privileges, leaves_whiteout, synchronous, ..
         } = self;
-        Caller { uid, gid, umask, reads, watches, drops_privileges, leaves_whiteout, synchronous, standing }
+        Caller {
+            uid,
+            gid,
+            umask,
+            reads,
+            watches,
+            drops_privileges,
+            leaves_whiteout,
+            synchronous,
+            standing,
+            route: Default::default(),
+        }
     }
 
     fn about(self, node: NodeId) -> Origin {

@@ -240,6 +240,10 @@ impl Tree {
             return Vec::from_iter([Stale].into_iter().chain(is_taken.then_some(Exists)));
         }
         let mut found = self.refusals(op);
+        for (place, dir) in op.caller.route.names() {
+            found.extend(self.is_removed(place.dir).then_some(NotFound));
+            found.extend(self.entry(place).is_none_or(|it| it.ino != dir).then_some(Stale));
+        }
         let mut object = |holds: bool, error| found.extend(holds.then_some(error));
         let kind = |ino| self.0[&ino].kind;
         let is_dir = |target: Option<Target>| target.is_some_and(|target| target.kind == Kind::Dir);

@@ -38,6 +38,7 @@ mod recall;
 mod relay;
 mod replay;
 mod rivals;
+mod routes;
 mod seals;
 mod searches;
 mod shared_packs;

@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use super::*;
 
-fn user(uid: u32, groups: &[u32]) -> Caller {
+pub(super) fn user(uid: u32, groups: &[u32]) -> Caller {
     let credentials = Credentials { groups: Some(groups.into()), ..Credentials::default() };
     Caller {
         uid,

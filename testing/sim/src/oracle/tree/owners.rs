@@ -21,6 +21,9 @@ impl Tree {
         let is_in = |gid| gid == caller.gid || groups.contains(&gid);
         let owns = |ino: Ino| self.0[&ino].uid == caller.uid;
         let (mut needed, mut is_permitted) = (Vec::new(), true);
+        let searched =
+            caller.route.names().map(|(place, _)| place.dir).filter(|&dir| self.get(dir).is_some());
+        needed.extend(searched.map(|dir| (dir, X)));
         let may_remove = |place: &Place| {
             !self.0[&place.dir].is_sticky()
                 || owns(place.dir)
