@@ -120,6 +120,8 @@ impl History {
             Ok(print) => change.print = print,
             Err(why) => broken!(Fresh, "{change:?} was carried out, but {why}"),
         }
+        // Like a program's path, a route counts when the change is made. A later move of a directory above may be saved first.
+        change.op.caller.route = Default::default();
         self.settled.extend(self.unsaved.is_empty().then(|| self.moment()));
         self.unsaved.push(change.clone());
         self.moments.push(tree);

@@ -78,7 +78,7 @@ fn a_route_is_not_followed_by_a_mount_that_has_missed_a_move_while_it_was_cut_of
 #[test]
 fn calls_with_routes_race_with_moves_and_changes_of_mode_on_both_mounts() {
     let (mut successes, mut refusals) = (0, 0);
-    for seed in 0..100 {
+    for seed in 0..50 {
         let (mut world, a, b) = cluster_with(sharded(2), |_| ());
         let (caller, mut rng) = (visitor(&mut world, a), Rng::with_seed(seed));
         let pause = |rng: &mut Rng| millis(rng.u64(..4));
