@@ -15,7 +15,7 @@ const RENEWING: &[u8] = b"renewing\n";
 /// Tells the `store`. One that can't be read is as good as one that requires them.
 pub(crate) fn load(disk: &Path, store: &Store) {
     let path = disk.join(FILE_NAME);
-    if path.exists() {
+    if path.try_exists().unwrap_or(true) {
         store.require_endorsements();
         if fs::read(path).is_ok_and(|it| it == RENEWING) {
             store.renew_endorsements();
@@ -32,4 +32,22 @@ pub(crate) fn save(disk: &Path, stage: Stage, saved: &mut Stage) -> io::Result<(
         *saved = stage;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_cluster::Cluster;
+
+    use super::*;
+
+    #[test]
+    fn endorsements_are_required_unless_the_file_is_known_to_be_missing() {
+        let disk = tempfile::tempdir().unwrap();
+        let store = Store::open(&Cluster::new(disk.path().to_owned(), Vec::new())).unwrap();
+        load(disk.path(), &store);
+        assert!(store.endorsement_stage() == Stage::Open);
+        std::os::unix::fs::symlink(FILE_NAME, disk.path().join(FILE_NAME)).unwrap();
+        load(disk.path(), &store);
+        assert!(store.endorsement_stage() == Stage::Required);
+    }
 }

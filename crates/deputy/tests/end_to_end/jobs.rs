@@ -106,7 +106,7 @@ fn daemon_of(supervisor: Pid) -> Pid {
 }
 
 /// Returns a test of whether all have ended. Their ids may be other processes' by then.
-fn watch(processes: &[Pid]) -> impl Fn() -> bool + use<> {
+pub(crate) fn watch(processes: &[Pid]) -> impl Fn() -> bool + use<> {
     let handles = Vec::from_iter(processes.iter().map(|&it| pidfd_open(it, PidfdFlags::empty()).unwrap()));
     move || {
         handles

@@ -22,11 +22,11 @@ const PRELUDE: &str = r#"
 "#;
 
 /// Runs `script` in the cluster's directory, and in the machine's own mount namespace.
-fn on_the_worker(cluster: &TestCluster, script: &str) -> String {
+pub(crate) fn on_the_worker(cluster: &TestCluster, script: &str) -> String {
     succeed(&mut worker(cluster, script))
 }
 
-fn worker(cluster: &TestCluster, script: &str) -> Command {
+pub(crate) fn worker(cluster: &TestCluster, script: &str) -> Command {
     let mut bash = Command::new("bash");
     bash.args(["-euo", "pipefail", "-c", &[PRELUDE, script].concat(), DEPUTY])
         .current_dir(cluster.layout.root());
@@ -34,7 +34,7 @@ fn worker(cluster: &TestCluster, script: &str) -> Command {
 }
 
 /// Only where the kernel passes `syncfs` on is a job's directory shown, and can a user start a job on the test's mounts.
-fn hears_all() -> bool {
+pub(crate) fn hears_all() -> bool {
     let release = bash("/".as_ref(), "uname -r");
     let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
     (numbers.next(), numbers.next()) >= (Some(6), Some(18))
@@ -45,7 +45,7 @@ fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
     processes_of_job_in(&cluster.mount(0).join("job"))
 }
 
-fn processes_of_job_in(dir: &std::path::Path) -> [Pid; 2] {
+pub(crate) fn processes_of_job_in(dir: &std::path::Path) -> [Pid; 2] {
     let words = format!("\0{}\0deputy:", dir.display());
     let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
     // A stranger's command line can't be read while that waits for a paused mount.

@@ -15,7 +15,6 @@ use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
 use deputy_cluster::ClusterId;
 use deputy_proto::{Expiry, Ino, Name, Place};
 use parking_lot::Mutex;
-use rustix::net::sockopt::socket_peercred;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Uid, geteuid};
 use rustix::thread::gettid;
@@ -24,7 +23,7 @@ use tracing::{debug, warn};
 
 use super::bulk::daemon::Site;
 use super::{Request, SOCKETS, socket_of};
-use crate::kernel::DeviceNumber;
+use crate::kernel::{DeviceNumber, Peer};
 use crate::link;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
@@ -32,7 +31,7 @@ use crate::metrics::Jobs;
 use crate::options::Options;
 use crate::shell::{Mount, save_for_other_side};
 use crate::visits::Visits;
-use crate::workspaces::{Record, Worker, Workspaces};
+use crate::workspaces::{Record, Worker, Workspaces, seclude_for};
 
 /// A user may be in thousands of groups.
 const MAX_REQUEST_BYTES: usize = 32 << 10;
@@ -99,7 +98,7 @@ fn listen(socket: &Path) -> Result<UnixListener> {
 
 impl Responder {
     fn admit(self: &Arc<Responder>, stream: UnixStream) -> Result<()> {
-        let uid = socket_peercred(&stream)?.uid;
+        let uid = Peer::of(&stream)?.uid;
         let is_owner = uid.is_root() || uid == geteuid();
         if !is_owner {
             let mut guests = self.guests.lock();
@@ -150,6 +149,7 @@ impl Responder {
             (Ok(Request::WatchJob { dir, must_be_finished }), _) if is_owner => {
                 return self.workspaces.watch(stream, (self.profile.worker.key, dir), must_be_finished);
             }
+            (Ok(Request::Seclude), _) if is_owner => return seclude_for(stream),
             (Ok(Request::CountJob), _) if is_owner => return Ok(self.profile.jobs.count(stream)?),
             (request, _) => request
                 .context("the mount does not know this request")
@@ -165,7 +165,7 @@ impl Responder {
 
     fn answer(&self, request: Request, uid: Uid, is_owner: bool) -> Result<Value> {
         match request {
-            Request::StartJob | Request::WatchJob { .. } | Request::CountJob => {
+            Request::StartJob | Request::WatchJob { .. } | Request::Seclude | Request::CountJob => {
                 bail!("only root or the mount's owner may keep a job")
             }
             Request::Save => {
@@ -176,7 +176,7 @@ impl Responder {
             }
             Request::ShowWorker => Ok(to_value(self.profile.worker)?),
             Request::FindJob { path } => {
-                Ok(to_value(Record::started_at(self.profile.worker.key, &path, uid).map(|it| it.dir))?)
+                Ok(to_value(Record::started_at(self.profile.worker.key, &path, uid)?.map(|it| it.dir))?)
             }
             Request::FinishJob { dir } => {
                 let verdict = Record::of(self.profile.worker.key, dir).take_verdict(uid)?;

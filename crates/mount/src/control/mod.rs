@@ -61,6 +61,8 @@ pub(crate) enum Request {
         dir: u64,
         must_be_finished: bool,
     },
+    /// From a keeper, which is about to mount or unmount on a view of this mount. The stream becomes a link.
+    Seclude,
     /// From a job's daemon. The stream becomes a link, on which that sends its [`Figures`](crate::metrics::Figures).
     CountJob,
     /// Answered with the inode number that the directory of a job had, if the asker's was started at this path from the root.

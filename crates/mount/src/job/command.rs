@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use rustix::process::{fchdir, getpid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::badge::Badge;
 use super::seccomp::Filter;
 use super::terminal::{self, Session, Unconnected};
 use super::user::User;
@@ -54,11 +55,12 @@ impl Launch {
         Ok(Launch { is_roots: true, user, ..launch })
     }
 
-    /// It is to start in `dir`, which is at `path`.
+    /// It is to start in `dir`, which is at `path`. A keeper's own command has no number as a `step`.
     #[allow(unsafe_code)]
     pub(super) fn into_command(
         self,
         job: JobName,
+        step: Option<u32>,
         dir: OwnedFd,
         path: &OsStr,
     ) -> (Command, Option<Unconnected>) {
@@ -75,6 +77,7 @@ impl Launch {
             }
             filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
             limits.impose()?;
+            step.into_iter().try_for_each(|step| Badge::of_step(job, step).wear())?;
             user.iter().try_for_each(User::assume)?;
             processes::die_with(parent)
         };

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use deputy_client::Hindrance;
 use deputy_cluster::ClusterId;
 use deputy_proto::{Expiry, Ino};
-use rustix::process::Signal;
+use rustix::process::getpid;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, warn};
@@ -33,10 +33,10 @@ use crate::options::Options;
 use crate::service::{Service, Setting, default_label};
 use crate::shell::become_side;
 use crate::view::View;
+use crate::visits::JobName;
 
 /// A process that takes longer to die is waiting for the mount to leave.
 const TIME_TO_DIE: Duration = Duration::from_secs(2);
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// How soon a job that changes nothing hears that its claim has been ended.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a job whose claim has been ended may take to close its files.
@@ -49,7 +49,8 @@ pub struct Args {
     /// The job's directory
     dir: PathBuf,
     /// The job's name
-    name: String,
+    #[arg(value_parser = |text: &str| JobName::parse(text).ok_or("no job has such a name"))]
+    name: JobName,
 }
 
 enum Event {
@@ -158,7 +159,7 @@ struct Daemon {
     claimed: Service,
     /// The job's directory, from the root of the file system.
     path: PathBuf,
-    name: String,
+    name: JobName,
     link: UnixStream,
     sender: Sender<Event>,
 }
@@ -243,29 +244,16 @@ impl Daemon {
                 Event::Loss => link::send(&self.link, &News::Loss),
                 Event::Order(Some(Order::Leave)) => return Ok(()),
                 Event::Order(None) => {
-                    return kill_job([shared, self.claimed.connection.device()], &self.name)
-                        .context("cannot end the job's processes");
+                    let find = || {
+                        let mut own =
+                            processes::with_mount([shared, self.claimed.connection.device()], self.name)?;
+                        own.extend(processes::with_badge(|it| it.is_of(self.name))?);
+                        Ok(processes::with_descendants(own, Some(getpid())))
+                    };
+                    return processes::kill_all(find, TIME_TO_DIE).context("cannot end the job's processes");
                 }
                 Event::Disconnected => bail!("the kernel has ended the job's mount"),
             }
         }
-    }
-}
-
-fn kill_job(devices: [DeviceNumber; 2], name: &str) -> io::Result<()> {
-    let mut first_kill = None::<Instant>;
-    loop {
-        // A look at all of a busy machine's processes can itself take that long.
-        let is_last_look = first_kill.is_some_and(|it| it.elapsed() >= TIME_TO_DIE);
-        let left = processes::with_mount(devices, name)?;
-        processes::signal(&left.processes, Signal::KILL);
-        processes::signal(&left.inner_daemons, Signal::CONT);
-        if left.processes.is_empty() {
-            return Ok(());
-        } else if is_last_look {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
-        first_kill.get_or_insert_with(Instant::now);
-        thread::sleep(LOOK_INTERVAL);
     }
 }

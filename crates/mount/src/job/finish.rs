@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use deputy_cluster::ClusterId;
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Signal, Uid};
 use serde_json::json;
 
@@ -17,6 +16,7 @@ use super::processes;
 use super::supervisor::{FAILURE, say};
 use super::whereabouts::{self, Whereabouts};
 use crate::control::paths::either_form;
+use crate::kernel::Peer;
 use crate::workspaces::{Record, Verdict, Worker};
 use crate::{control, link};
 
@@ -96,21 +96,28 @@ fn exchange(mut keeper: &UnixStream, has_failed: bool) -> io::Result<Result<Verd
 /// nothing else would end them. Returns the directories of those that are not known to have saved their work within `patience`.
 pub fn finish_all(cluster: ClusterId, mountpoint: &Path, patience: Duration) -> Vec<PathBuf> {
     let (deadline, mut unsaved) = (Instant::now() + patience, Vec::new());
-    for record in Record::all_of(Worker::key_of(cluster, mountpoint)) {
-        let Some(start) = record.start().filter(|it| it.must_be_finished) else { continue };
+    let Ok(records) = Record::all_of(Worker::key_of(cluster, mountpoint)) else {
+        return vec![mountpoint.into()];
+    };
+    for record in records {
+        let path = match record.start() {
+            Ok(Some(start)) if start.must_be_finished => start.path.into(),
+            Ok(_) => continue,
+            Err(_) => mountpoint.into(),
+        };
         let verdict = match record.connect() {
             Ok(Some(keeper)) => {
                 let left = deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
                 let verdict = keeper.set_read_timeout(Some(left)).and_then(|()| ask(&keeper, true)).ok();
                 // Its daemon then tries to save for a while, and ends.
-                if let (None, Ok(peer)) = (&verdict, socket_peercred(&keeper)) {
-                    processes::signal(&[peer.pid], Signal::KILL);
+                if let (None, Ok(peer)) = (&verdict, Peer::of(&keeper)) {
+                    processes::signal(peer.pid.as_slice(), Signal::KILL);
                 }
                 verdict
             }
             _ => record.take_verdict(Uid::ROOT).ok().flatten(),
         };
-        unsaved.extend(verdict.is_none_or(|it| it.loss.is_some()).then(|| start.path.into()));
+        unsaved.extend(verdict.is_none_or(|it| it.loss.is_some()).then_some(path));
     }
     unsaved
 }

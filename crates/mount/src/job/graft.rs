@@ -14,13 +14,15 @@ use rustix::mount::{
     mount_remount, move_mount, open_tree, unmount,
 };
 
-use crate::kernel::{DeviceNumber, MountEntry, MountTable};
+use crate::kernel::{DeviceNumber, MountEntry, MountTable, mount_id};
 
 /// What is to be mounted in the place of `old`, from the bottom up.
 struct Graft<'a> {
     old: &'a MountEntry,
     layers: Vec<OwnedFd>,
     flags: Option<MountFlags>,
+    /// It shows what has been moved or removed. Once the kernel has found that out, it attaches no clone of it.
+    is_stale: bool,
 }
 
 /// `root` is the job's mount, not yet attached. `home` is the machine's mount that has the job's directory. Waits for the servers.
@@ -31,6 +33,9 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
     let is_affected = |mount: &&MountEntry| {
         table.lineage(mount).any(is_replaced) && !table.lineage(mount).any(|it| table.is_public(it))
+    };
+    let lies_on_replaced = |mount: &MountEntry| {
+        table.lineage(mount).any(|it| is_replaced(it) && it.mountpoint != mount.mountpoint)
     };
     // Other trees of mounts are copied whole, since a path through a FUSE mount fails if that is dead, or a user's.
     let special = table.iter().filter(|it| is_replaced(it) || it.is_unbindable || table.is_public(it));
@@ -50,10 +55,15 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
     for (old, top) in affected {
         let keep = |flags| {
             // It may be unbindable.
-            if !old.is_slave {
+            if old.propagation.master.is_none() {
                 mount_change(path_of(top.as_fd()), MountPropagationFlags::PRIVATE)?;
             }
-            anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd(), !split.contains(&old.id))?], flags })
+            anyhow::Ok(Graft {
+                old,
+                layers: vec![clone(top.as_fd(), !split.contains(&old.id))?],
+                flags,
+                is_stale: false,
+            })
         };
         let graft = match is_replaced(old).then(|| counterpart(old, top.as_fd(), root)) {
             None => keep(None),
@@ -61,10 +71,21 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
             Some(Ok(new)) => [clone(new.as_fd(), false), clone(new.as_fd(), false)]
                 .into_iter()
                 .collect::<Result<_>>()
-                .map(|layers| Graft { old, layers, flags: Some(old.flags | MountFlags::NOATIME) }),
+                .map(|layers| Graft {
+                    old,
+                    layers,
+                    flags: Some(old.flags | MountFlags::NOATIME),
+                    is_stale: false,
+                }),
             Some(Err(error)) if old.id == home.id => Err(error),
             // Nothing that is written there would be saved with the job's work.
-            Some(Err(_)) => keep(Some(old.flags | MountFlags::RDONLY)),
+            Some(Err(_)) if lies_on_replaced(old) => {
+                keep(Some(old.flags | MountFlags::RDONLY)).map(|it| Graft { is_stale: true, ..it })
+            }
+            Some(Err(_)) => {
+                mount_remount(path_of(top.as_fd()), MountFlags::BIND | MountFlags::RDONLY | old.flags, "")?;
+                continue;
+            }
         };
         grafts.push(
             graft.with_context(|| format!("cannot give the job its own {}", old.mountpoint.display()))?,
@@ -130,7 +151,14 @@ pub(super) fn cover(device: DeviceNumber, root: BorrowedFd<'_>, claimed: &Path, 
 
 impl Graft<'_> {
     fn attach(&self) -> Result<()> {
-        self.layers.iter().try_for_each(|layer| attach_with(layer.as_fd(), &self.old.mountpoint, self.flags))
+        match self
+            .layers
+            .iter()
+            .try_for_each(|layer| attach_with(layer.as_fd(), &self.old.mountpoint, self.flags))
+        {
+            Err(error) if self.is_stale && error.downcast_ref() == Some(&rustix::io::Errno::NOENT) => Ok(()),
+            outcome => outcome,
+        }
     }
 }
 
@@ -145,9 +173,8 @@ pub(super) fn open_top(mount: &MountEntry) -> Result<Option<OwnedFd>> {
     let path = &mount.mountpoint;
     let open = || {
         let top = find(CWD, path)?;
-        // It comes unasked, and a user's FUSE mount refuses root all that is asked. On btrfs the device would not match.
-        let stat = statx(&top, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        ensure!(stat.stx_mnt_id == mount.id, "the path leads to another mount");
+        // On btrfs the device would not match.
+        ensure!(mount_id(top.as_fd())? == mount.id, "the path leads to another mount");
         Ok(top)
     };
     match open() {
@@ -184,7 +211,7 @@ pub(super) fn clone(top: BorrowedFd<'_>, with_mounts_below: bool) -> Result<Owne
 }
 
 /// Another mount may have put a symbolic link into `path` by now.
-fn attach(mount: BorrowedFd<'_>, path: &Path) -> Result<()> {
+pub(super) fn attach(mount: BorrowedFd<'_>, path: &Path) -> Result<()> {
     let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
     let attached = find(CWD, path).and_then(|place| move_mount(mount, "", place, "", flags));
     attached.with_context(|| format!("cannot mount on {}", path.display()))

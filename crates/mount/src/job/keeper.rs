@@ -12,13 +12,13 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{CWD, MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::mount::MountFlags;
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::{getpid, setsid};
 use serde::{Deserialize, Serialize};
 
+use super::badge::Badge;
 use super::cache::MAX_CACHES;
 use super::graft::find;
 use super::messages::Request;
@@ -26,7 +26,8 @@ use super::user::{User, is_privileged};
 use super::workplace::Destination;
 use super::workspace::{Guest, JobOptions, Plan, Workspace};
 use crate::control::bulk::daemon::{Shown, mountpoints};
-use crate::kernel::{DeviceNumber, Inside, MountEntry, MountNamespace, Purpose};
+use crate::kernel::{DeviceNumber, Inside, MountEntry, MountNamespace, MountTable, Peer, Purpose};
+use crate::visits::JobName;
 use crate::workspaces::own_program;
 use crate::{control, link};
 
@@ -157,9 +158,13 @@ fn plan_for_user(
     caller: &UnixStream,
     mountpoint: &Path,
 ) -> Result<Plan> {
-    let peer = socket_peercred(caller)?;
+    let peer = Peer::of(caller)?;
     options.ensure_fit_for(peer.uid)?;
     let user = User::of_peer(caller, peer)?;
+    let outer = peer.pid.map(|it| JobName::around(it.as_raw_pid().cast_unsigned())).transpose();
+    if let Some(outer) = outer.context("cannot tell whether this is inside another job")?.flatten() {
+        Badge::of_inner_job(outer).wear()?;
+    }
     let mut descriptors = descriptors.into_iter();
     let mut next = || descriptors.next().context("it has come without a directory");
     let (dir, namespace) = (next()?, MountNamespace(next()?));
@@ -182,6 +187,13 @@ fn plan_for_user(
         Ok((shown, path))
     };
     let (shown, dir) = locate(dir)?;
+    // The job's own mounts are copies of the machine's, and the keeper works through those.
+    let (path, own) = (shown.path.unwrap_or_default(), MountTable::own()?);
+    let machines = Vec::from_iter(mountpoints(&own, |it| it.id == home.id));
+    let mut callers = mountpoints(&table, |it| it.id == shown.mount.id);
+    if let Some(hidden) = callers.find(|it| it.starts_with(&path) && !machines.contains(it)) {
+        bail!("a job would uncover what is beneath the mount on {}", hidden.display());
+    }
     let mut guest = Guest { ino: shown.ino.0, namespace, cache_parents: Vec::new() };
     for cache in &mut options.cache {
         let (shown, parent) =

@@ -60,12 +60,18 @@ pub(super) enum Request {
     Exec { is_privileged: bool },
     /// Answered with a [`Verdict`](crate::workspaces::Verdict).
     Finish { has_failed: bool },
+    /// From a step's supervisor. It brings descriptors of processes below that, which it may not signal. The stream ends once that is done.
+    Signal { number: i32 },
+    /// From a user's `deputy run`, whose command has ended. The stream ends once the inner jobs that still run count for the verdict.
+    AdoptInnerJobs,
 }
 
 /// The step first enters the namespaces whose descriptors come with this: a user namespace if there are two, and a mount namespace.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Admission {
     pub(super) name: JobName,
+    /// For its [`Badge`](super::badge::Badge). A keeper of an older version gives none.
+    pub(super) step: Option<u32>,
     /// The job's directory in that mount namespace.
     pub(super) dir: OsString,
     pub(super) claimed: Mounted,
@@ -73,6 +79,6 @@ pub(super) struct Admission {
     pub(super) for_root: Option<(Option<User>, Options)>,
 }
 
-/// From a step: some of its work is not known to be saved, for this reason.
+/// From a step: some of its work is not known to be saved, for this reason. It sends `None` once all its processes have gone.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unsaved(pub(super) String);

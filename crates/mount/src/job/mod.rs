@@ -10,6 +10,7 @@
 //! Where the kernel keeps `syncfs` from FUSE, the daemon and the steps run under a [`listener`]'s filter.
 //! A step of another user gets a [`terminal`] of its own.
 
+mod badge;
 mod cache;
 mod claim;
 mod command;
@@ -31,6 +32,7 @@ mod receipt;
 mod seccomp;
 mod step;
 mod steps;
+mod strays;
 mod supervisor;
 mod terminal;
 mod user;
@@ -135,6 +137,7 @@ fn run_as_step(RunArgs { options, grace, command }: RunArgs) -> Result<u8> {
             Ok(begun) => begun,
             Err(error) => return finish::ask(&keeper, true).map_err(Into::into).and(Err(error)),
         };
+    step.announce_end_of_job();
     let status = step.end().map_or_else(|error| (say(format_args!("{error:#}")), FAILURE).1, |()| status);
     conclude(
         status,

@@ -4,17 +4,20 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use nix::sys::wait::waitpid;
 use nix::unistd::{ForkResult, fork};
+use rustix::fs::CWD;
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-use super::graft::path_of;
+use super::graft::{attach, clone, find, path_of};
 use super::listener;
 use super::user::User;
-use crate::kernel::{choose_transport, has_own_mount_namespace};
+use crate::control::SOCKETS;
+use crate::kernel::{MountNamespace, choose_transport, has_own_mount_namespace};
 
 /// Has `syncfs` reach the mounts that this process makes from now on, as in a job. Call on the main thread.
 pub fn prepare_for_mounts() -> io::Result<()> {
@@ -64,6 +67,17 @@ pub(super) fn copy_for(user: &User) -> Result<[OwnedFd; 2]> {
     // The supervisor reaps every child, and may have come first.
     let _ = waitpid(child, None);
     namespaces.context("cannot make a user namespace")
+}
+
+/// A clone of the detached `mount`, whose flags nobody can lift. The kernel locks them as it copies mounts for another user namespace.
+pub(super) fn lock_flags(mount: &OwnedFd) -> Result<OwnedFd> {
+    let place = Path::new(SOCKETS);
+    let [_, copy] = MountNamespace::own()?.visit(|_| {
+        enter_new()?;
+        attach(mount.as_fd(), place)?;
+        copy_for(&User::root())
+    })?;
+    MountNamespace(copy).visit(|_| clone(find(CWD, place)?.as_fd(), false))
 }
 
 /// The child of [`copy_for`]. It begins at the first byte on `link`, answers with an error number, and stays until `link` ends.

@@ -5,6 +5,7 @@
 
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::Read;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use nix::unistd::{ForkResult, fork};
 use rustix::fs::CWD;
-use rustix::process::{Pid, WaitOptions, setsid, waitpid};
+use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, pidfd_open, setsid, waitpid};
 
 use super::command::Launch;
 use super::elsewhere::Inherited;
@@ -29,6 +30,7 @@ use super::{inherited, listener, namespace};
 use crate::kernel::{DeviceNumber, MountNamespace, choose_transport};
 use crate::link;
 use crate::visits::JobName;
+use crate::workspaces::Record;
 
 /// The keeper takes only short messages.
 const MAX_REASON_CHARS: usize = 500;
@@ -83,9 +85,29 @@ fn let_go_of(descriptors: &[BorrowedFd<'_>]) -> Result<()> {
     Ok(())
 }
 
+/// Returns once the keeper has done that. If it has died, the job's daemon kills all processes.
+fn tell(record: &Record, request: &Request, descriptors: &[BorrowedFd<'_>]) {
+    if let Ok(Some(mut keeper)) = record.connect() {
+        let _ = link::send_with(&keeper, request, descriptors).and_then(|()| keeper.read(&mut [0]));
+    }
+}
+
+fn have_signalled(record: &Record, processes: &[Pid], signal: Signal) {
+    for some in processes.chunks(link::MAX_DESCRIPTORS) {
+        let open = Vec::from_iter(some.iter().filter_map(|&it| pidfd_open(it, PidfdFlags::empty()).ok()));
+        tell(
+            record,
+            &Request::Signal { number: signal.as_raw() },
+            &Vec::from_iter(open.iter().map(AsFd::as_fd)),
+        );
+    }
+}
+
 pub(super) struct Step {
     supervisor: Supervisor,
     keeper: UnixStream,
+    record: Record,
+    number: Option<u32>,
     inherited: Arc<Inherited>,
     /// Until the command has started.
     start: Option<(Launch, JobName, OwnedFd, OsString)>,
@@ -108,7 +130,8 @@ impl Step {
         let _ = link::send_with(&keeper, &request, &[job.dir.as_fd(), root.as_fd(), own.0.as_fd()]);
         let (answer, namespaces): (Result<_, String>, _) =
             link::receive_with(&keeper).context("the job has ended")?;
-        let Admission { name, dir, claimed, for_root } = answer.map_err(|refusal| anyhow!(refusal))?;
+        let Admission { name, step: number, dir, claimed, for_root } =
+            answer.map_err(|refusal| anyhow!(refusal))?;
         let is_roots = for_root.is_some();
         let launch = match for_root {
             Some((user, options)) => Launch::for_root(words, user, &options, descriptors)?,
@@ -133,23 +156,36 @@ impl Step {
             ensure!(claimed.is_deaf, "cannot install a seccomp filter for syncfs: {error}");
         }
         name.assume()?;
-        let supervisor = Supervisor::of_step(&keeper)?;
-        Ok(Step { supervisor, keeper, inherited, start: Some((launch, name, dir, path)) })
+        let [record, its_record] = [(); 2].map(|()| job.record.clone());
+        let supervisor =
+            Supervisor::of_step(&keeper, Box::new(move |them, it| have_signalled(&its_record, them, it)))?;
+        Ok(Step { supervisor, keeper, record, number, inherited, start: Some((launch, name, dir, path)) })
     }
 
     /// Returns when the command has ended, or must end, with its status.
     pub(super) fn run(mut self, grace: Option<Duration>) -> Result<(Step, u8)> {
         self.supervisor.set_grace(grace);
         let (launch, name, dir, path) = self.start.take().expect("a step runs once");
-        let status = self.supervisor.run(launch.into_command(name, dir, &path))?;
+        let status = self.supervisor.run(launch.into_command(name, self.number, dir, &path))?;
         Ok((self, status))
+    }
+
+    /// Call before the job's last processes are signalled, which may have inner jobs end.
+    pub(super) fn announce_end_of_job(&self) {
+        tell(&self.record, &Request::AdoptInnerJobs, &[]);
     }
 
     /// Ends what is left running.
     pub(super) fn end(&mut self) -> Result<()> {
         self.supervisor.end_processes()?;
         self.supervisor.hang_up();
-        self.save().and_then(|()| self.supervisor.check_inner_jobs().inspect_err(|it| self.report(it)))
+        let saved =
+            self.save().and_then(|()| self.supervisor.check_inner_jobs().inspect_err(|it| self.report(it)));
+        // Otherwise the keeper looks for them.
+        if self.supervisor.has_processes().is_ok_and(|has| !has) {
+            link::send(&self.keeper, &None::<Unsaved>);
+        }
+        saved
     }
 
     /// The keeper saves all but what has been written through the step's descriptors.

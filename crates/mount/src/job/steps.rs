@@ -11,16 +11,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use rustix::net::UCred;
-use rustix::net::sockopt::socket_peercred;
-use rustix::process::{PidfdFlags, Signal, getpid, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, getpid, pidfd_open, pidfd_send_signal};
 
 use super::messages::{Admission, Mounted, News, Request, Unsaved};
-use super::namespace;
 use super::public_mounts::PublicMounts;
+use super::strays::Strays;
 use super::user::User;
+use super::{namespace, processes};
 use crate::control::bulk::daemon::Shown;
-use crate::kernel::{DeviceNumber, Inside, MountNamespace, Purpose};
+use crate::kernel::{DeviceNumber, Inside, MountNamespace, Peer, Purpose};
 use crate::options::Options;
 use crate::task::Task;
 use crate::visits::JobName;
@@ -52,6 +51,7 @@ pub(super) struct Description {
 pub(super) struct Steps {
     job: Description,
     pub(super) public_mounts: PublicMounts,
+    pub(super) strays: Arc<Strays>,
     /// It is told whether the job has failed.
     on_finish: Box<dyn Fn(bool) + Send + Sync>,
     state: Mutex<State>,
@@ -64,6 +64,10 @@ struct State {
     running: Vec<(Arc<UnixStream>, Option<OwnedFd>)>,
     finishers: Vec<UnixStream>,
     connections: usize,
+    /// How many steps have come.
+    count: u32,
+    /// Whether a step's supervisor has gone before its processes.
+    has_lost_supervisor: bool,
     is_closed: bool,
     failure: Option<String>,
 }
@@ -72,10 +76,11 @@ impl Steps {
     pub(super) fn new(
         job: Description,
         public_mounts: PublicMounts,
+        strays: Arc<Strays>,
         on_finish: impl Fn(bool) + Send + Sync + 'static,
     ) -> Arc<Steps> {
         let (state, has_left) = Default::default();
-        Arc::new(Steps { job, public_mounts, on_finish: Box::new(on_finish), state, has_left })
+        Arc::new(Steps { job, public_mounts, strays, on_finish: Box::new(on_finish), state, has_left })
     }
 
     pub(super) fn serve(self: Arc<Steps>, listener: UnixListener) -> Result<()> {
@@ -91,7 +96,7 @@ impl Steps {
     }
 
     fn receive(self: Arc<Steps>, stream: UnixStream) -> Result<()> {
-        let peer = socket_peercred(&stream)?;
+        let peer = Peer::of(&stream)?;
         stream.set_write_timeout(Some(TURN))?;
         let counts = usize::from(!peer.uid.is_root());
         let check = |state: &State| {
@@ -115,7 +120,7 @@ impl Steps {
         Ok(())
     }
 
-    fn converse(&self, stream: UnixStream, peer: UCred) -> Result<()> {
+    fn converse(&self, stream: UnixStream, peer: Peer) -> Result<()> {
         let (is_privileged, descriptors) =
             match link::receive_from_user(&stream, MAX_MESSAGE_BYTES, Some(TURN))? {
                 (Request::Exec { is_privileged }, descriptors) => {
@@ -126,6 +131,13 @@ impl Steps {
                     (self.on_finish)(has_failed);
                     return Ok(());
                 }
+                (Request::Signal { number }, processes) => return self.signal_for(peer, &processes, number),
+                (Request::AdoptInnerJobs, _) => {
+                    self.note_failure(
+                        self.strays.inner_jobs().err().map(|it| format!("inner jobs can't be found: {it}")),
+                    );
+                    return Ok(());
+                }
             };
         let way_in = match is_privileged {
             true => MountNamespace::own().map(|it| vec![it.0]).map_err(Into::into),
@@ -134,15 +146,20 @@ impl Steps {
         let namespaces = way_in.inspect_err(|refusal| refuse(&stream, refusal))?;
         let Description { name, dir, claimed, user, mount, .. } = &self.job;
         let for_root = is_privileged.then(|| (user.clone(), mount.clone()));
-        let admission = Admission { name: *name, dir: dir.clone(), claimed: *claimed, for_root };
-        // Its id may be another user's by now.
-        let is_its_user = |_: &OwnedFd| {
-            Task(peer.pid.as_raw_pid().cast_unsigned())
-                .belonging()
-                .is_some_and(|it| it.user == peer.uid.as_raw())
+        let step = {
+            let count = &mut self.state.lock().count;
+            *count = count.saturating_add(1);
+            *count
         };
-        let (stream, process) =
-            (Arc::new(stream), pidfd_open(peer.pid, PidfdFlags::empty()).ok().filter(is_its_user));
+        let admission =
+            Admission { name: *name, step: Some(step), dir: dir.clone(), claimed: *claimed, for_root };
+        let open = |process: Pid| {
+            let descriptor = pidfd_open(process, PidfdFlags::empty()).ok()?;
+            // Its id may be another user's by now.
+            let user = Task(process.as_raw_pid().cast_unsigned()).belonging()?.user;
+            (user == peer.uid.as_raw()).then_some(descriptor)
+        };
+        let (stream, process) = (Arc::new(stream), peer.pid.and_then(open));
         {
             // No news may come before the admission.
             let mut state = self.state.lock();
@@ -158,17 +175,47 @@ impl Steps {
             state.running.push((Arc::clone(&stream), process));
         }
         drop(namespaces);
-        let messages = std::iter::from_fn(|| link::receive_from_user(&stream, MAX_MESSAGE_BYTES, None).ok());
-        let failure = messages.map(|(Unsaved(why), _)| why).reduce(|first, _| first);
+        let mut has_processes = true;
+        while let Ok((message, _)) = link::receive_from_user(&stream, MAX_MESSAGE_BYTES, None) {
+            has_processes &= Option::is_some(&message);
+            self.note_failure(message.map(|Unsaved(why)| why.replace(char::is_control, "?")));
+        }
+        if has_processes {
+            self.note_failure(
+                self.strays.kill_step(step).err().map(|it| format!("processes can't be found: {it}")),
+            );
+        }
         let mut state = self.state.lock();
         state.running.retain(|(it, _)| !Arc::ptr_eq(it, &stream));
-        state.failure = state.failure.take().or(failure.map(|it| it.replace(char::is_control, "?")));
+        state.has_lost_supervisor |= has_processes;
         self.has_left.notify_all();
         Ok(())
     }
 
+    fn note_failure(&self, why: Option<String>) {
+        let failure = &mut self.state.lock().failure;
+        *failure = failure.take().or(why);
+    }
+
+    /// Only the job's user and root get this far, and only for what is below a step's supervisor.
+    fn signal_for(&self, peer: Peer, processes: &[OwnedFd], number: i32) -> Result<()> {
+        let signal = Signal::from_named_raw(number).context("there is no such signal")?;
+        let supervisor = peer.pid.context("the step is in another PID namespace")?;
+        let is_its =
+            |(_, it): &(_, Option<OwnedFd>)| it.as_ref().and_then(processes::id_of) == Some(supervisor);
+        ensure!(self.state.lock().running.iter().any(is_its), "it supervises no step");
+        let below = processes::with_descendants(processes::children(supervisor)?, None).processes;
+        for process in
+            processes.iter().filter(|it| processes::id_of(it).is_some_and(|id| below.contains(&id)))
+        {
+            // It may have ended.
+            let _ = pidfd_send_signal(process, signal);
+        }
+        Ok(())
+    }
+
     /// The namespaces that it is to enter. It needs none if it can be shown the job's directory where it is.
-    fn way_in_for_user(&self, descriptors: Vec<OwnedFd>, peer: UCred) -> Result<Vec<OwnedFd>> {
+    fn way_in_for_user(&self, descriptors: Vec<OwnedFd>, peer: Peer) -> Result<Vec<OwnedFd>> {
         let Ok([dir, root, callers]) = <[OwnedFd; 3]>::try_from(descriptors) else {
             bail!("it has come without a directory")
         };
@@ -228,8 +275,8 @@ impl Steps {
             .timed_out()
     }
 
-    /// Waits for the steps to end, and then calls `save`.
-    pub(super) fn save_after_end(&self, save: impl Fn() -> Result<()>) -> Result<()> {
+    /// Waits for the steps to end. One that is slow may be waiting for the servers, as `save` does.
+    pub(super) fn ensure_ended(&self, save: impl Fn() -> Result<()>) -> Result<()> {
         if !self.await_end() {
             save()?;
             ensure!(
@@ -237,12 +284,19 @@ impl Steps {
                 "a step has not ended, so its work is not known to be saved"
             );
         }
-        save()?;
-        self.state.lock().failure.take().map_or(Ok(()), |why| bail!("in one of the job's steps, {why}"))
+        Ok(())
     }
 
-    pub(super) fn has_finisher(&self) -> bool {
-        !self.state.lock().finishers.is_empty()
+    pub(super) fn has_had_any(&self) -> bool {
+        self.state.lock().count > 0
+    }
+
+    pub(super) fn has_lost_supervisor(&self) -> bool {
+        self.state.lock().has_lost_supervisor
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        self.state.lock().failure.take().map_or(Ok(()), |why| bail!("in one of the job's steps, {why}"))
     }
 
     /// Returns whether anybody was still there. It waits for nobody, and their streams end with this process.

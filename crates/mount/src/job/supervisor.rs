@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::SigSet;
 use nix::unistd;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, setsid, wait,
 };
@@ -22,8 +23,9 @@ use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Handle, SignalsInfo};
 
 use super::messages::{Claim, Mounted, News, Order};
-use super::processes::{self, Found};
-use super::receipt::Receipt;
+use super::processes::{self, Found, LOOK_INTERVAL};
+use super::receipt::Receipts;
+use super::strays::Strays;
 use super::terminal::{Terminal, Unconnected};
 use crate::link;
 use crate::task::Task;
@@ -39,7 +41,6 @@ const GRACE: Duration = Duration::from_secs(2);
 const TIME_TO_FINISH: Duration = Duration::from_secs(2);
 /// How long a daemon that has ended may take to be reaped.
 const TIME_TO_REAP: Duration = Duration::from_secs(2);
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// A save that takes this long is mentioned.
 const SLOW_SAVE: Duration = Duration::from_secs(10);
 /// How long the news that a daemon has sent before its end may take to be read.
@@ -62,7 +63,16 @@ enum Event {
     WorkDone,
 }
 
+/// Has the keeper send a signal to processes that have become another user's, as under `sudo`.
+type HaveSignalled = Box<dyn Fn(&[Pid], Signal)>;
+
+enum Role {
+    Keeper(Arc<Strays>),
+    Step { receipts: Receipts, have_signalled: HaveSignalled },
+}
+
 pub(super) struct Supervisor {
+    role: Role,
     /// To the job's daemon, or else to its keeper.
     link: UnixStream,
     events: Receiver<Event>,
@@ -81,8 +91,6 @@ pub(super) struct Supervisor {
     front: Front,
     /// Those of inner jobs that have outlived the command. Nobody else will hear whether they have saved their work.
     inner_daemons: FxHashSet<Pid>,
-    /// Of those in other PID namespaces.
-    receipts: FxHashMap<Pid, Option<Receipt>>,
     has_inner_loss: bool,
     mounted: Option<Mounted>,
     /// Whether the daemon has saved all, once it has left.
@@ -110,7 +118,11 @@ enum Front {
 
 impl Supervisor {
     /// Until the command starts, signals have their usual effect.
-    pub(super) fn of_step(link: &UnixStream) -> Result<Supervisor> {
+    pub(super) fn of_step(link: &UnixStream, have_signalled: HaveSignalled) -> Result<Supervisor> {
+        Supervisor::new(link, Role::Step { receipts: Receipts::default(), have_signalled })
+    }
+
+    fn new(link: &UnixStream, role: Role) -> Result<Supervisor> {
         let strangers = processes::children(getpid()).context("cannot list this process's children")?;
         set_child_subreaper(Some(getpid()))?;
         let (sender, events) = mpsc::channel();
@@ -119,6 +131,7 @@ impl Supervisor {
         let pass_on = move || news.map(Some).chain([None]).for_each(|it| _ = on_news.send(Event::News(it)));
         thread::Builder::new().name("news".into()).spawn(pass_on)?;
         Ok(Supervisor {
+            role,
             link: link.try_clone()?,
             events,
             sender,
@@ -131,7 +144,6 @@ impl Supervisor {
             end: None,
             front: Front::Waits,
             inner_daemons: FxHashSet::default(),
-            receipts: FxHashMap::default(),
             has_inner_loss: false,
             mounted: None,
             last_save: None,
@@ -147,9 +159,9 @@ impl Supervisor {
     }
 
     /// Returns once the mount is in place. The daemon says why it could not be.
-    pub(super) fn of_daemon(mut daemon: Command) -> Result<(Supervisor, Mounted)> {
+    pub(super) fn of_daemon(mut daemon: Command, strays: Arc<Strays>) -> Result<(Supervisor, Mounted)> {
         let (link, its_end) = UnixStream::pair()?;
-        let mut supervisor = Supervisor::of_step(&link)?;
+        let mut supervisor = Supervisor::new(&link, Role::Keeper(strays))?;
         daemon.stdin(OwnedFd::from(its_end)).stdout(Stdio::null());
         let child = detach(&mut daemon).spawn().context("cannot start the job's mount")?;
         drop(daemon);
@@ -180,6 +192,10 @@ impl Supervisor {
         let (messages, sender) = (link::receive(front)?, self.sender.clone());
         let wait = move || (messages.for_each(|()| {}), sender.send(Event::FrontHasDied).ok());
         Ok(thread::Builder::new().name("front".into()).spawn(wait).map(drop)?)
+    }
+
+    pub(super) fn daemon(&self) -> Option<Pid> {
+        self.daemon
     }
 
     pub(super) fn set_grace(&mut self, grace: Option<Duration>) {
@@ -259,8 +275,7 @@ impl Supervisor {
 
     pub(super) fn check_inner_jobs(&self) -> Result<()> {
         ensure!(
-            !self.has_inner_loss
-                && self.receipts.values().all(|it| it.as_ref().is_some_and(Receipt::is_signed)),
+            !self.has_inner_loss && self.receipts().are_signed(),
             "a job that was still running inside this one is not known to have saved its work"
         );
         Ok(())
@@ -315,12 +330,29 @@ impl Supervisor {
 
     /// Notes the inner daemons at once, since the next signal may end them with their PID namespace.
     fn find_processes(&mut self) -> io::Result<Found> {
-        let found = processes::descendants(&self.strangers, self.daemon)?;
+        let mut found = processes::descendants(&self.strangers, self.daemon)?;
         self.inner_daemons.extend(&found.inner_daemons);
-        for &daemon in found.inner_daemons.iter().filter(|&&it| has_another_pid_namespace(it)) {
-            self.receipts.entry(daemon).or_insert_with(|| Receipt::of(daemon));
+        self.receipts().note(&found.inner_daemons);
+        if let Role::Keeper(strays) = &self.role {
+            let inner = strays.inner_jobs()?;
+            found.processes.extend(inner.processes);
+            found.inner_daemons.extend(inner.inner_daemons);
         }
         Ok(found)
+    }
+
+    fn receipts(&self) -> &Receipts {
+        match &self.role {
+            Role::Keeper(strays) => &strays.receipts,
+            Role::Step { receipts, .. } => receipts,
+        }
+    }
+
+    fn signal(&self, processes: &[Pid], signal: Signal) {
+        let refused = processes::signal(processes, signal);
+        if let (Role::Step { have_signalled, .. }, false) = (&self.role, refused.is_empty()) {
+            have_signalled(&refused, signal);
+        }
     }
 
     pub(super) fn end_processes(&mut self) -> Result<()> {
@@ -336,8 +368,8 @@ impl Supervisor {
                 "run as the job is finished"
             };
             self.mention(format!("ending the processes that {which}: {}", processes::names(&left.processes)));
-            processes::signal(&left.processes, Signal::TERM);
-            processes::signal(&left.processes, Signal::CONT);
+            self.signal(&left.processes, Signal::TERM);
+            self.signal(&left.processes, Signal::CONT);
         }
         processes::signal(&left.inner_daemons, Signal::CONT);
         let began = Instant::now();
@@ -346,7 +378,7 @@ impl Supervisor {
                 left.processes.append(&mut left.inner_daemons);
             }
             if self.must_kill() || began.elapsed() >= self.grace {
-                processes::signal(&left.processes, Signal::KILL);
+                self.signal(&left.processes, Signal::KILL);
             }
             self.handle_event(Some(LOOK_INTERVAL));
             left = self.find_processes()?;
@@ -398,7 +430,12 @@ impl Supervisor {
         match event {
             Event::ChildEnded => self.reap(),
             Event::Signal { number, is_from_terminal } => match self.command {
-                Some(command) => pass_on(number, command, is_from_terminal, self.terminal.as_ref()),
+                Some(command) => {
+                    let signal = Signal::from_named_raw(number).expect("it is forwarded");
+                    if !pass_on_to_group(signal, command, is_from_terminal, self.terminal.as_ref()) {
+                        self.signal(&[command], signal);
+                    }
+                }
                 None if matches!(number, SIGUSR1 | SIGUSR2 | SIGTSTP) => {}
                 None => _ = self.interruption.get_or_insert_with(Instant::now),
             },
@@ -430,18 +467,9 @@ impl Supervisor {
     }
 }
 
-/// Such a process dies with the first one there, and its status never comes here.
-fn has_another_pid_namespace(process: Pid) -> bool {
-    let [its, ours] = [process, getpid()].map(|it| std::fs::read_link(format!("/proc/{it}/ns/pid")));
-    match its {
-        Ok(its) => ours.ok() != Some(its),
-        Err(error) => error.kind() != ErrorKind::NotFound,
-    }
-}
-
 /// A terminal signals a whole group, which the command may have left: this process's, unless the job has its `own` terminal.
-fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Terminal>) {
-    let signal = Signal::from_named_raw(number).expect("it is forwarded");
+/// Returns whether the command has had the signal thereby.
+fn pass_on_to_group(signal: Signal, command: Pid, is_from_terminal: bool, own: Option<&Terminal>) -> bool {
     // Not rustix's, which has no way to name a group outside this PID namespace.
     let process = unistd::Pid::from_raw(command.as_raw_pid());
     let signal_foreground = || match own {
@@ -449,7 +477,7 @@ fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Termi
         None => Some(unistd::getpgrp()),
     };
     // Nothing shows whether a signal was sent to this process's group, which such a job has left.
-    let is_for_group = is_from_terminal || own.is_some() && !matches!(number, SIGUSR1 | SIGUSR2);
+    let is_for_group = is_from_terminal || own.is_some() && !matches!(signal.as_raw(), SIGUSR1 | SIGUSR2);
     let group = unistd::getpgid(Some(process)).ok().filter(|_| is_for_group);
     let signalled = group.and_then(|_| signal_foreground());
     match group {
@@ -459,8 +487,9 @@ fn pass_on(number: i32, command: Pid, is_from_terminal: bool, own: Option<&Termi
         Some(group) if signalled.is_none() => {
             _ = Pid::from_raw(group.as_raw()).map(|it| kill_process_group(it, signal))
         }
-        _ => processes::signal(&[command], signal),
+        _ => return false,
     }
+    true
 }
 
 /// The standard error is the job's, and may be a closed pipe or a lost file. The status must not depend on it.

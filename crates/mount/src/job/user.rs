@@ -9,7 +9,6 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, ensure};
 use deputy_client::{Caller, Credentials, Standing};
 use nix::unistd::{self, getgrouplist, setfsgid, setfsuid};
-use rustix::net::UCred;
 use rustix::process::geteuid;
 use rustix::thread::{
     Gid, Uid, capabilities, set_capabilities, set_thread_gid, set_thread_groups, set_thread_res_gid,
@@ -18,6 +17,7 @@ use rustix::thread::{
 use serde::{Deserialize, Serialize};
 
 use crate::control::bulk::Ids;
+use crate::kernel::Peer;
 
 /// As in the kernel.
 const MAX_GROUPS: usize = 65_536;
@@ -38,6 +38,10 @@ pub(super) struct User {
 }
 
 impl User {
+    pub(super) fn root() -> User {
+        User { uid: 0, gid: 0, groups: Vec::new(), account: None }
+    }
+
     /// A number needs no account. Without one it is the group's too.
     pub(super) fn find(name: &str) -> Result<User> {
         let account = match unistd::User::from_name(name)? {
@@ -63,7 +67,7 @@ impl User {
 
     /// With the ids and groups that `peer` had when it connected, whatever its account says.
     #[allow(unsafe_code)]
-    pub(super) fn of_peer(stream: &UnixStream, peer: UCred) -> io::Result<User> {
+    pub(super) fn of_peer(stream: &UnixStream, peer: Peer) -> io::Result<User> {
         let mut groups = vec![0_u32; MAX_GROUPS];
         let mut len = size_of_val(&*groups) as libc::socklen_t;
         // SAFETY: the call writes at most `len` bytes, and then their number.

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, open, statx};
 
 use super::graft::path_of;
+use super::user::is_privileged;
 use super::workplace::Destination;
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, MountEntry, MountTable, Purpose};
@@ -43,7 +44,8 @@ impl Whereabouts {
         let worker: Worker = control::ask_device(beneath.device, &Request::ShowWorker)?;
         let record = Record::of(worker.key, ino);
         // A user could otherwise lead root from a job that has ended to any other, by a symbolic link or a rename.
-        if let Some(Start { path: first, spelling, .. }) = record.start()
+        let start = record.start().or_else(|error| if is_privileged() { Err(error) } else { Ok(None) })?;
+        if let Some(Start { path: first, spelling, .. }) = start
             && spelling.is_none_or(|it| std::path::absolute(path).ok() != Some(it.into()))
         {
             let resolved = Destination::find(path, true)?.dir;

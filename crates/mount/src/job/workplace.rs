@@ -106,7 +106,7 @@ impl Destination {
         device: DeviceNumber,
         elsewhere: Elsewhere,
     ) -> Result<Workplace> {
-        let devices = [device, DeviceNumber::of_file(covered.as_fd())?];
+        let devices = [DeviceNumber::of_file(covered.as_fd())?, device];
         let mountpoints = mountpoints_of(devices)?;
         Ok(Workplace { dir: enter(device, CWD, &self.dir)?, covered, elsewhere, devices, mountpoints })
     }
@@ -167,6 +167,11 @@ pub(super) struct Workplace {
 impl Workplace {
     pub(super) fn dir(&self) -> BorrowedFd<'_> {
         self.dir.as_fd()
+    }
+
+    /// Those of the job's two mounts: for all but its directory, and for that.
+    pub(super) fn devices(&self) -> [DeviceNumber; 2] {
+        self.devices
     }
 
     /// The verdict stands without it.

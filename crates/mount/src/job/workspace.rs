@@ -24,6 +24,7 @@ use super::keep::{Keep, Wish};
 use super::messages::{Claim, Mounted, News};
 use super::public_mounts::PublicMounts;
 use super::steps::{Description, Steps, identity_of_root};
+use super::strays::Strays;
 use super::supervisor::{Supervisor, say};
 use super::user::User;
 use super::workplace::{Destination, Workplace, enter, parent_if_empty};
@@ -165,7 +166,9 @@ impl Plan {
         daemon
             .env_clear()
             .envs(variables.filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"DEPUTY_LOG")));
-        let (mut supervisor, shared) = Supervisor::of_daemon(daemon)?;
+        let owner = self.user.as_ref().map_or(Uid::ROOT, User::uid);
+        let strays = Arc::new(Strays::new(name, owner));
+        let (mut supervisor, shared) = Supervisor::of_daemon(daemon, Arc::clone(&strays))?;
 
         let begin = || {
             let covered = match self.guest {
@@ -182,8 +185,9 @@ impl Plan {
             let job = Description { name, dir: dir.into(), ino, claimed, user, mount, worker, first_root };
             // Whoever finishes a `deputy run` from outside cuts its command short.
             let finish = supervisor.finisher();
-            let steps =
-                Steps::new(job, public_mounts, move |has_failed| finish(has_failed || !must_be_finished));
+            let steps = Steps::new(job, public_mounts, strays, move |has_failed| {
+                finish(has_failed || !must_be_finished)
+            });
             let Some(worker) = worker else { return Ok((workplace, caches, steps, None, false)) };
             let path = home.root.join(dir.strip_prefix(&home.mountpoint)?);
             let is_shown = claimed.hears_all && home.is_for(Purpose::Machine);
@@ -194,7 +198,6 @@ impl Plan {
                     .show(home.device, &path, callers)
                     .inspect_err(|_| steps.public_mounts.close())?;
             }
-            let owner = self.user.as_ref().map_or(Uid::ROOT, User::uid);
             let start = Start { path: path.into(), spelling, must_be_finished };
             let listen = || {
                 let (entry, listener) = Record::of(worker.key, ino).enter(owner, &start)?;
@@ -287,6 +290,7 @@ impl Workspace {
         self.supervisor.set_grace(grace);
         self.supervisor.run(launch.into_command(
             self.name,
+            None,
             self.workplace.dir().try_clone_to_owned()?,
             &self.dir,
         ))
@@ -345,10 +349,9 @@ impl Workspace {
             log: shorten(log()) + &shorten(String::from_utf8_lossy(&report).into()),
         };
         self.entry.iter().for_each(|it| it.leave_verdict(&verdict));
-        if !self.must_be_finished || self.steps.has_finisher() {
-            self.steps.public_mounts.close();
-        }
+        // Whoever has heard the verdict waits for the end of this process.
         if self.steps.announce(&verdict) || !self.must_be_finished {
+            self.steps.public_mounts.close();
             self.entry.iter().for_each(Entry::remove);
         }
         verdict
@@ -375,10 +378,23 @@ impl Workspace {
         self.supervisor.hang_up();
         let (steps, workplace, origin) =
             (Arc::clone(&self.steps), Arc::clone(&self.workplace), Arc::clone(&self.origin));
-        self.supervisor.save(move || {
+        let save = move || {
             let machines = steps.public_mounts.namespaces();
-            steps.save_after_end(|| workplace.save(&Vec::from_iter(machines.iter().chain([&*origin]))))
-        })
+            workplace.save(&Vec::from_iter(machines.iter().chain([&*origin])))
+        };
+        if self.steps.has_had_any() {
+            let (steps, save) = (Arc::clone(&self.steps), save.clone());
+            let (devices, daemon) = (self.workplace.devices(), self.supervisor.daemon());
+            self.supervisor.save(move || {
+                steps.ensure_ended(save)?;
+                let killed = steps.has_lost_supervisor().then(|| steps.strays.kill_rest(devices, daemon));
+                killed.unwrap_or(Ok(())).context("cannot find the job's processes")
+            })?;
+            // The steps may have started inner jobs until now.
+            self.supervisor.end_processes()?;
+        }
+        self.supervisor.save(save)?;
+        self.steps.check()
     }
 }
 

@@ -13,6 +13,8 @@ mod mount_table;
 mod mounts_below;
 mod namespaces;
 mod own_calls;
+mod peer;
+mod propagation;
 mod syncfs;
 mod tag;
 
@@ -22,13 +24,15 @@ pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
 pub(crate) use dirty_limit::DirtyLimit;
 pub(crate) use file_leases::{LeaseFinder, leased_files};
-pub(crate) use mount_table::{MountEntry, MountTable};
+pub(crate) use mount_table::{MountEntry, MountTable, Propagation, mount_id};
 pub(crate) use mounts_below::mounted_at;
 pub(crate) use namespaces::{
     Inside, MountNamespace, ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace,
     hold_mount_namespace, is_deputy_root, pid_namespace,
 };
 pub(crate) use own_calls::{Errand, OwnCalls};
+pub(crate) use peer::Peer;
+pub(crate) use propagation::{Seclusion, set_attributes, set_propagation};
 pub(crate) use syncfs::{
     Choice, LOCKS_XATTR, SYNCFS_XATTR, choose_transport, choose_transport_after, confirm_locks,
     request_syncfs,

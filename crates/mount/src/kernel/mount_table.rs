@@ -1,5 +1,6 @@
 //! The kernel's table of a namespace's mounts. Reading it asks no daemon.
 
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -7,6 +8,7 @@ use deputy_local::mountpoint::unescape;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::MountFlags;
 use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
 
 use super::device_number::DeviceNumber;
 
@@ -21,12 +23,27 @@ pub(crate) struct MountEntry {
     pub(crate) mountpoint: PathBuf,
     /// What it forbids.
     pub(crate) flags: MountFlags,
-    pub(crate) is_shared: bool,
-    pub(crate) is_slave: bool,
+    pub(crate) propagation: Propagation,
     pub(crate) is_unbindable: bool,
     pub(crate) is_idmapped: bool,
     pub(crate) is_deputy: bool,
     pub(crate) superblock_options: String,
+}
+
+/// A mount's peer groups, by their numbers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Propagation {
+    /// Its own, if it is shared.
+    pub(crate) group: Option<u64>,
+    /// The one that it is a slave of.
+    pub(crate) master: Option<u64>,
+}
+
+/// The id of the mount that `file` is on. Asks no daemon.
+pub(crate) fn mount_id(file: BorrowedFd<'_>) -> rustix::io::Result<u64> {
+    // It comes unasked, and a user's FUSE mount refuses root all that is asked.
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        .map(|it| it.stx_mnt_id)
 }
 
 impl MountEntry {
@@ -49,6 +66,8 @@ impl MountEntry {
             b"nosymfollow" => MountFlags::NOSYMFOLLOW,
             _ => MountFlags::empty(),
         };
+        let group =
+            |kind| tags.iter().find_map(|tag| str::from_utf8(tag).ok()?.strip_prefix(kind)?.parse().ok());
         Some(MountEntry {
             id: str::from_utf8(id).ok()?.parse().ok()?,
             parent: str::from_utf8(parent).ok()?.parse().ok()?,
@@ -60,8 +79,7 @@ impl MountEntry {
                 .flat_map(|it| it.split(|&byte| byte == b','))
                 .map(flag)
                 .collect(),
-            is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
-            is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
+            propagation: Propagation { group: group("shared:"), master: group("master:") },
             is_unbindable: tags.iter().any(|tag| tag == b"unbindable"),
             is_idmapped: options.split(|&byte| byte == b',').any(|it| it == b"idmapped"),
             is_deputy: kind.ends_with(b".deputy"),

@@ -5,18 +5,25 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::thread;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{iter, thread};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, fstat, openat, statx};
+use rustc_hash::FxHashSet;
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags, fstat, openat, openat2, statx,
+};
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{Pid, fchdir};
+use rustix::process::{Pid, Uid, fchdir};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-use super::mount_table::{MountEntry, MountTable};
+use super::mount_table::{MountEntry, MountTable, mount_id};
 
 /// The inode of the one namespace that has all processes.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
+/// How long a walk to a mount may take in a namespace whose other file systems are anybody's.
+const TIME_TO_WALK: Duration = Duration::from_secs(5);
 
 /// The inode of this process's.
 pub(crate) fn pid_namespace() -> io::Result<u64> {
@@ -31,7 +38,7 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
     let mount =
         MountEntry::of(mountpoint).with_context(|| format!("cannot mount on {}", mountpoint.display()))?;
     ensure!(
-        !mount.is_some_and(|it| it.is_shared),
+        mount.is_none_or(|it| it.propagation.group.is_none()),
         "{} is on a shared mount, but callers outside this PID namespace can't be served; \
          run in the machine's own, or use `mount --make-private`",
         mountpoint.display()
@@ -48,7 +55,8 @@ pub(crate) fn ensure_state_is_shared(dir: &Path, mountpoint: &Path) -> Result<()
     let (own, first) = (MountTable::own()?, MountTable::of(Pid::INIT).context("/proc/1/mountinfo")?);
     let resolved = fs::canonicalize(dir).with_context(|| dir.display().to_string())?;
     let is_secluded = |it: &MountEntry| {
-        let is_private = !it.is_shared && !it.is_slave && first.get(it.id).is_none();
+        let is_private =
+            it.propagation.group.or(it.propagation.master).is_none() && first.get(it.id).is_none();
         is_private && own.walk(&resolved).is_some_and(|dir| own.position(dir.id) <= own.position(it.id))
     };
     ensure!(
@@ -93,12 +101,36 @@ impl MountNamespace {
         Ok(MountNamespace(File::open(format!("/proc/{process}/ns/mnt"))?.into()))
     }
 
+    /// From the oldest, and with those that are made meanwhile. Where the kernel does not list them, these are the processes' own.
+    pub(crate) fn all() -> Box<dyn Iterator<Item = MountNamespace>> {
+        let own = MountNamespace::own().ok();
+        let is_listed = |own: &MountNamespace| {
+            own.related(libc::NS_MNT_GET_PREV).err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound)
+        };
+        if let Some(own) = own.filter(is_listed) {
+            let along = |request| move |it: &MountNamespace| it.related(request).ok().map(MountNamespace);
+            let oldest = iter::successors(Some(own), along(libc::NS_MNT_GET_PREV)).last();
+            // Each is looked for only after the one before it has been used.
+            let (mut first, mut last) = (oldest, None);
+            return Box::new(iter::from_fn(move || {
+                last = first.take().or_else(|| along(libc::NS_MNT_GET_NEXT)(last.as_ref()?));
+                last.as_ref()?.try_clone().ok()
+            }));
+        }
+        let mut seen = FxHashSet::default();
+        let namespace = move |process: fs::DirEntry| {
+            let namespace =
+                MountNamespace::of(Pid::from_raw(process.file_name().to_str()?.parse().ok()?)?).ok()?;
+            seen.insert(fstat(&namespace.0).ok()?.st_ino).then_some(namespace)
+        };
+        Box::new(fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(namespace))
+    }
+
     pub(crate) fn try_clone(&self) -> io::Result<MountNamespace> {
         self.0.try_clone().map(MountNamespace)
     }
 
     /// Whether it belongs to this process's user namespace. In any other, a user could lift `nodev` and `nosuid` from what is mounted there.
-    #[allow(unsafe_code)]
     pub(crate) fn is_roots(&self) -> io::Result<bool> {
         // The request must not reach a file that only poses as a namespace.
         if !fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?
@@ -108,26 +140,56 @@ impl MountNamespace {
         {
             return Ok(false);
         }
-        // SAFETY: this request takes no argument, and returns a new descriptor.
-        let owner = unsafe {
-            OwnedFd::from_raw_fd(nix::Error::result(libc::ioctl(self.0.as_raw_fd(), libc::NS_GET_USERNS))?)
+        Ok(fstat(self.related(libc::NS_GET_USERNS)?)?.st_ino == fs::metadata("/proc/self/ns/user")?.ino())
+    }
+
+    /// The user who has made the user namespace that it belongs to.
+    #[allow(unsafe_code)]
+    pub(crate) fn owner(&self) -> io::Result<Uid> {
+        let (users, mut owner) = (self.related(libc::NS_GET_USERNS)?, 0_u32);
+        // SAFETY: this request writes one user id.
+        nix::Error::result(unsafe {
+            libc::ioctl(users.as_raw_fd(), libc::NS_GET_OWNER_UID, &raw mut owner)
+        })?;
+        Ok(Uid::from_raw(owner))
+    }
+
+    #[allow(unsafe_code)]
+    fn related(&self, request: libc::Ioctl) -> io::Result<OwnedFd> {
+        // SAFETY: these requests need no argument, and return a new descriptor.
+        Ok(unsafe {
+            OwnedFd::from_raw_fd(nix::Error::result(libc::ioctl(self.0.as_raw_fd(), request, 0_usize))?)
+        })
+    }
+
+    /// The top of one of its mounts, unless that is covered.
+    pub(crate) fn open_top(&self, mount: &MountEntry) -> Result<OwnedFd> {
+        let (namespace, path, (sender, found)) =
+            (self.try_clone()?, mount.mountpoint.clone(), mpsc::channel());
+        let open = move |_: &Inside| {
+            Ok(openat2(CWD, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::NO_SYMLINKS)?)
         };
-        Ok(fstat(owner)?.st_ino == fs::metadata("/proc/self/ns/user")?.ino())
+        thread::Builder::new().spawn(move || sender.send(namespace.enter(open)).ok())?;
+        let top = found.recv_timeout(TIME_TO_WALK)??;
+        ensure!(mount_id(top.as_fd())? == mount.id, "the path leads to another mount");
+        Ok(top)
     }
 
     /// Does `work` on a thread that has entered it, at its root. `/proc` may be anything there.
-    #[allow(unsafe_code)]
     pub(crate) fn visit<T: Send>(&self, work: impl FnOnce(&Inside) -> Result<T> + Send) -> Result<T> {
-        let visit = || {
-            let inside = Inside(File::open("/proc/thread-self")?);
-            // SAFETY: the table of descriptors stays shared.
-            unsafe { unshare_unsafe(UnshareFlags::FS) }?;
-            move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Mount))?;
-            work(&inside)
-        };
         thread::scope(|scope| {
-            thread::Builder::new().spawn_scoped(scope, visit)?.join().expect("a panic aborts")
+            thread::Builder::new().spawn_scoped(scope, || self.enter(work))?.join().expect("a panic aborts")
         })
+    }
+
+    /// Moves this thread there for good.
+    #[allow(unsafe_code)]
+    fn enter<T>(&self, work: impl FnOnce(&Inside) -> Result<T>) -> Result<T> {
+        let inside = Inside(File::open("/proc/thread-self")?);
+        // SAFETY: the table of descriptors stays shared.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Mount))?;
+        work(&inside)
     }
 }
 

@@ -34,12 +34,17 @@ impl JobName {
         std::iter::successors(own, |&(_, parent)| has_it(parent)).take(MAX_ANCESTORS).any(|(has, _)| has)
     }
 
+    /// That of the innermost job that `process` is known to belong to.
+    pub(crate) fn around(process: u32) -> io::Result<Option<JobName>> {
+        Ok(lineage_of(process)?.0.iter().find(|it| it.is_certain).map(|it| it.name))
+    }
+
     /// The file that lets a process of `user` bear it.
     pub(super) fn mark(self, user: impl fmt::Display) -> String {
         format!("{DIR}/{self}.user-{user}")
     }
 
-    pub(super) fn parse(text: &str) -> Option<JobName> {
+    pub(crate) fn parse(text: &str) -> Option<JobName> {
         u32::from_str_radix(text.strip_prefix(PREFIX)?, 16).ok().map(JobName)
     }
 

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::public_mount::PublicMount;
 pub(crate) use self::record::{Entry, Record, Start, Verdict};
-use crate::kernel::{MountNamespace, Transport, pid_namespace};
+use crate::kernel::{MountNamespace, Seclusion, Transport, pid_namespace};
 use crate::link;
 
 /// One person can have thousands of user ids.
@@ -162,7 +162,20 @@ impl Workspaces {
 
 fn close(watched: &Mutex<Watched>) {
     let public_mounts = std::mem::take(&mut watched.lock().public_mounts);
-    public_mounts.iter().for_each(PublicMount::close);
+    PublicMount::close_all(&public_mounts, Seclusion::begin);
+}
+
+/// Keeps a view of this mount secluded until the keeper on `stream` has done with it, or has died.
+pub(crate) fn seclude_for(stream: &UnixStream) -> Result<()> {
+    stream.set_read_timeout(None)?;
+    link::send_with(stream, &(), &[])?;
+    let ((), descriptors) = link::receive_with(stream)?;
+    let [namespace, top] =
+        <[OwnedFd; 2]>::try_from(descriptors).ok().context("it has come without a mount")?;
+    let seclusion = Seclusion::begin(&MountNamespace(namespace), top.as_fd());
+    link::send(stream, &seclusion.as_ref().map(|it| it.propagation).map_err(|error| format!("{error:#}")));
+    link::receive::<()>(stream)?.for_each(drop);
+    Ok(())
 }
 
 /// This very build, even if its file has been replaced.

@@ -37,6 +37,7 @@ pub(crate) struct Start {
     pub(crate) must_be_finished: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Record {
     pub(crate) dir: u64,
     socket: PathBuf,
@@ -50,26 +51,25 @@ impl Record {
         Record { dir, socket, file }
     }
 
-    pub(crate) fn all_of(worker: u64) -> Vec<Record> {
+    pub(crate) fn all_of(worker: u64) -> io::Result<Vec<Record>> {
         let start = format!("{worker:016x}-");
         let dir = |entry: fs::DirEntry| {
             entry.file_name().to_str()?.strip_prefix(&start)?.strip_suffix(".json")?.parse().ok()
         };
-        fs::read_dir(DIR)
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter_map(dir)
-            .map(|dir| Record::of(worker, dir))
-            .collect()
+        let entries = match fs::read_dir(DIR) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        Ok(entries.into_iter().filter_map(dir).map(|dir| Record::of(worker, dir)).collect())
     }
 
     /// One of `asker`'s that was started at `path`, which leads from the root of the file system. Only root can look.
-    pub(crate) fn started_at(worker: u64, path: &OsStr, asker: Uid) -> Option<Record> {
+    pub(crate) fn started_at(worker: u64, path: &OsStr, asker: Uid) -> Result<Option<Record>> {
         let is_it = |it: &Record| {
-            it.belongs_to(asker) && it.start().is_some_and(|start| Path::new(&start.path) == path)
+            it.belongs_to(asker)
+                && it.start().ok().flatten().is_some_and(|start| Path::new(&start.path) == path)
         };
-        Record::all_of(worker).into_iter().find(is_it)
+        Ok(Record::all_of(worker)?.into_iter().find(is_it))
     }
 
     fn belongs_to(&self, asker: Uid) -> bool {
@@ -89,20 +89,24 @@ impl Record {
 
     /// Whether a job has ended here, and nobody has heard how.
     pub(crate) fn awaits_finish(&self) -> Result<bool> {
-        Ok(self.connect()?.is_none() && self.start().is_some_and(|it| it.must_be_finished))
+        Ok(self.connect()?.is_none() && self.start()?.is_some_and(|it| it.must_be_finished))
     }
 
     /// Only root can read it.
-    pub(crate) fn start(&self) -> Option<Start> {
-        self.line(0)
+    pub(crate) fn start(&self) -> Result<Option<Start>> {
+        self.line(0).with_context(|| format!("cannot read {}", self.file.display()))
     }
 
-    fn line<T: DeserializeOwned>(&self, index: usize) -> Option<T> {
-        serde_json::from_str(fs::read_to_string(&self.file).ok()?.lines().nth(index)?).ok()
+    fn line<T: DeserializeOwned>(&self, index: usize) -> io::Result<Option<T>> {
+        match fs::read_to_string(&self.file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => Ok(text?.lines().nth(index).map(serde_json::from_str).transpose()?),
+        }
     }
 
+    /// Unless it is known not to.
     pub(crate) fn exists(&self) -> bool {
-        self.socket.exists()
+        self.socket.try_exists().unwrap_or(true)
     }
 
     /// Takes the place of any earlier job's. Call under the claim.
@@ -123,23 +127,24 @@ impl Record {
 
     /// The verdict on a job whose keeper has ended, if `asker` may hear it. It is given only once.
     pub(crate) fn take_verdict(&self, asker: Uid) -> Result<Option<Verdict>> {
-        if !self.file.exists() {
+        if !self.file.try_exists()? {
             return Ok(None);
         }
         let _lock = lock()?;
         ensure!(self.belongs_to(asker), Record::NOT_YOURS);
         ensure!(self.connect()?.is_none(), "another job has started there meanwhile");
-        let (start, verdict) = (self.start(), self.line(1));
+        // A record that can't be read tells of no save.
+        let (has_started, verdict) = (!matches!(self.start(), Ok(None)), self.line(1).ok().flatten());
         self.remove();
         let loss = Some("the job's keeper has died, and its work is not known to be saved".into());
-        Ok(start.map(|_| verdict.unwrap_or(Verdict { loss, ..Verdict::default() })))
+        Ok(has_started.then(|| verdict.unwrap_or(Verdict { loss, ..Verdict::default() })))
     }
 
     /// For a job that need not be finished, once its keeper has died.
     pub(super) fn remove_if_abandoned(&self) {
         if let Ok(_lock) = lock()
             && matches!(self.connect(), Ok(None))
-            && self.start().is_some_and(|it| !it.must_be_finished)
+            && matches!(self.start(), Ok(Some(Start { must_be_finished: false, .. })))
         {
             self.remove();
         }

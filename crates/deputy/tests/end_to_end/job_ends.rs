@@ -1,0 +1,146 @@
+//! What a job's end covers: all its processes, and its inner jobs.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+
+use rustix::process::{Signal, kill_process, kill_process_group};
+
+use crate::harness::eventually;
+use crate::jobs::{Job, watch};
+use crate::loss::cluster_with;
+use crate::workspaces::{hears_all, on_the_worker, processes_of_job_in, worker};
+
+const AS_USER: &str = "setpriv --reuid 4321 --regid 4321 --clear-groups";
+/// Prints the id of an orphan that has neither the step's session nor its environment.
+const DETACHED: &str = "sh -c 'echo $(setsid env -i sleep 1000 >/dev/null 2>&1 & echo $!); read line'";
+
+#[test]
+fn a_killed_steps_processes_end_with_it_and_other_steps_and_sidecars_go_on() {
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    on_the_worker(&cluster, "deputy job start mnt0/job --user 4321");
+    for user in ["", AS_USER] {
+        let script = format!("exec {user} deputy job exec mnt0/job -- {DETACHED}");
+        let [mut killed, mut other] =
+            [(); 2].map(|()| Job::start(worker(&cluster, &script).process_group(0)));
+        let [has_ended, has_other_ended] = [&mut killed, &mut other].map(|it| watch(&it.processes()));
+        kill_process_group(killed.supervisor(), Signal::KILL).unwrap();
+        eventually("its orphan has ended", has_ended);
+        assert!(!has_other_ended());
+    }
+    let script = format!("cd mnt0/job; exec {AS_USER} sh -c 'echo; read line; echo alive'");
+    let mut sidecar = Job::start(&mut worker(&cluster, &script));
+    sidecar.line();
+    on_the_worker(&cluster, "deputy job finish mnt0/job");
+    sidecar.go_on();
+    assert_eq!(sidecar.line(), "alive");
+}
+
+#[test]
+fn a_users_killed_run_leaves_no_process_to_the_next_job() {
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    if !hears_all() {
+        return;
+    }
+    let mut job =
+        Job::start(&mut worker(&cluster, &format!("exec {AS_USER} deputy run mnt0/job -- {DETACHED}")));
+    let has_ended = watch(&job.processes());
+    drop(job);
+    eventually("the claim has ended", || fs::write(cluster.mount(1).join("job/f"), "").is_ok());
+    assert!(has_ended());
+}
+
+#[test]
+fn a_users_job_ends_a_process_that_has_become_roots() {
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    if !hears_all() {
+        return;
+    }
+    let service = r#"setpriv --reuid 0 sh -c "trap \"echo asked\" TERM; id -u; while :; do sleep 0.1; done""#;
+    let script = format!(
+        "exec {AS_USER} --inh-caps +setuid --ambient-caps +setuid deputy run mnt0/job -- sh -c '{service} & read line'"
+    );
+    let mut job = Job::start(&mut worker(&cluster, &script));
+    assert_eq!(job.line(), "0");
+    job.go_on();
+    assert_eq!(job.end().0, Some(0));
+}
+
+#[test]
+fn a_job_fails_if_an_inner_jobs_daemon_dies_within_the_grace() {
+    let cluster = cluster_with("chown 4321 .");
+    for (k, user) in ["", AS_USER].into_iter().take(1 + usize::from(hears_all())).enumerate() {
+        let inner = r#"sh -c "trap \"echo asked\" TERM; echo; while :; do sleep 0.1; done""#;
+        let script = format!(
+            "exec {user} deputy run mnt0/outer{k} --grace 1h -- sh -c 'deputy run ../inner{k} --grace 1h -- {inner} & read line'"
+        );
+        let mut job = Job::start(&mut worker(&cluster, &script));
+        job.line();
+        let [_, daemon] = processes_of_job_in(&cluster.mount(0).join(format!("inner{k}")));
+        job.go_on();
+        assert_eq!(job.line(), "asked");
+        kill_process(daemon, Signal::KILL).unwrap();
+        let (status, said) = job.end();
+        assert!(status == Some(125) && said.contains("still running inside this one"), "{user}: {said}");
+    }
+}
+
+#[test]
+fn a_users_inner_job_lasts_from_step_to_step_and_ends_with_the_outer_one() {
+    let cluster = cluster_with("chown 4321 .");
+    if !hears_all() {
+        return;
+    }
+    let script = r#"
+        as 4321 deputy job start mnt0/outer
+        as 4321 deputy job exec mnt0/outer -- deputy job start ../inner
+        as 4321 deputy job exec mnt0/outer -- deputy job exec ../inner -- sh -c 'echo data >f'
+        as 4321 deputy job finish mnt0/outer
+        touch mnt1/inner/g; cat mnt1/inner/f; as 4321 deputy job finish mnt0/inner"#;
+    assert_eq!(on_the_worker(&cluster, script), "data\n");
+}
+
+#[test]
+fn a_job_in_another_pid_namespace_is_finished_from_the_machine() {
+    let cluster = cluster_with("true");
+    let script = "exec unshare --pid --fork --mount-proc --kill-child sh -ec 'deputy job start mnt0/job; echo; read line'";
+    let mut container = Job::start(&mut worker(&cluster, script));
+    container.line();
+    on_the_worker(&cluster, "deputy job finish mnt0/job; touch mnt1/job/f");
+}
+
+#[test]
+fn a_lost_jobs_directory_keeps_failing_if_its_finisher_is_killed_first() {
+    let cluster = cluster_with("true");
+    if !hears_all() {
+        return;
+    }
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let [keeper, daemon] = processes_of_job_in(&cluster.mount(0).join("job"));
+    let script = "exec deputy job exec mnt0/job -- sh -c 'trap \"echo asked; exit\" TERM; echo; while :; do sleep 0.1; done'";
+    let (mut step, has_ended) = (Job::start(&mut worker(&cluster, script)), watch(&[keeper]));
+    step.line();
+    crate::harness::stop(&[daemon]);
+    let finisher = Job::start(&mut worker(&cluster, "exec deputy job finish mnt0/job"));
+    assert_eq!(step.line(), "asked");
+    drop(finisher);
+    kill_process(daemon, Signal::KILL).unwrap();
+    eventually("the keeper has ended", has_ended);
+    let script = "why 'not connected' sync -f mnt0/job; status deputy job finish mnt0/job";
+    assert_eq!(on_the_worker(&cluster, script), "not connected\n125\n");
+}
+
+#[test]
+fn no_job_takes_the_place_of_one_whose_record_cannot_be_read() {
+    let cluster = cluster_with("true");
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let [keeper, _] = processes_of_job_in(&cluster.mount(0).join("job"));
+    let files =
+        fs::read_dir(format!("/proc/{keeper}/fd")).unwrap().flatten().flat_map(|it| it.path().read_link());
+    let record = files.into_iter().find(|it| it.extension().is_some_and(|it| it == "json")).unwrap();
+    let has_ended = watch(&[keeper]);
+    kill_process(keeper, Signal::TERM).unwrap();
+    eventually("the keeper has ended", has_ended);
+    fs::write(record, "{").unwrap();
+    let script = "why 'cannot read' deputy run mnt0/job -- true; deputy run mnt0/job --force -- true";
+    assert_eq!(on_the_worker(&cluster, script), "cannot read\n");
+}
