@@ -6,6 +6,7 @@ mod quotas;
 pub(crate) mod sizes;
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -388,7 +389,14 @@ impl Namespace {
 
     /// Those that have no time yet come first.
     pub fn expiries(&self) -> impl Iterator<Item = (Option<Timestamp>, Ino)> {
-        self.expiries.iter().copied()
+        self.expiries_after(None)
+    }
+
+    pub fn expiries_after(
+        &self,
+        last: Option<(Option<Timestamp>, Ino)>,
+    ) -> impl Iterator<Item = (Option<Timestamp>, Ino)> {
+        self.expiries.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).copied()
     }
 
     pub fn stamp_pages(&self) -> impl Iterator<Item = (u64, &StampPage)> {

@@ -1,11 +1,9 @@
 //! The hidden attributes of a [volume](crate::Volume)'s top directory.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, Timestamp, Xattrs};
+use crate::{Timestamp, Xattrs};
 
 /// Only the client that has made it may change or lock anything in its volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,33 +54,6 @@ impl Seal {
     }
 }
 
-/// Has the cluster remove a job's tree. It too is a hidden attribute of the top, and outlasts the claim.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expiry {
-    /// Where the job has made the tree.
-    pub place: Place,
-    pub keep: Duration,
-    /// Set once the job has ended, or been evicted.
-    pub due: Option<Timestamp>,
-    /// Tells the clock that has set that from all others, since clocks need not agree.
-    pub clock: [u8; 8],
-    /// Whether the removal has begun.
-    pub has_struck: bool,
-    /// Unless this is root, only that user's directories are emptied. It is stored after the padding, where older ones end.
-    #[serde(skip)]
-    pub user: u32,
-}
-
-impl Expiry {
-    const XATTR: &[u8] = b"deputy.expiry";
-
-    pub fn of(xattrs: &Xattrs) -> Option<Expiry> {
-        let (expiry, rest) = postcard::take_from_bytes(xattrs.get(Expiry::XATTR)?).ok()?;
-        let user = postcard::from_bytes::<(&[u8], u32)>(rest).map_or(0, |(_, user)| user);
-        Some(Expiry { user, ..expiry })
-    }
-}
-
 impl Xattrs {
     #[must_use]
     pub fn with_claim(self, claim: Option<(Claim<'_>, Timestamp)>) -> Xattrs {
@@ -95,20 +66,17 @@ impl Xattrs {
     }
 
     #[must_use]
-    pub fn with_expiry(self, expiry: Option<&Expiry>) -> Xattrs {
-        // Padded, so that setting the time takes no room, which full servers would refuse.
-        let padding = |it: &Expiry| vec![0u8; size_of_val(&it.due) - crate::encode(&it.due).len()];
-        self.with(Expiry::XATTR, expiry.map(|it| (it, padding(it), it.user)))
-    }
-
-    #[must_use]
     pub fn without_hidden(self) -> Xattrs {
         self.with_claim(None).with_seal(None).with_expiry(None).with_quota(None)
     }
 
-    pub(crate) fn with(mut self, name: &[u8], value: Option<impl Serialize>) -> Xattrs {
+    pub(crate) fn with(self, name: &[u8], value: Option<impl Serialize>) -> Xattrs {
+        self.with_bytes(name, value.map(|value| Bytes::from(crate::encode(&value))))
+    }
+
+    pub(crate) fn with_bytes(mut self, name: &[u8], value: Option<Bytes>) -> Xattrs {
         if value.is_some() || self.get(name).is_some() {
-            self.set(name, value.map(|value| Bytes::from(crate::encode(&value))));
+            self.set(name, value);
         }
         self
     }

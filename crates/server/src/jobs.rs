@@ -22,7 +22,7 @@ pub(crate) fn top(tree: &Namespace, dir: Ino, xattrs: &Xattrs) -> Option<JobTop>
         label: String::from_utf8_lossy(claim.label).into(),
         age: Claim::time_of(xattrs).map(|made| between(made, now)),
         keep: expiry.as_ref().map(|it| it.keep),
-        left: expiry.and_then(|it| it.due).map(|due| between(now, due)),
+        left: expiry.and_then(|it| Some(between(now, it.due?).saturating_add(it.left_after_lap()))),
     })
 }
 

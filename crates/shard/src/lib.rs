@@ -33,4 +33,4 @@ pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexCounts, IndexJob, IndexWork, Output, StoreTest};
 pub use shard::Shard;
 pub use state::{ApplyError, RestoreError, Snapshot, Survey};
-pub use status::{Leftovers, Obstacle, SessionStatus, Status};
+pub use status::{Expiring, Leftovers, Obstacle, SessionStatus, Status};

@@ -614,8 +614,14 @@ impl Shard {
     }
 
     /// Some directories whose jobs have no session here, and whose [`Expiry`](deputy_proto::Expiry) is due or has no time yet.
-    pub fn expiring(&self, now: deputy_proto::Timestamp, most: usize) -> Vec<Ino> {
-        status::expiring(&self.state, now, most)
+    /// They come in order, and begin `after` the last of an earlier call's.
+    pub fn expiring(
+        &self,
+        after: Option<status::Expiring>,
+        now: deputy_proto::Timestamp,
+        most: usize,
+    ) -> Vec<status::Expiring> {
+        status::expiring(&self.state, after, now, most)
     }
 
     pub fn holders(&self, ino: Ino) -> Vec<(SessionId, Mode, Span)> {

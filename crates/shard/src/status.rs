@@ -189,13 +189,16 @@ pub(crate) fn holders(state: &State, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
     writer.into_iter().chain(readers).chain(names).collect()
 }
 
-pub(crate) fn expiring(state: &State, now: Timestamp, most: usize) -> Vec<Ino> {
+/// When the current lap of a tree's expiry ends, and its top.
+pub type Expiring = (Option<Timestamp>, Ino);
+
+pub(crate) fn expiring(state: &State, after: Option<Expiring>, now: Timestamp, most: usize) -> Vec<Expiring> {
     let labels =
         LazyCell::new(|| BTreeSet::from_iter(state.sessions().iter().map(|(_, it)| it.label().as_bytes())));
-    let is_abandoned = |&dir: &Ino| {
+    let is_abandoned = |&(_, dir): &Expiring| {
         state.tree().get(dir).is_some_and(|it| it.attr.nlink > 0)
             && Claim::of(&state.tree().xattrs(dir)).is_none_or(|claim| !labels.contains(claim.label))
     };
-    let ripe = state.tree().expiries().take_while(|&(due, _)| due <= Some(now));
-    ripe.map(|(_, dir)| dir).filter(is_abandoned).take(most).collect()
+    let ripe = state.tree().expiries_after(after).take_while(|&(due, _)| due <= Some(now));
+    ripe.filter(is_abandoned).take(most).collect()
 }

@@ -11,4 +11,4 @@ Now the doom gives `ENOSPC`. Test: `a_full_shard_refuses_a_doom_and_evicts_nobod
 ## What is left
 
 - A sealed tree can't be removed to make room on a full shard, though any other can. The seal would have to take the room for the mark and the name, as an expiry pads its attribute.
-- By reading, the rename fails if something else has the name. Two sealed trees that have each other's can't be removed at all.
+- The rename failed if something else had the name. [That is mended.](taken-name-stops-expiry.md)

@@ -161,9 +161,12 @@ operations! {
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;
     /// Has the cluster remove a tree that no job has. Its time begins once that is saved.
     SetExpiry { dir: Ino, expiry: Box<deputy_proto::Expiry> } -> ();
-    /// For a tree whose job has gone. Gives its expiry a time, if that has none by `clock`. If it is due, ends any claim, moves the tree aside, and
+    /// For a tree whose job has gone. Counts its expiry's time by `clock`. If that is up, ends any claim, moves the tree aside, and
     /// returns where to. The caller removes it.
     Expire { dir: Ino, clock: [u8; 8], now: deputy_proto::Timestamp } -> Option<Place>;
+    /// Removes `target` from the tree `top`, or that itself. The caller's route must lead from `top` to `place`, or end at `top`.
+    /// Fails as `Stale` if the tree has been rescued, and as `NotPermitted` in a directory that its expiry may not empty.
+    RemoveExpired { top: Ino, place: Place, target: deputy_proto::Target } -> Unnamed;
 
     /// Keeps all clients from changing anything in or below `dir`, and returns when that is saved. `token` must be random.
     /// Unless the caller `is_root`, it must own all of that. One that is interrupted leaves a part sealed, and can be made again.

@@ -55,6 +55,7 @@ impl PendingCall {
             | Call::Create { place, .. }
             | Call::Link { place, .. }
             | Call::Unlink { place }
+            | Call::RemoveExpired { place, .. }
             | Call::Rmdir { place, .. } => [Some(place), None],
             Call::Rename { from, to, .. } => [Some(from), Some(to)],
             _ => [None, None],

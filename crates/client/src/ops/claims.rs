@@ -6,7 +6,7 @@
 use deputy_namespace::effects;
 use deputy_proto::{
     Change, Claim, Expiry, Ino, Kind, Lock, LockFamily, LockOwner, MAX_PREFETCH, MAX_XATTR_BYTES, Mode,
-    OpenMode, Place, Volume, Xattrs,
+    OpenMode, Place, ShardId, Span, Volume, Xattrs,
 };
 
 use super::attempt::Attempt;
@@ -53,6 +53,8 @@ fn advance(
             Step::Stamp(volume) if walk.evictions != evictions => volume,
             Step::Stamp(_) => return check(at).map(|()| None),
         };
+        // An eviction may have taken that back. The walk ends only when all is saved, with no other.
+        spare_lineage(at, top)?;
         *walk = Walk::new(Step::Stamp(volume), top, evictions);
     }
 }
@@ -79,7 +81,7 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
             if !at.access(top).claim(true)? {
                 return Err(FsError::NotPermitted.into());
             }
-            lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir, top))?;
+            spare_lineage(at, top)?;
             if mark(at.wb.cache[top].xattrs().clone()).bytes() > MAX_XATTR_BYTES {
                 return Err(FsError::XattrsFull.into());
             }
@@ -130,8 +132,12 @@ pub(super) fn unsaved_at(at: &mut Attempt<'_>, place: &Place) -> OpResult<Option
     Ok(ino.filter(is_unsaved))
 }
 
-/// Cancels the expiry of an earlier job's tree, in which `top` is being claimed. The claim replaces that of `top` itself.
-pub(super) fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
+/// Cancels the expiry of each earlier job's tree in which `top` is being claimed or sealed, but not that of `top` itself.
+pub(super) fn spare_lineage(at: &mut Attempt<'_>, top: Ino) -> OpResult<()> {
+    lineage(at, top)?.into_iter().try_for_each(|dir| spare(at, dir, top))
+}
+
+fn spare(at: &mut Attempt<'_>, dir: Ino, top: Ino) -> OpResult<()> {
     match at.expiry_of(dir)? {
         Some(Expiry { has_struck: true, .. }) => Err(FsError::NotFound.into()),
         Some(_) if dir != top => {
@@ -197,6 +203,9 @@ fn visit_all(
                 if unstamped.is_empty() {
                     at.wb.ensure_credit(home)?;
                 }
+                if walk.step != Step::Survey {
+                    ensure_stamp_follows(at, dir, home)?;
+                }
                 if ino != top && walk.step != Step::Survey {
                     at.wb.cancel_expiry(ino);
                 }
@@ -212,6 +221,17 @@ fn visit_all(
         at.call.answers_within_grace = None;
     }
     Ok(None)
+}
+
+/// Makes sure that a stamp on `shard` can't be saved without that of the directory `dir`, which names its inode.
+/// Otherwise the inode could be moved out of the tree with its stamp.
+fn ensure_stamp_follows(at: &mut Attempt<'_>, dir: Ino, shard: ShardId) -> OpResult<()> {
+    let home = at.wb.cache.home_of(dir);
+    if home == shard {
+        return Ok(());
+    }
+    at.ensure_inode_saved(dir)?;
+    at.wb.ensure_released(home, dir, &Span::Whole)
 }
 
 /// Unless it finds something, `ino` is held for writing.

@@ -12,7 +12,9 @@ use crate::api::Call;
 /// For a call that lacks a right for the first time, and again when its own first query leaves.
 pub(super) fn ask_for_the_rest(at: &mut Attempt<'_>, call: &Call) {
     match call {
-        Call::Unlink { place } | Call::Rmdir { place, .. } => ask_for_target(at, place),
+        Call::Unlink { place } | Call::Rmdir { place, .. } | Call::RemoveExpired { place, .. } => {
+            ask_for_target(at, place)
+        }
         Call::Link { ino, .. } => ask_for_inode(at, *ino),
         Call::Rename { from, to, .. } => {
             for place in [from, to] {

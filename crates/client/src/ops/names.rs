@@ -14,7 +14,7 @@ use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
 use super::{claims, files, relocate, room, xattrs};
-use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
+use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Standing, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
 use crate::writeback::record::Creation;
@@ -295,7 +295,28 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     Ok(Removal { target, retained: true })
 }
 
+/// It ends the expiry of each directory that it moves, and the two are saved together.
 pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Victim) -> OpResult<Unnamed> {
+    rename_with(at, from, to, victim, |at, moved| at.wb.cancel_expiry(moved))
+}
+
+/// Moves a directory to a free name. Its hidden attributes change by `mark` in the same batch.
+pub(super) fn rename_and_mark(
+    at: &mut Attempt<'_>,
+    from: &Place,
+    to: &Place,
+    mark: impl FnOnce(Xattrs) -> Xattrs,
+) -> OpResult<()> {
+    rename_with(at, from, to, Victim::None, |at, moved| at.wb.set_hidden(moved, mark)).map(drop)
+}
+
+fn rename_with(
+    at: &mut Attempt<'_>,
+    from: &Place,
+    to: &Place,
+    victim: Victim,
+    sequel: impl FnOnce(&mut Attempt<'_>, Ino),
+) -> OpResult<Unnamed> {
     // All clients take two names in the same order.
     let names = if (from.dir, &from.name) <= (to.dir, &to.name) {
         ensure_names(at, from, to)
@@ -340,7 +361,10 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
             })?;
     }
     let change = Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time };
-    make_change_with(at, change, |at| _ = whiteout.map(|begin| begin(at)))?;
+    make_change_with(at, change, |at| {
+        sequel(at, target.ino);
+        _ = whiteout.map(|begin| begin(at));
+    })?;
     at.read_ahead.on_unnamed(from.dir);
     Ok(unnamed)
 }
@@ -363,9 +387,9 @@ fn exchange(at: &mut Attempt<'_>, sides: [(Place, Target); 2]) -> OpResult<()> {
         }
     }
     let time = change_time(at, one).max(change_time(at, other));
-    make_change(at, Change::Exchange { sides, time })?;
-    at.wb.cancel_expiry(second.ino);
-    Ok(())
+    make_change_with(at, Change::Exchange { sides, time }, |at| {
+        [first, second].into_iter().for_each(|moved| at.wb.cancel_expiry(moved.ino))
+    })
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the
@@ -431,7 +455,8 @@ fn make_change_with(
             shards.push(home);
         }
     }
-    if change.grows() {
+    // Only a server's own client may count on that exception: a leader of format 10 would evict a mount for it.
+    if change.grows() && !(at.call.caller().standing == Standing::Exempt && change.sets_aside()) {
         shards.iter().try_for_each(|&shard| at.wb.ensure_space(shard))?;
     } else if change.rewrites_a_file() {
         shards.iter().try_for_each(|&shard| at.wb.ensure_can_rewrite(shard))?;

@@ -9,7 +9,7 @@ use deputy_proto::{Expiry, Ino, MAX_XATTR_BYTES, Mode, Place, Seal, SealStage, T
 
 use super::attempt::Attempt;
 use super::{claims, expiry, names};
-use crate::api::{FsError, Hindrance, SealedStat, Victim};
+use crate::api::{FsError, Hindrance, SealedStat};
 use crate::cache::{Sealer, Step, Walk};
 use crate::runtime::OpResult;
 
@@ -71,6 +71,8 @@ fn spread(at: &mut Attempt<'_>, top: Ino, token: u64, sealer: Sealer) -> OpResul
             (Step::Survey, None) => declare(at, top, token)?,
             (Step::Survey, Some((_, volume))) => {
                 at.ensure_inode_saved(top)?;
+                // An eviction may have taken that back.
+                claims::spare_lineage(at, top)?;
                 at.call.retries().sealing = Some(begin(Step::Stamp(volume)));
             }
             (Step::Stamp(_), seal) => {
@@ -89,14 +91,23 @@ fn declare(at: &mut Attempt<'_>, top: Ino, token: u64) -> OpResult<()> {
     if at.wb.cache[top].attr().nlink == 0 {
         return Err(FsError::NotFound.into());
     }
-    claims::lineage(at, top)?.into_iter().try_for_each(|dir| claims::spare(at, dir, top))?;
+    if !at.access(top).may_cancel_expiry() {
+        return Err(FsError::NotPermitted.into());
+    }
+    claims::spare_lineage(at, top)?;
     // An earlier try may have been saved and given up, and no volume comes back.
     let token = token.wrapping_add(at.call.retries().count.into());
     let seal = Seal { token, sealer: at.call.caller().uid, stage: SealStage::Spreading };
     let mark = |it: Xattrs| it.with_seal(Some(seal)).with_expiry(None);
     // Its removal must find room too.
-    let longest = Place { name: expiry::aside(top, Ino(u64::MAX)).name, dir: Ino(u64::MAX) };
-    if with_doom(at.wb.cache[top].xattrs().clone(), seal, longest, Timestamp(i64::MAX)).bytes()
+    if with_doom(
+        at.wb.cache[top].xattrs().clone(),
+        seal,
+        (Ino(u64::MAX), Ino(u64::MAX)),
+        [0; 8],
+        Timestamp(i64::MAX),
+    )
+    .bytes()
         > MAX_XATTR_BYTES
     {
         return Err(FsError::XattrsFull.into());
@@ -125,12 +136,15 @@ pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool)
     let caller = if is_root { Sealer::Root } else { Sealer::User(at.call.caller().uid) };
     at.ensure_anchored(top)?;
     let Some(volume) = at.wb.cache[top].volume() else { return Ok(None) };
-    let aside = expiry::aside(place.dir, top);
-    match at.seal_of(volume)? {
+    let aside = match at.seal_of(volume)? {
         None => return Ok(None),
         Some(Seal { stage: SealStage::Doomed, .. }) if volume.top != top => return Ok(None),
         Some(_) if volume.top != top => return Err(FsError::Sealed.into()),
-        Some(Seal { stage: SealStage::Doomed, .. }) => {}
+        // Another remover may have moved it since the caller looked. A repair may have, too, and dropped its expiry.
+        Some(Seal { stage: SealStage::Doomed, .. }) => match at.expiry_of(top)? {
+            Some(expiry) => expiry::whereabouts(at, top, &expiry)?.unwrap_or_else(|| place.clone()),
+            None => place.clone(),
+        },
         Some(seal) if !may_end(seal, caller) => return Err(FsError::NotPermitted.into()),
         Some(Seal { stage: SealStage::Spreading, .. }) => return give_up(at, top).map(|()| None),
         Some(seal) => {
@@ -141,23 +155,25 @@ pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool)
             // The mark adds to the shard, even if the new name does not.
             let home = at.wb.cache[top].home();
             at.wb.ensure_space(home)?;
+            let (aside, salt) = expiry::free_aside(at, place.dir, top, seal.token)?;
+            let due = Timestamp(at.wb.rt.wall_time().0.saturating_add(TIME_TO_REMOVE.as_nanos() as i64));
+            let mark = |xattrs| with_doom(xattrs, seal, (place.dir, top), salt, due);
             if *place == aside {
-                // An earlier try has been lost after its rename.
                 at.ensure_whole(top, Mode::Write)?;
                 at.access(place.dir).remove(&at.wb.cache[top])?;
                 at.wb.ensure_credit(home)?;
+                at.wb.set_hidden(top, mark);
             } else {
-                names::rename(at, place, &aside, Victim::None)?;
+                names::rename_and_mark(at, place, &aside, mark)?;
             }
-            let due = Timestamp(at.wb.rt.wall_time().0.saturating_add(TIME_TO_REMOVE.as_nanos() as i64));
-            at.wb.set_hidden(top, |xattrs| with_doom(xattrs, seal, aside.clone(), due));
+            aside
         }
-    }
+    };
     at.ensure_inode_saved(top).map(|()| Some(aside))
 }
 
-fn with_doom(xattrs: Xattrs, seal: Seal, place: Place, due: Timestamp) -> Xattrs {
-    let expiry =
-        Expiry { place, keep: Duration::ZERO, due: Some(due), clock: [0; 8], has_struck: true, user: 0 };
+fn with_doom(xattrs: Xattrs, seal: Seal, (dir, top): (Ino, Ino), salt: [u8; 8], due: Timestamp) -> Xattrs {
+    let waiting = Expiry::new(Expiry::aside(dir, top, None), Duration::ZERO, 0);
+    let expiry = Expiry { due: Some(due), clock: salt, has_struck: true, ..waiting };
     xattrs.with_seal(Some(Seal { stage: SealStage::Doomed, ..seal })).with_expiry(Some(&expiry))
 }

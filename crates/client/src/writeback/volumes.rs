@@ -1,4 +1,7 @@
-//! Recording claims and stamps. Neither changes an inode's times, or is work that a program could lose.
+//! Recording claims and stamps. Neither changes an inode's times.
+//!
+//! No call returns with such a record unsaved, unless that is in the batch of work which it has done. So every sync covers it, and its
+//! loss is reported. A call that does wait makes the record again after an eviction.
 
 use deputy_proto::{Expiry, Ino, Mode, Record, Volume, Xattrs};
 

@@ -202,3 +202,59 @@ fn the_removal_of_a_kept_tree_stops_when_that_is_renamed() {
     assert_eq!(list(&cluster.mount(0)), ["rescued"]);
     assert_eq!(list(&cluster.mount(0).join("rescued")), ["d"]);
 }
+
+#[test]
+fn roots_keep_for_another_user_empties_only_that_users_directories() {
+    let cluster = cluster_with("mkdir -p mine/roots; touch mine/f mine/roots/f; chown 4321 mine");
+    let script = r#"
+        chmod 755 ..; keep job 0s --user 4321; "$0" run job -- true; mv mine job
+        touch .deputy-left-$(stat -c %i job)"#;
+    assert_eq!(with_kept_trees(&cluster, script), "");
+    assert_eq!(
+        bash(&cluster.mount(1), "cd .deputy-left-*-*; find | sort | xargs"),
+        ". ./mine ./mine/roots ./mine/roots/f\n"
+    );
+}
+
+#[test]
+fn a_tree_is_removed_though_its_name_for_that_is_taken() {
+    let cluster = cluster_with("mkdir -p kept sealed/x sealed/y; touch sealed/{x,y}/f");
+    let script = r#"
+        aside() { echo .deputy-expired-$(stat -c %i $1); }
+        keep kept/job 0s; mkdir kept/$(aside kept/job)
+        cd sealed; x=$(aside x) y=$(aside y); mv x $y; mv y $x
+        for tree in $x $y; do "$0" seal $tree; done
+        for tree in $x $y; do "$0" remove $tree; done"#;
+    assert_eq!(with_kept_trees(&cluster, script), "");
+    eventually("only what had the name is left", || list(&cluster.mount(1).join("kept")).len() == 1);
+    assert_eq!(bash(&cluster.mount(1), "find kept sealed -mindepth 1 -printf '%d'"), "1");
+}
+
+#[test]
+fn a_kept_tree_is_removed_with_a_sealed_one_that_was_moved_into_it() {
+    let cluster = cluster_with("mkdir -p tools/gcc/bin; touch tools/gcc/bin/cc");
+    assert_eq!(with_kept_trees(&cluster, r#""$0" seal tools/gcc; keep trash 0s; mv tools trash"#), "");
+    eventually("all has gone", || list(&cluster.mount(1)).is_empty());
+}
+
+#[test]
+fn a_tree_whose_removal_waits_holds_up_no_other() {
+    let cluster = cluster_with("mkdir first second");
+    let respite = NoRemovals::begin(&cluster);
+    on_another_machine(
+        &cluster,
+        r#"for dir in first second; do "$0" run mnt0/$dir/job --keep 0s -- mkdir d; done"#,
+    );
+    let mut writer = without_store(&cluster, || {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "echo data >first/job/d/unsaved"]).current_dir(cluster.mount(1));
+        let writer = shell.spawn().unwrap();
+        eventually("it is written", || cluster.metric(Node::Mount(1), "deputy_mount_unsaved_bytes") > 0.0);
+        drop(respite);
+        eventually("the first removal has begun", || !cluster.mount(0).join("first/job").exists());
+        eventually("the second has ended", || list(&cluster.mount(0).join("second")).is_empty());
+        assert_eq!(list(&cluster.mount(0).join("first")).len(), 1);
+        writer
+    });
+    writer.wait().unwrap();
+}

@@ -432,7 +432,7 @@ fn a_batch_that_did_not_fit_loses_no_nameless_file_and_leaves_nothing_to_expire(
     let (newer, creation) = farm.creation(1, Place::nameless(b), Kind::File);
     let (job, mkdir) = farm.creation(1, place(b, "job"), Kind::Dir);
     let (keep, due) = (Duration::ZERO, Some(TIME));
-    let expiry = Expiry { place: place(b, "job"), keep, due, clock: [0; 8], has_struck: false, user: 0 };
+    let expiry = Expiry { due, ..Expiry::new(place(b, "job"), keep, 0) };
     let xattrs = Xattrs::default().with_expiry(Some(&expiry));
     let link = |name, target| Record::Change(Change::FirstLink { place: place(b, name), target, time: TIME });
     let misfit = Farm::relocation(a, Ino::ROOT, &[old]);

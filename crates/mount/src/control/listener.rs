@@ -187,8 +187,7 @@ impl Responder {
                 ensure!(is_owner, "only root or the mount's owner may have a tree removed later");
                 let place =
                     Place { dir: Ino(parent), name: Name::new(&name).context("no file can have that name")? };
-                let expiry =
-                    Box::new(Expiry { place, keep, due: None, clock: [0; 8], has_struck: false, user });
+                let expiry = Box::new(Expiry::new(place, keep, user));
                 Ok(to_value(self.call(op::SetExpiry { dir: Ino(dir), expiry })?)?)
             }
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),

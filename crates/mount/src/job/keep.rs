@@ -34,6 +34,8 @@ pub(super) struct Wish {
     pub(super) empty_in: Option<u64>,
     /// Who has started the job. A time that a user sets removes only what that user could.
     pub(super) user: u32,
+    /// The user that root runs the job as. The same goes for that user.
+    pub(super) on_behalf_of: Option<u32>,
 }
 
 impl Wish {
@@ -43,16 +45,17 @@ impl Wish {
             self.keep.is_none() || self.user == 0 || earlier.as_ref().is_none_or(|it| it.user == self.user),
             "only root may change a --keep that another user has given"
         );
-        let (keep, user) = match (self.keep, &earlier) {
-            (Some(Keep::For(keep)), _) => (keep, self.user),
-            (None, &Some(Expiry { keep, user, .. })) => (keep, user),
+        let jobs_user = self.on_behalf_of.or((self.user != 0).then_some(self.user));
+        let (keep, user, remover) = match (self.keep, &earlier) {
+            (Some(Keep::For(keep)), _) => (keep, self.user, jobs_user),
+            (None, Some(earlier)) => (earlier.keep, earlier.user, jobs_user.or(earlier.on_behalf_of)),
             (Some(Keep::ForGood), _) | (None, None) => return Ok(None),
         };
         let own = || Some(Place { dir: Ino(self.empty_in?), name: Name::new(name?.as_encoded_bytes())? });
         let place = earlier.map(|it| it.place).or_else(own).context(
             "--keep is only for a directory that is missing, empty or kept already, and is no mount point",
         )?;
-        Ok(Some(Expiry { place, keep, due: None, clock: [0; 8], has_struck: false, user }))
+        Ok(Some(Expiry { on_behalf_of: remover.filter(|_| user == 0), ..Expiry::new(place, keep, user) }))
     }
 }
 

@@ -264,7 +264,14 @@ impl Plan {
             user.acting(may_change).context("--keep takes the right to remove it")?;
         }
         let empty_in = keep.map(|_| parent_if_empty(dir)).transpose()?.flatten();
-        let wish = Wish { keep: *keep, empty_in, user: user.as_ref().map_or(0, |it| it.uid().as_raw()) };
+        let on_behalf_of =
+            self.user.as_ref().map(|it| it.uid().as_raw()).filter(|&it| user.is_none() && it != 0);
+        let wish = Wish {
+            keep: *keep,
+            empty_in,
+            user: user.as_ref().map_or(0, |it| it.uid().as_raw()),
+            on_behalf_of,
+        };
         Ok((ino, supervisor.claim(Claim { dir: ino, force: *force, wish, limits: *limits, user })?))
     }
 }

@@ -161,5 +161,7 @@ fn growing_bytes(records: Vec<Record>) -> usize {
         }
         encode(&record).len()
     };
-    records.into_iter().filter(Record::grows).map(bytes).sum()
+    let sets_aside =
+        |it: &Record| matches!(it, Record::Change(change) | Record::Part(change, _) if change.sets_aside());
+    records.into_iter().filter(|it| it.grows() && !sets_aside(it)).map(bytes).sum()
 }

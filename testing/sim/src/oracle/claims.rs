@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_client::{Call, Done, FsError, Victim};
-use deputy_proto::{Ino, Name, Place};
+use deputy_proto::{Ino, Kind, Name, Place};
 
 use super::history::Stamp;
 use super::tree::Op;
@@ -39,8 +39,17 @@ fn is_excluded(call: &Call) -> bool {
         || matches!(call, Open { mode, .. } if mode.writes)
 }
 
-/// All that an expiry or a doom shows in the tree is that its directory is moved aside.
+/// An expiry or a doom shows in the tree as its directory's move aside, and then as ordinary removals. Setting one changes nothing there.
 pub(super) fn as_rename(call: &mut Call, tree: &Tree) {
+    if let Call::SetExpiry { dir, .. } = *call {
+        *call = Call::SetAttr { ino: dir, handle: None, set: Default::default() };
+    }
+    if let Call::RemoveExpired { place, target, .. } = call.clone() {
+        *call = match target.kind {
+            Kind::Dir => Call::Rmdir { place, victim: Victim::Only(target.ino) },
+            _ => Call::Unlink { place },
+        };
+    }
     let (Call::Expire { dir: top, .. } | Call::Doom { dir: top, .. }) = *call else { return };
     let dir = tree.dirs_naming(top).next().expect("it has a name");
     let name = tree.get(dir).and_then(|it| it.entries.iter().find(|(_, target)| target.ino == top));
@@ -73,6 +82,9 @@ impl Oracle {
         let is_others = |claim: &&Claim| claim.client != pending.client;
         let mut others = self.claims.iter().filter(is_others);
         match result {
+            _ if matches!(pending.op.call, Call::RemoveExpired { .. } | Call::SetExpiry { .. }) => {
+                return true;
+            }
             Ok(Done::Claimed(Some(_)) | Done::Expired(_) | Done::Expiry(_)) => return true,
             Ok(_) if is_excluded(&pending.op.call) => {
                 let stands =

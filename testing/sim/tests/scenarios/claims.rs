@@ -261,14 +261,7 @@ fn no_clock_of_a_workers_or_of_another_servers_shortens_the_time_for_which_a_tre
     let (mut world, remover, job) = cluster();
     let dir = must(&mut world, job, async |fs| {
         let (dir, place) = (fs.stat("d").await?.ino, deputy_sim::place(deputy_proto::Ino::ROOT, "d"));
-        let expiry = deputy_proto::Expiry {
-            place,
-            keep: secs(2),
-            due: None,
-            clock: [0; 8],
-            has_struck: false,
-            user: 0,
-        };
+        let expiry = Expiry::new(place, secs(2), 0);
         fs.call(op::Claim { dir, token: 1, label: "job".into(), expiry: Some(expiry.into()) }).await?;
         fs.call(op::Unclaim {}).await.and(Ok(dir))
     });
@@ -285,8 +278,7 @@ fn with_kept_tree() -> (World, ClientId, ClientId, Ino) {
     let dir = must(&mut world, job, async |fs| {
         let (dir, place) =
             (fs.stat("d").await?.ino, Place { dir: Ino::ROOT, name: Name::new(b"d").unwrap() });
-        let expiry =
-            Expiry { place, keep: millis(1000), due: None, clock: [0; 8], has_struck: false, user: 0 };
+        let expiry = Expiry::new(place, millis(1000), 0);
         fs.call(op::Claim { dir, token: 1, label: "job".into(), expiry: Some(expiry.into()) })
             .await
             .and(Ok(dir))

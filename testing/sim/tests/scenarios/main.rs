@@ -13,6 +13,7 @@ mod custody;
 mod dir_times;
 mod early_grants;
 mod eviction;
+mod expiry;
 mod fights;
 mod found;
 mod greetings;

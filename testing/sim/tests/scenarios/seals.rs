@@ -202,7 +202,7 @@ fn seals_that_race_changes_each_other_and_faults_freeze_the_whole_tree() {
 /// Leaves `path` as a job with `--keep` does.
 async fn keep(fs: &Fs, path: &str, token: u64) -> FsResult<Ino> {
     let (dir, place) = (fs.stat(path).await?.ino, fs.locate(path).await?);
-    let expiry = Expiry { place, keep: secs(1), due: None, clock: [0; 8], has_struck: false, user: 1000 };
+    let expiry = Expiry::new(place, secs(1), 1000);
     let claim = op::Claim { dir, token: token << 32, label: "job".into(), expiry: Some(expiry.into()) };
     assert_eq!(fs.call(claim).await?, None);
     fs.call(op::Unclaim {}).await.and(Ok(dir))
@@ -262,4 +262,31 @@ fn a_full_shard_refuses_a_doom_and_evicts_nobody() {
     assert!(must(&mut world, late, async |fs| doom(&fs, TOP).await).is_some());
     assert_eq!(evictions(&mut world), 0);
     world.audit();
+}
+
+/// The top is on the first shard, the directory in it on the second, and one file in that on the first again.
+#[test]
+fn a_seal_that_is_cut_short_stamps_nothing_that_can_leave_its_tree() {
+    let mut departures = 0;
+    for delay in (0..80).map(|step| Duration::from_micros(250) * step) {
+        let (mut world, sealer, other) = cluster_with(sharded(2), |_| ());
+        let middle = remote_dir(&mut world, (sealer, other));
+        must(&mut world, sealer, async move |fs| {
+            fs.rename(&middle, "d/middle").await.and(fs.mkdir("d/middle/sub").await)?;
+            fs.touch("file").await.and(fs.rename("file", "d/middle/sub/file").await).and(fs.syncfs().await)
+        });
+        world.spawn(sealer, async |fs| seal(&fs, "d", 1).await);
+        world.run_for(delay);
+        let leaders = [0, 1].map(|shard| world.leader(ShardId(shard)).unwrap());
+        assert_ne!(leaders[0], leaders[1]);
+        world.cut(sealer, leaders[1]);
+        world.run_for(millis(50));
+        world.crash_client(sealer);
+        if world.run(other, async |fs| fs.rename("d/middle/sub", "out").await).is_ok() {
+            assert_eq!(try_seal(&mut world, other, "d"), None);
+            must(&mut world, other, async |fs| fs.chmod("out/file", 0o600).await);
+            departures += 1;
+        }
+    }
+    assert!(departures > 0);
 }
