@@ -10,6 +10,7 @@
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
+mod budget;
 mod command;
 mod control;
 pub mod job;

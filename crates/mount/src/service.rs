@@ -9,13 +9,14 @@ use std::{io, thread};
 use anyhow::{Context, Result, ensure};
 use deputy_client::{CallId, Caller, Config, op};
 use deputy_cluster::Cluster;
-use deputy_driver::{Driver, Notice};
+use deputy_driver::{Driver, MemoryLimit, Notice};
 use deputy_net::{Credentials, Dialer, Role};
-use deputy_packs::Packs;
+use deputy_packs::{DiskCacheSettings, Packs};
 use deputy_proto::{Ino, cut_label};
 use deputy_store::Store;
 use tracing::{error, warn};
 
+use crate::budget::Budget;
 use crate::control::{self, Profile};
 use crate::kernel::{
     Choice, Connection, OwnCalls, Purpose, Restrictions, Transport, choose_transport_after,
@@ -124,14 +125,16 @@ impl Service {
 
         let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
         let credentials = credentials(options, cluster)?;
-        let packs = packs(options, cluster, &credentials)?;
+        let limit = setting.is_for_job.then(MemoryLimit::own).flatten();
+        let budget = Budget::new(options.cache_mib, limit.map(|it| it.bytes));
+        let packs = packs(options, cluster, &credentials, &budget)?;
         let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
         let notes = Notes::new(|| slot.wait().host().driver.counters().lost_locks);
         let visits = Visits::new(needs_filter, notes).context("cannot tell which job this mount runs in")?;
         let visits: &'static Visits = Box::leak(Box::new(visits));
         let label = full_label(&setting.label, &credentials);
         let driver = Driver::start(
-            configure(options, cluster, label.clone(), synchronous),
+            budget.apply_to(configure(options, cluster, label.clone(), synchronous)),
             dialer(options, cluster, &credentials)?,
             packs.clone(),
             move |notice| heed(slot, setting, ledger, visits, notice),
@@ -247,14 +250,15 @@ fn credentials(options: &Options, cluster: &Cluster) -> Result<Credentials> {
 }
 
 /// A job's two services share the caches. That of its claim may never greet the first shard, whose era the disk cache needs.
-fn packs(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Result<Packs> {
+fn packs(options: &Options, cluster: &Cluster, credentials: &Credentials, budget: &Budget) -> Result<Packs> {
     static PACKS: OnceLock<Packs> = OnceLock::new();
     if let Some(packs) = PACKS.get() {
         return Ok(packs.sibling(packs.store().clone()));
     }
     let store = Store::open_as(cluster, credentials)?;
     store.check_rights()?;
-    let packs = Packs::with_disk_cache(store, (options.cache_mib as usize) << 20, options.disk_cache());
+    let disk = options.disk_cache().map(|it| DiskCacheSettings { queue_bytes: budget.queue_bytes, ..it });
+    let packs = Packs::with_disk_cache(store, budget.cache_bytes, disk);
     Ok(PACKS.get_or_init(|| packs).clone())
 }
 

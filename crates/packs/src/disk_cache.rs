@@ -27,7 +27,6 @@ use tokio::sync::Semaphore;
 use files::Files;
 pub(crate) use runs::{Runs, SEGMENT_BYTES};
 
-/// What comes while so much waits to be written is not kept.
 const MAX_QUEUED_BYTES: usize = 512 << 20;
 const MAX_LOADS: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -38,17 +37,20 @@ pub struct DiskCacheSettings {
     pub limit_bytes: u64,
     /// A disk that takes longer over one file counts as stalled until that is done. Meanwhile nobody waits for it.
     pub patience: Duration,
+    /// What comes while so much waits to be written is not kept.
+    pub queue_bytes: usize,
 }
 
 impl DiskCacheSettings {
     pub fn new(dir: PathBuf, limit_bytes: u64) -> DiskCacheSettings {
-        DiskCacheSettings { dir, limit_bytes, patience: PATIENCE }
+        DiskCacheSettings { dir, limit_bytes, patience: PATIENCE, queue_bytes: MAX_QUEUED_BYTES }
     }
 }
 
 pub(crate) struct DiskCache {
     files: Files,
     patience: Duration,
+    pub(crate) queue_bytes: usize,
     cluster: String,
     runtime: Handle,
     state: Mutex<State>,
@@ -130,6 +132,7 @@ impl DiskCache {
         Arc::new(DiskCache {
             files: Files { dir: settings.dir, limit_bytes: settings.limit_bytes },
             patience: settings.patience,
+            queue_bytes: settings.queue_bytes.min(MAX_QUEUED_BYTES),
             cluster,
             runtime,
             state: Mutex::default(),
@@ -158,7 +161,7 @@ impl DiskCache {
 
     fn queue(self: &Arc<DiskCache>, gains: impl IntoIterator<Item = (SegmentId, Gain)>) {
         let mut state = self.state.lock();
-        if state.queued_bytes >= MAX_QUEUED_BYTES {
+        if state.queued_bytes >= self.queue_bytes {
             return;
         }
         for (id, gain) in gains {

@@ -294,6 +294,11 @@ impl Packs {
         }
     }
 
+    /// How much the disk cache takes before it must be [flushed](Packs::flush_disk_cache), or drops the rest.
+    pub fn disk_queue_bytes(&self) -> Option<usize> {
+        self.inner.disk.as_ref().map(|disk| disk.queue_bytes)
+    }
+
     /// Blocks until the disk cache has written what it was given, unless its disk stalls.
     pub fn flush_disk_cache(&self, patience: Duration) {
         self.inner.disk.iter().for_each(|disk| disk.await_writes(patience));

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,6 +36,7 @@ const MAX_FILE_THREADS: usize = 128;
 /// A thread keeps the memory that it has read packs into until it ends. They take calls in turn, so as many live on
 /// as there are calls in this time.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
+const SCARCE_THREAD_PAUSE: Duration = Duration::from_millis(1);
 /// A mount's start waits no longer for a store that may be away.
 const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
 /// No collector is quick enough to delete so many objects in a row, each between its write and its read.
@@ -188,8 +190,17 @@ impl Threads {
             .thread_keep_alive(IDLE_THREAD_LIFE)
             .enable_all()
             .build()?;
+        runtime.spawn_blocking(|| keep_a_thread(None));
         Ok(Threads(Some(runtime)))
     }
+}
+
+/// `spawn_blocking` panics if it can start no thread, as at a cgroup's limit, unless its pool has one. So this work never ends, but keeps
+/// going to the back of the queue. If it finds itself on the `last` thread again, others may be waiting for that.
+fn keep_a_thread(last: Option<ThreadId>) {
+    let thread = Some(std::thread::current().id());
+    std::thread::sleep(if thread == last { SCARCE_THREAD_PAUSE } else { IDLE_THREAD_LIFE * 4 / 5 });
+    tokio::task::spawn_blocking(move || keep_a_thread(thread));
 }
 
 impl Drop for Threads {
@@ -532,6 +543,21 @@ mod tests {
     use std::thread::sleep;
 
     use super::*;
+
+    /// The limit binds only the thread that has given up root.
+    #[test]
+    fn work_that_blocks_is_done_though_no_thread_can_be_started() {
+        use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
+        let threads = Threads::start().unwrap();
+        let runtime = threads.0.as_ref().unwrap();
+        let ask = || {
+            rustix::thread::set_thread_uid(Uid::from_raw(4321)).unwrap();
+            setrlimit(Resource::Nproc, Rlimit { current: Some(0), ..getrlimit(Resource::Nproc) }).unwrap();
+            assert!(std::thread::Builder::new().spawn(|| ()).is_err());
+            runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
+        };
+        std::thread::scope(|scope| _ = scope.spawn(ask));
+    }
 
     #[test]
     fn a_trickle_of_calls_does_not_keep_the_threads_of_a_burst_alive() {

@@ -3,7 +3,10 @@
 use std::fs;
 use std::os::unix::process::CommandExt;
 
-use rustix::process::{Signal, kill_process, kill_process_group};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{
+    Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, kill_process_group, pidfd_getfd, pidfd_open,
+};
 
 use crate::harness::eventually;
 use crate::jobs::{Job, watch};
@@ -143,4 +146,33 @@ fn no_job_takes_the_place_of_one_whose_record_cannot_be_read() {
     fs::write(record, "{").unwrap();
     let script = "why 'cannot read' deputy run mnt0/job -- true; deputy run mnt0/job --force -- true";
     assert_eq!(on_the_worker(&cluster, script), "cannot read\n");
+}
+
+/// Copies of its descriptors stand for a thread of the daemon that waits for its own answer, and so keeps those open.
+#[test]
+fn a_job_that_is_killed_with_its_pid_namespace_has_its_connections_ended() {
+    let cluster = cluster_with("true");
+    let script =
+        "exec unshare --pid --fork --mount-proc --kill-child deputy run mnt0/job -- sh -c 'echo; read line'";
+    let mut container = Job::start(&mut worker(&cluster, script));
+    container.line();
+    let [first, daemon] = processes_of_job_in(&cluster.mount(0).join("job"));
+    let process = pidfd_open(daemon, PidfdFlags::empty()).unwrap();
+    let copies_of = |start: &str| {
+        let links = fs::read_dir(format!("/proc/{daemon}/fd")).unwrap().flatten();
+        let links =
+            links.filter(|it| it.path().read_link().is_ok_and(|it| it.to_string_lossy().starts_with(start)));
+        let numbers = links.map(|it| it.file_name().to_str().unwrap().parse().unwrap());
+        Vec::from_iter(numbers.flat_map(|it| pidfd_getfd(&process, it, PidfdGetfdFlags::empty())))
+    };
+    let (devices, _sockets) = (copies_of("/dev/fuse"), copies_of("socket:"));
+    let has_ended = |it| poll(&mut [PollFd::new(it, PollFlags::empty())], Some(&Default::default())) == Ok(1);
+    assert!(devices.len() >= 2 && !devices.iter().any(has_ended));
+    let children = fs::read_to_string(format!("/proc/{daemon}/task/{daemon}/children")).unwrap();
+    let guardians =
+        Vec::from_iter(children.split_whitespace().flat_map(|it| Pid::from_raw(it.parse().unwrap())));
+    assert_eq!(guardians.len(), 2);
+    crate::harness::stop(&guardians);
+    kill_process(first, Signal::KILL).unwrap();
+    eventually("the connections have ended", || devices.iter().all(has_ended));
 }

@@ -123,3 +123,13 @@ fn a_job_starts_beside_a_bind_mount_of_a_directory_that_has_gone() {
         "$0" run mnt0/job -- sh -c "touch $PWD/moved/f 2>&1 | grep -o Read-only""#;
     assert_eq!(crate::jobs::on_another_machine(&cluster, script), "Read-only\n");
 }
+
+#[test]
+fn no_job_starts_on_a_read_only_view() {
+    let cluster = cluster_with("mkdir job");
+    let script = r#"
+        mount --mkdir --bind -o ro mnt0 view
+        "$0" run view/job --files 1 --keep 0s -- true 2>&1 | grep -o 'mounted read-only' || :
+        touch mnt1/job/{a,b,c}"#;
+    assert_eq!(crate::jobs::on_another_machine(&cluster, script), "mounted read-only\n");
+}

@@ -31,7 +31,7 @@ use crate::metrics::Jobs;
 use crate::options::Options;
 use crate::shell::{Mount, save_for_other_side};
 use crate::visits::Visits;
-use crate::workspaces::{Record, Worker, Workspaces, seclude_for};
+use crate::workspaces::{Record, Worker, Workspaces, guard, seclude_for};
 
 /// A user may be in thousands of groups.
 const MAX_REQUEST_BYTES: usize = 32 << 10;
@@ -150,6 +150,7 @@ impl Responder {
                 return self.workspaces.watch(stream, (self.profile.worker.key, dir), must_be_finished);
             }
             (Ok(Request::Seclude), _) if is_owner => return seclude_for(stream),
+            (Ok(Request::GuardJob { connections }), _) if is_owner => return guard(stream, connections),
             (Ok(Request::CountJob), _) if is_owner => return Ok(self.profile.jobs.count(stream)?),
             (request, _) => request
                 .context("the mount does not know this request")
@@ -165,7 +166,11 @@ impl Responder {
 
     fn answer(&self, request: Request, uid: Uid, is_owner: bool) -> Result<Value> {
         match request {
-            Request::StartJob | Request::WatchJob { .. } | Request::Seclude | Request::CountJob => {
+            Request::StartJob
+            | Request::WatchJob { .. }
+            | Request::Seclude
+            | Request::CountJob
+            | Request::GuardJob { .. } => {
                 bail!("only root or the mount's owner may keep a job")
             }
             Request::Save => {

@@ -65,6 +65,10 @@ pub(crate) enum Request {
     Seclude,
     /// From a job's daemon. The stream becomes a link, on which that sends its [`Figures`](crate::metrics::Figures).
     CountJob,
+    /// From a job's daemon, which keeps the stream open.
+    GuardJob {
+        connections: [DeviceNumber; 2],
+    },
     /// Answered with the inode number that the directory of a job had, if the asker's was started at this path from the root.
     FindJob {
         path: OsString,

@@ -111,7 +111,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     shared.mount.host().sibling.get_or_init(|| claimed.mount);
     claimed.mount.host().sibling.get_or_init(|| shared.mount);
 
-    // The job can do without.
+    // The job can do without these.
+    let _ = have_guarded(home.device, [&shared, &claimed].map(|it| it.connection.device()));
     let reporter = Reporter::start(home.device, &shared, &claimed).ok();
 
     let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
@@ -133,6 +134,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         receipt.sign();
     }
     served.map(|()| if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Has the machine's mount, which has `device`, end these `connections` if this process is killed.
+fn have_guarded(device: DeviceNumber, connections: [DeviceNumber; 2]) -> Result<()> {
+    control::open_link(device, &Request::GuardJob { connections }).map(std::mem::forget)
 }
 
 /// `graft` waits for the servers, so it gets a thread. That tells the keeper, which can then go on while this one is busy.
@@ -171,11 +177,14 @@ impl Daemon {
 
     /// Returns whether both connections have saved all.
     fn leave(&self) -> bool {
-        thread::scope(|scope| {
-            let leaving = [&self.shared, &self.claimed].map(|&Service { departure, visits, .. }| {
-                scope.spawn(|| visits.writers.settle(|| departure.leave()))
+        let [shared, claimed] =
+            [&self.shared, &self.claimed].map(|&Service { departure, visits, .. }| {
+                move || visits.writers.settle(|| departure.leave()).is_ok()
             });
-            leaving.into_iter().all(|it| it.join().expect("a panic aborts").is_ok())
+        thread::scope(|scope| {
+            // The job's cgroup may be at its limit of threads.
+            let beside = thread::Builder::new().spawn_scoped(scope, shared);
+            claimed() & beside.map_or_else(|_| shared(), |it| it.join().expect("a panic aborts"))
         })
     }
 

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use deputy_cluster::ClusterId;
 use rustix::fs::{Access, AtFlags, CWD, accessat};
+use rustix::mount::MountFlags;
 use rustix::process::Uid;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,9 @@ use super::workplace::{Destination, Workplace, enter, parent_if_empty};
 use super::{listener, namespace};
 use crate::control::paths::either_form;
 use crate::control::{self, Request};
-use crate::kernel::{MountEntry, MountNamespace, Purpose, choose_transport_after, request_syncfs};
+use crate::kernel::{
+    MountEntry, MountNamespace, MountTable, Purpose, choose_transport_after, request_syncfs,
+};
 use crate::limits::LimitArgs;
 use crate::options::Options;
 use crate::visits::JobName;
@@ -139,6 +142,9 @@ impl Plan {
         let worker = control::ask::<Worker>(existing, &Request::ShowWorker);
         let worker = if must_be_finished { Some(worker?) } else { worker.ok() };
         let home = MountEntry::of(existing)?.context("the machine's mount has gone")?;
+        let is_read_only =
+            MountTable::own()?.walk(dir).is_some_and(|it| it.flags.contains(MountFlags::RDONLY));
+        ensure!(!is_read_only, "{}: the file system is mounted read-only", self.options.dir.display());
         self.mount.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
         let spelling =
             self.guest.is_none().then(|| std::path::absolute(&self.options.dir)).transpose()?.map(Into::into);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// In the kernel's own encoding, by which it also names connections.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DeviceNumber(pub(super) u32);
+pub(crate) struct DeviceNumber(pub(crate) u32);
 
 impl fmt::Display for DeviceNumber {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

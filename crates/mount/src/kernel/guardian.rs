@@ -22,7 +22,7 @@ const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; echo >&2; 
 const TOP_CGROUP: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 
 /// A write to it aborts the connection that has this number.
-pub(super) fn open_switch(connection: u32) -> Result<OwnedFd> {
+pub(crate) fn open_switch(connection: u32) -> Result<OwnedFd> {
     // A private mount, since not every system has one at /sys/fs/fuse/connections.
     let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_create(&context)?;

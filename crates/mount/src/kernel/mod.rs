@@ -24,6 +24,7 @@ pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
 pub(crate) use dirty_limit::DirtyLimit;
 pub(crate) use file_leases::{LeaseFinder, leased_files};
+pub(crate) use guardian::open_switch;
 pub(crate) use mount_table::{MountEntry, MountTable, Propagation, mount_id};
 pub(crate) use mounts_below::mounted_at;
 pub(crate) use namespaces::{

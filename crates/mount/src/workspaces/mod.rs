@@ -2,6 +2,7 @@
 //!
 //! It starts a keeper for a user who is not root, and removes the [public mounts](PublicMount) of a job that has died. A job is found by its [`Record`].
 
+mod guard;
 mod public_mount;
 mod record;
 
@@ -22,6 +23,7 @@ use rustix::process::Uid;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::guard::guard;
 pub(crate) use self::public_mount::PublicMount;
 pub(crate) use self::record::{Entry, Record, Start, Verdict};
 use crate::kernel::{MountNamespace, Seclusion, Transport, pid_namespace};

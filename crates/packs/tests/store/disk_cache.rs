@@ -37,7 +37,7 @@ impl Worker {
 
     /// No disk is too slow for them.
     fn settings(&self) -> DiskCacheSettings {
-        DiskCacheSettings { dir: self.dir(), limit_bytes: Worker::LIMIT.into(), patience: AN_HOUR }
+        DiskCacheSettings { patience: AN_HOUR, ..DiskCacheSettings::new(self.dir(), Worker::LIMIT.into()) }
     }
 
     /// A mount's packs, whose first segment's file is a FIFO that stays silent while the file is open.

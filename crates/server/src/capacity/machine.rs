@@ -5,12 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
+use deputy_driver::MemoryLimit;
 use deputy_proto::{encode, stable_hash};
 use serde::{Deserialize, Serialize};
-
-/// Where each version of cgroups keeps its hierarchy for memory, how `/proc` names that, and the file with the limit.
-const CGROUPS: [(&str, &str, &str); 2] =
-    [("/sys/fs/cgroup", "", "memory.max"), ("/sys/fs/cgroup/memory", "memory", "memory.limit_in_bytes")];
 
 /// Five seconds' worth.
 const REMEMBERED_MEASUREMENTS: usize = 20;
@@ -34,6 +31,10 @@ struct Pool {
 }
 
 impl Pool {
+    fn of_cgroup(MemoryLimit { cgroup, bytes }: MemoryLimit) -> Pool {
+        Pool { id: PoolId::new(("cgroup", cgroup)), bytes }
+    }
+
     fn share(&self, others: &[Pools]) -> u64 {
         self.bytes / (1 + others.iter().filter(|other| other.0.contains(&Some(self.id))).count() as u64)
     }
@@ -60,27 +61,12 @@ impl Memory {
     pub(super) fn measure() -> Memory {
         let machine = rustix::system::sysinfo();
         let ram = Pool { id: PoolId::new("ram"), bytes: machine.totalram * u64::from(machine.mem_unit) };
-        let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-        let limit = |&(root, name, file)| cgroup_limit(Path::new(root), &memberships, name, file);
-        Memory { ram, cgroup: CGROUPS.iter().find_map(limit) }
+        Memory { ram, cgroup: MemoryLimit::own().map(Pool::of_cgroup) }
     }
 
     pub(super) fn share(&self, others: &[Pools]) -> u64 {
         self.ram.share(others).min(self.cgroup.map_or(u64::MAX, |cgroup| cgroup.share(others)))
     }
-}
-
-fn cgroup_limit(root: &Path, memberships: &str, controller: &str, file: &str) -> Option<Pool> {
-    let own = memberships.lines().find_map(|line| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        controllers.split(',').any(|name| name == controller).then_some(Path::new(path))
-    })?;
-    let limit = |cgroup: &Path| {
-        let path = root.join(cgroup).join(file);
-        let bytes = fs::read_to_string(&path).ok()?.trim().parse().ok()?;
-        Some(Pool { id: PoolId::new(("cgroup", fs::metadata(path.parent()?).ok()?.ino())), bytes })
-    };
-    own.ancestors().filter_map(limit).min_by_key(|pool| pool.bytes)
 }
 
 pub(crate) fn resident_bytes() -> Option<u64> {
@@ -168,7 +154,8 @@ mod tests {
         let disk = Disk::measure(root.path()).unwrap();
         let [one, two, apart] = ["a/one", "a/two", "b"].map(|cgroup| Memory {
             ram: Pool { id: PoolId::new("ram"), bytes: 6000 },
-            cgroup: cgroup_limit(root.path(), &format!("1:cpu:/x\n0::/{cgroup}\n"), "", "memory.max"),
+            cgroup: MemoryLimit::of(root.path(), &format!("1:cpu:/x\n0::/{cgroup}\n"), "", "memory.max")
+                .map(Pool::of_cgroup),
         });
         let pools = |memory| Pools::of(memory, &disk);
         assert_eq!(one.share(&[]), 3000);

@@ -38,8 +38,7 @@ use crate::visits::notes::Stake;
 
 /// A command that has been killed is noticed when it is next sent news.
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
-/// How often, and for how long at most, `deputy warm` waits for the disk.
-const BYTES_BETWEEN_FLUSHES: u64 = 128 << 20;
+/// For how long at most `deputy warm` waits for the disk.
 const TIME_TO_FLUSH: Duration = Duration::from_secs(60);
 
 /// The mount that takes an order.
@@ -285,7 +284,7 @@ fn warm(bulk: &Bulk<'_, Linux>, dir: Ino, packs: &Packs) {
     let unwritten = Cell::new(0);
     let on_read = |bytes| {
         unwritten.update(|sum| sum + bytes);
-        if unwritten.get() >= BYTES_BETWEEN_FLUSHES {
+        if packs.disk_queue_bytes().is_some_and(|room| unwritten.get() >= room as u64 / 4) {
             unwritten.set(0);
             packs.flush_disk_cache(TIME_TO_FLUSH);
         }
