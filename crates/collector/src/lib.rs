@@ -14,6 +14,7 @@ mod rewrite;
 mod ripeness;
 mod round;
 mod scrub;
+mod second_copy;
 mod sharer;
 mod sweep;
 mod tally;

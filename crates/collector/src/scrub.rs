@@ -12,6 +12,7 @@ use deputy_store::{Store, StoreError};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
+use crate::second_copy::SecondCopy;
 use crate::sharer::{confirm, list_in};
 
 const CONCURRENT_PACKS: usize = 32;
@@ -22,6 +23,7 @@ pub enum Depth {
     Headers,
     Contents,
     /// A mended shared pack is also written again, since no reader can tell whether the store has confirmed that try.
+    /// So is a second copy that is damaged.
     Confirmed,
 }
 
@@ -44,7 +46,7 @@ pub enum Fault {
 pub struct Condition(Result<Vec<Readable>, Fault>);
 
 struct Readable {
-    is_first: bool,
+    key: Key,
     layout: Layout,
     /// In order.
     damaged: Vec<u32>,
@@ -100,11 +102,13 @@ pub fn scrub(
 ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
     let examine = async |pack| match store.objects.in_time(examine(&store.objects, pack, depth)).await? {
         Ok(tries) => {
-            let is_mend =
-                |it: &Readable| pack.is_shared() && !it.is_first && it.is_sound() && it.layout.is_whole();
-            let may_vanish = depth == Depth::Confirmed
-                && tries.iter().any(is_mend)
-                && !confirm(&store.objects, pack).await;
+            let is_stand_in = |it: &&Readable| !it.key.is_first() && it.is_sound() && it.layout.is_whole();
+            let stand_in = tries.iter().find(is_stand_in).map(|it| it.key);
+            let is_due = depth == Depth::Confirmed
+                && pack.is_shared()
+                && (stand_in.is_some() || has_damaged_second_copy(&store.objects, pack).await);
+            let may_vanish =
+                is_due && !confirm(&store.objects, pack).await && stand_in.is_some_and(Key::is_later);
             Ok((pack, Condition(if may_vanish { Err(Fault::Unconfirmed) } else { Ok(tries) })))
         }
         Err(Failure::NotFound) => store.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack)))),
@@ -115,6 +119,11 @@ pub fn scrub(
     store
         .runtime()
         .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
+}
+
+async fn has_damaged_second_copy(objects: &Objects, pack: PackId) -> bool {
+    let second = objects.in_time(SecondCopy::of(objects, pack)).await.flatten();
+    second.is_ok_and(|it| it.damaged().next().is_some())
 }
 
 async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Readable>, Failure> {
@@ -163,5 +172,5 @@ async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readab
         let contents = Contents::of_blocks(key, &layout, to_hash);
         false_chunks.extend(list_in(&contents).into_iter().flatten().filter(|it| contents.belies(it)));
     }
-    Ok(Readable { is_first: key.is_first(), layout, damaged, false_chunks })
+    Ok(Readable { key, layout, damaged, false_chunks })
 }

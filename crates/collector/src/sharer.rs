@@ -8,7 +8,6 @@ use bytes::Bytes;
 use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId, PackStamp};
 use deputy_store::backend::{LISTING_INTERVAL, MAX_LISTING_LAG};
 use deputy_store::fetch::{self, Place, Scope, SegmentId};
-use deputy_store::key::NewKey;
 use deputy_store::segments::{assemble, segments_of};
 use deputy_store::store::Objects;
 use deputy_store::tries::Failure;
@@ -17,6 +16,7 @@ use deputy_store::{Store, StoreError, shared};
 use futures_util::{StreamExt, future, stream};
 
 use crate::exchange::is_census;
+use crate::second_copy::SecondCopy;
 
 /// Of one job.
 const CONCURRENT_READS: usize = 16;
@@ -120,7 +120,7 @@ async fn copy(
     let read = |(pack, index)| async move {
         let found =
             fetch::segment(objects, SegmentId { pack, index }, Scope::Any, Some(Place::default())).await;
-        Some(((pack, index), Arc::new(found.ok()?.0)))
+        Some(((pack, index), Arc::new(found.ok()?.segment)))
     };
     let needed = BTreeSet::from_iter(offered.iter().copied().flat_map(places));
     let reads = stream::iter(needed).take(MAX_SEGMENTS).map(read).buffer_unordered(CONCURRENT_READS);
@@ -131,7 +131,7 @@ async fn copy(
     });
     let Some((parts, list)) = shared::compose_from(with_bytes) else { return Ok(None) };
     drop(segments);
-    whole::write(objects, NewKey::first(to), parts).await?;
+    whole::write_twice(objects, to, parts).await?;
     // Until it is listed, a roll call would take it for lost.
     let began = Instant::now();
     loop {
@@ -147,19 +147,25 @@ async fn copy(
 /// whatever collectors, operators and other leaders are doing meanwhile.
 ///
 /// Only the first try is known to be confirmed. Bytes that are found in any other may yet vanish, so they are written again.
+///
+/// New files may rest on a pack that is called sound. So that takes a second copy too, which is written if there is none.
 async fn check(
     objects: &Arc<Objects>,
     Checkup { pack, list, spares }: Checkup,
 ) -> Result<Health, StoreError> {
-    let contents = remains(objects, pack).await?;
+    let (contents, second) = future::join(remains(objects, pack), SecondCopy::of(objects, pack)).await;
+    let contents = contents?;
     let own_list = list_in(&contents).unwrap_or_default();
     let has_list = list.is_empty() || list == own_list;
     let list = if has_list { own_list } else { list };
     let mut found: BTreeMap<_, _> = list.iter().filter_map(|chunk| true_chunk(&contents, chunk)).collect();
     let missing = BTreeSet::from_iter(list.iter().map(|it| it.hash).filter(|it| !found.contains_key(it)));
     let is_whole = has_list && !list.is_empty() && missing.is_empty();
-    if contents.is_compacted() || is_whole && contents.is_first_try() {
+    if contents.is_compacted() {
         return Ok(Health::Sound);
+    }
+    if is_whole && contents.is_first_try() {
+        return second?.restore(objects, &contents).await.map(|()| Health::Sound);
     }
 
     let mut lacking = missing.clone();
@@ -177,7 +183,9 @@ async fn check(
         }
         return Ok(Health::Damaged(list));
     };
-    whole::replace(objects, pack, parts).await?;
+    let mut old = whole::all_keys(objects, pack).await?;
+    old.extend(second.iter().flat_map(SecondCopy::damaged).filter(|key| key.is_mirror()));
+    whole::supersede(objects, pack, old, parts).await?;
     tracing::warn!(object = %objects.path(pack), "mended a damaged shared pack");
     Ok(Health::Sound)
 }

@@ -116,6 +116,9 @@ impl Agent {
             Stored::ToRelay(part) => self.tell(|core| core.relay(part)),
             Stored::Token(..) => unreachable!("a driver sends those itself"),
             Stored::Fetched { id, attempt, index, result } => {
+                for pack in self.packs.take_suspects() {
+                    self.tell(|core| core.on_unreadable(pack));
+                }
                 let Some(mut read) = self.reads.remove(&id) else { return };
                 let outcome = match read.fetched(attempt, index, result) {
                     Progress::PlanAgain => self.plan(now, id, read),
@@ -231,14 +234,14 @@ impl Agent {
 
     fn settle(&mut self, id: CallId, mut read: Read, mut progress: Progress) -> Option<CallResult> {
         while progress == Progress::Waiting
-            && let Some((attempt, index, PackRange { pack, offset, len })) = read.start_fetch()
+            && let Some((attempt, index, range @ PackRange { pack, offset, len })) = read.start_fetch()
         {
             if let Some(bytes) = self.packs.read_cached(pack, offset, len) {
                 progress = read.fetched(attempt, index, Ok(bytes));
             } else {
                 let address = self.address.clone();
                 let done = move |result| address.post(Stored::Fetched { id, attempt, index, result });
-                self.packs.read(pack, offset, len, done);
+                self.packs.read_range(range, read.is_patient(), done);
             }
         }
         match progress {

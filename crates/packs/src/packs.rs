@@ -4,7 +4,7 @@
 //! with no lock held; it must not block either. Nothing fails because the store is away or full: it waits.
 //! Callers bound what waits here, by their backlog of unsaved bytes and their calls in progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_net::StoreNews;
-use deputy_proto::{PackId, RelayPart, Seq, SessionId, ShardId, TokenVerdict};
+use deputy_proto::{PackId, PackRange, RelayPart, Seq, SessionId, ShardId, TokenVerdict};
 use deputy_store::Store;
 use deputy_store::fetch::{self, Scope, Segment, SegmentId};
 use deputy_store::format::Damage;
@@ -56,6 +56,10 @@ const RELAYED_AHEAD: usize = 4;
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
 /// Uploads whose confirmed tries are remembered. One that is forgotten is written again in a new era.
 const MAX_CONFIRMED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// More are ignored until those have been taken.
+const MAX_SUSPECTS: usize = 64;
+/// How often a patient read looks for bytes that seem to be gone.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Totals since the start, and two gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,6 +111,7 @@ impl Packs {
             places: Places::new(),
             confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
+            suspects: BTreeSet::new(),
             era: None,
         };
         Packs::with_state(store, Arc::new(Mutex::new(state)), disk, false)
@@ -239,6 +244,8 @@ impl Packs {
     }
 
     /// Calls `done` with exactly `len` bytes from `offset`: before returning, if they are in memory.
+    ///
+    /// A service may list a pack's latest try late, so that they are [gone](ReadError::Gone) is only likely.
     pub fn read(
         &self,
         pack: PackId,
@@ -246,17 +253,35 @@ impl Packs {
         len: u32,
         done: impl FnOnce(Result<Bytes, ReadError>) + Send + 'static,
     ) {
+        self.read_range(PackRange { pack, offset, len }, false, done)
+    }
+
+    /// The same. If it `is_patient`, it calls bytes gone only once the store's listings have caught up, which takes seconds.
+    pub fn read_range(
+        &self,
+        PackRange { pack, offset, len }: PackRange,
+        is_patient: bool,
+        done: impl FnOnce(Result<Bytes, ReadError>) + Send + 'static,
+    ) {
         if let Some(bytes) = self.read_cached(pack, offset, len) {
             return done(Ok(bytes));
         }
         let inner = self.inner.clone();
         self.inner.runtime.spawn(async move {
-            let result = inner.read(pack, offset, len).await;
+            let mut result = inner.read(pack, offset, len).await;
+            if is_patient && result == Err(ReadError::Gone) && inner.objects.is_service() {
+                result = inner.read_once_listed(pack, offset, len).await;
+            }
             if result == Err(ReadError::Damaged) {
                 inner.state.lock().counters.damaged_reads += 1;
             }
             done(result);
         });
+    }
+
+    /// The shared packs of which reads have met a damaged or lost copy since the last call. A server can mend those.
+    pub fn take_suspects(&self) -> BTreeSet<PackId> {
+        std::mem::take(&mut self.inner.state.lock().suspects)
     }
 
     /// `len` bytes from `offset`, if they are in memory.
@@ -348,6 +373,7 @@ struct State {
     places: Places,
     confirmed: LruCache<PackId, TryId>,
     counters: Counters,
+    suspects: BTreeSet<PackId>,
     era: Option<u64>,
 }
 
@@ -532,6 +558,24 @@ impl Inner {
         }
     }
 
+    /// For bytes that have just been missed.
+    async fn read_once_listed(
+        self: &Arc<Inner>,
+        pack: PackId,
+        offset: u32,
+        len: u32,
+    ) -> Result<Bytes, ReadError> {
+        let mut caught_up = self.runtime.spawn(self.objects.clone().await_listings(pack));
+        loop {
+            let is_last = tokio::time::timeout(LOOK_INTERVAL, &mut caught_up).await.is_ok();
+            let result = self.read(pack, offset, len).await;
+            if is_last || result != Err(ReadError::Gone) {
+                caught_up.abort();
+                return result;
+            }
+        }
+    }
+
     /// One segment's part of a read: from memory, the disk or the store.
     async fn nearest(self: &Arc<Inner>, id: SegmentId, offset: u32, len: u32) -> Result<Held, ReadError> {
         let (era, part) = (self.state.lock().cache.past_eras(), part_in(id.index, offset, len));
@@ -647,8 +691,9 @@ impl Inner {
             })
         };
         let found = self.hedge.run(read).await.flatten();
-        let place = found.as_ref().ok().map(|(_, place)| place.clone());
-        let result = found.map(|(segment, _)| Arc::new(segment));
+        let place = found.as_ref().ok().map(|it| it.place.clone());
+        let is_suspect = id.pack.is_shared() && found.as_ref().is_ok_and(|it| it.has_met_harm);
+        let result = found.map(|it| Arc::new(it.segment));
         if let Some(damage) = fetch::damage_in(id, &result) {
             tracing::error!(object = %self.objects.path(id.pack), %damage, "a pack is damaged");
         }
@@ -658,6 +703,9 @@ impl Inner {
         }
         state.fetching.remove(&id);
         state.counters.fetches += 1;
+        if is_suspect && state.suspects.len() < MAX_SUSPECTS {
+            state.suspects.insert(id.pack);
+        }
         if let Some(place) = place.filter(|place| place.layout.is_some()) {
             state.places.put(id.pack, place);
         }

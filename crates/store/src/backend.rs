@@ -11,6 +11,7 @@
 //! <cluster>/<shard>/0-<n>.tries/<rank>    a test of the store, or an echo of a stamp
 //! <cluster>/shared/<l><leader>-<number>   a shared pack, whose lane is the letter l from format 10 on; only servers write here
 //! <any of those>.tries/<rank>             a later try at writing it
+//! <cluster>/shared/<m>_<l><leader>-<n>    the mirror of that shared pack, in the lane m
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/shared/0-<n>                  the endorsement of a shared pack from before format 8, or the roll of those
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count

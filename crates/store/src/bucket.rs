@@ -9,7 +9,7 @@ use bytes::Bytes;
 use deputy_proto::{PackId, PackStamp, ShardId};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, RetryError};
 use parking_lot::Mutex;
@@ -252,10 +252,21 @@ impl Bucket {
         }
     }
 
+    /// Its token is `None` if it is the last. Some services give an empty one then.
+    async fn page(&self, prefix: &str, options: PaginatedListOptions) -> Result<PaginatedListResult> {
+        let asked = options.page_token.clone();
+        let mut page = self.service.list_paginated(Some(prefix), options).await?;
+        page.page_token.take_if(|token| token.is_empty());
+        if asked.is_some() && page.page_token == asked {
+            return Err(std::io::Error::other("a page of a listing names itself as the next"));
+        }
+        Ok(page)
+    }
+
     async fn is_listed(&self, path: &Path) -> Result<bool> {
         let mut options = PaginatedListOptions::default();
         loop {
-            let page = self.service.list_paginated(Some(path.as_ref()), options.clone()).await?;
+            let page = self.page(path.as_ref(), options.clone()).await?;
             let is_listed = page.result.objects.iter().any(|object| object.location == *path);
             if is_listed || page.page_token.is_none() {
                 return Ok(is_listed);
@@ -290,7 +301,7 @@ impl Bucket {
         let offset = Some(format!("{dir}{LASTING_MARKS_AFTER}"));
         let mut options = PaginatedListOptions { offset, max_keys, ..Default::default() };
         loop {
-            let page = self.service.list_paginated(Some(&dir), options).await?;
+            let page = self.page(&dir, options).await?;
             page.result.objects.iter().for_each(|object| self.note(MARKS, object, &mut listing));
             self.lasting_marks.store(listing.objects.len(), Ordering::Relaxed);
             // Like the marker, those are written only when the cluster is made.
@@ -324,7 +335,7 @@ impl Bucket {
             let mut options =
                 PaginatedListOptions { offset: after.map(|it| format!("{dir}{it}")), ..Default::default() };
             loop {
-                let page = self.service.list_paginated(Some(&prefix), options).await?;
+                let page = self.page(&prefix, options).await?;
                 for object in page.result.objects {
                     if lane(object.location.as_ref()) != lane(&prefix) {
                         return Result::Ok(found);
@@ -360,7 +371,7 @@ impl Bucket {
         let (dir, mut listing) = (format!("{}/", self.tries_path(pack)), Listing::default());
         let mut options = PaginatedListOptions { max_keys: Some(TRIES_PER_PAGE), ..Default::default() };
         loop {
-            let page = self.service.list_paginated(Some(&dir), options).await?;
+            let page = self.page(&dir, options).await?;
             page.result.objects.iter().for_each(|object| self.note(pack.shard, object, &mut listing));
             if page.page_token.is_none() {
                 return Ok(listing
@@ -412,7 +423,7 @@ impl Bucket {
         };
         let (prefix, mut found) = (format!("{dir}/{}", group_name(packs[0])), Vec::new());
         loop {
-            let page = self.service.list_paginated(Some(&prefix), options).await?;
+            let page = self.page(&prefix, options).await?;
             let has_all = page.result.objects.last().is_some_and(|it| it.location.as_ref() >= last.as_str());
             found.extend(page.result.objects.into_iter().filter_map(|it| {
                 let pack = pack_named(PackId::SHARED, it.location.filename()?)?;

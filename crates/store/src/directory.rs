@@ -121,7 +121,7 @@ impl Directory {
             self.synced.lock().insert(pack.shard);
         }
         let dir = self.open_shard(&root, pack.shard)?.ok_or(Errno::NOENT)?;
-        if key.is_first() {
+        if !key.is_later() {
             publish(&dir, &key.name(), parts)?;
         } else {
             let name = tries_dir(pack);

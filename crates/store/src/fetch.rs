@@ -69,6 +69,14 @@ pub struct Place {
     pub layout: Option<Arc<Layout>>,
 }
 
+pub struct Fetched {
+    pub segment: Segment,
+    /// Where it was first found.
+    pub place: Place,
+    /// Whether some try is damaged or lost, though another may have made up for it.
+    pub has_met_harm: bool,
+}
+
 /// Which tries a fetch looks at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
@@ -80,29 +88,31 @@ pub enum Scope {
     All,
 }
 
-/// One attempt at a segment. Without a `likely` place it begins with a listing. Also returns where it first found it.
+/// One attempt at a segment. Without a `likely` place it begins with a listing.
 pub async fn segment(
     objects: &Objects,
     id: SegmentId,
     scope: Scope,
     likely: Option<Place>,
-) -> Result<(Segment, Place), Failure> {
+) -> Result<Fetched, Failure> {
     let read = |key: Key| {
         let mut layout = likely.as_ref().filter(|it| it.id == key.id).and_then(|it| it.layout.clone());
         async move { Ok((segment_in(objects, key, id, &mut layout).await?, Place { id: key.id, layout })) }
     };
     let likely_id = likely.as_ref().map(|it| it.id);
     if scope == Scope::Likely {
-        return read(Key { pack: id.pack, id: likely_id.unwrap_or_default() }).await;
+        let (segment, place) = read(Key { pack: id.pack, id: likely_id.unwrap_or_default() }).await?;
+        return Ok(Fetched { has_met_harm: !segment.is_intact(), segment, place });
     }
     let mut tries = Tries::new(objects, id.pack, likely_id);
     let (mut segment, place) = tries.next(read).await?.ok_or(Failure::NotFound)?;
+    let was_damaged = !segment.is_intact();
     while (scope == Scope::All || !segment.is_intact())
         && let Some((other, _)) = tries.next(read).await?
     {
         segment = segment.merged(other);
     }
-    Ok((segment, place))
+    Ok(Fetched { segment, place, has_met_harm: was_damaged || tries.has_met_harm() })
 }
 
 /// The segment as one try has it. `layout` is what its header last said, if that was ever read, and is brought up to date.

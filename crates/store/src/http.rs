@@ -19,12 +19,12 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 use reqwest::Certificate;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::answers::{Asked, reason};
 use crate::key::TRIES;
+use crate::resolver::Resolver;
 
 /// After this long with no progress, a request is given up and made anew.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -61,19 +61,6 @@ impl Connector {
     }
 }
 
-/// Spreads connections over all of a service's addresses.
-struct Shuffled;
-
-impl Resolve for Shuffled {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
-            fastrand::shuffle(&mut addresses);
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
-    }
-}
-
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(self.0.clone())
@@ -99,11 +86,13 @@ impl Service {
             Trust::SystemAnd(others) => reqwest::Client::builder().tls_certs_merge(others),
         };
         let client = builder
-            .dns_resolver(Shuffled)
+            .dns_resolver(Resolver::default())
             .connect_timeout(CONNECT_TIMEOUT)
             .tcp_keepalive(PROBE_INTERVAL)
             .tcp_keepalive_interval(PROBE_INTERVAL)
             .tcp_keepalive_retries(PROBES)
+            // Linux would apply it to a service that lets an upload wait in its queue, and cut every try off after the same time.
+            .tcp_user_timeout(None)
             // One connection would carry every pack.
             .http1_only()
             // It would follow an upload with a GET, and hand back the success of that.
@@ -251,6 +240,28 @@ mod tests {
             let answer = runtime.block_on(async { service.call(request).await?.into_body().bytes().await });
             answer.is_ok_and(|answer| answer.len() == ANSWER_BYTES)
         })
+    }
+
+    #[test]
+    fn no_timer_of_the_kernels_cuts_off_an_upload_that_waits_in_a_queue() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (service, runtime) = (
+            Service::new(Trust::Nobody, PATIENCE, MAX_PATIENCE).unwrap(),
+            tokio::runtime::Runtime::new().unwrap(),
+        );
+        runtime.spawn(service.client.put(format!("http://{}/pack", listener.local_addr().unwrap())).send());
+        let (_held, sender) = listener.accept().unwrap();
+        let own =
+            rustix::process::pidfd_open(rustix::process::getpid(), rustix::process::PidfdFlags::empty())
+                .unwrap();
+        let timeout_of_sender = |number| {
+            let socket =
+                rustix::process::pidfd_getfd(&own, number, rustix::process::PidfdGetfdFlags::empty()).ok()?;
+            let socket =
+                Some(TcpStream::from(socket)).filter(|it| it.local_addr().is_ok_and(|it| it == sender))?;
+            rustix::net::sockopt::tcp_user_timeout(socket).ok()
+        };
+        assert_eq!((0..4096).find_map(timeout_of_sender), Some(0));
     }
 
     #[test]

@@ -12,6 +12,8 @@
 //!
 //! So the highest confirmed try with a live block is never deleted, whoever else is writing, deleting or crashing. None of
 //! that rests on a log, so it holds after an override too.
+//!
+//! A shared pack is written with a *mirror*, a second try in another lane, so that no one object holds a new file's only bytes.
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
@@ -22,6 +24,10 @@ use crate::backend::{SCRATCH, dir_name, pack_name, pack_named};
 
 /// What follows a pack's name in that of the directory with its later tries.
 pub(crate) const TRIES: &str = ".tries";
+/// What stands between a mirror's own lane and its pack's name. Builds of format 10 take that for no pack, and leave it alone.
+const MIRROR_OF: char = '_';
+/// A mirror is so many lanes on. Whether a service deals its prefixes out in turn or in ranges, that is mostly on another node.
+const MIRROR_DISTANCE: u8 = 5;
 
 /// Tells the tries of one pack apart. The greater outranks the lesser.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +39,8 @@ pub struct TryId {
 impl TryId {
     /// Its key is the pack's own name, so a reader needs no listing. Most packs have no other.
     pub const FIRST: TryId = TryId { generation: 0, nonce: 0 };
+    /// It needs no listing either, and every later try outranks it.
+    pub const MIRROR: TryId = TryId { generation: 0, nonce: 1 };
 
     /// One that outranks this. No other writer may have that `nonce`.
     #[must_use]
@@ -66,8 +74,22 @@ impl Key {
         Key { pack, id: TryId::FIRST }
     }
 
+    /// Only a shared pack in a lane has one.
+    pub fn mirror(pack: PackId) -> Option<Key> {
+        pack.lane().map(|_| Key { pack, id: TryId::MIRROR })
+    }
+
     pub fn is_first(self) -> bool {
         self.id == TryId::FIRST
+    }
+
+    pub fn is_mirror(self) -> bool {
+        self.id == TryId::MIRROR
+    }
+
+    /// Whether readers need a listing to find it.
+    pub fn is_later(self) -> bool {
+        self.id > TryId::MIRROR
     }
 
     /// Whether the writer of this try, once it is confirmed, may delete `other`.
@@ -77,10 +99,20 @@ impl Key {
 
     /// Its path below its shard's directory.
     pub fn name(self) -> String {
-        if self.is_first() { pack_name(self.pack) } else { format!("{}/{}", tries_dir(self.pack), self.id) }
+        match (self.id, self.pack.lane()) {
+            (TryId::FIRST, _) => pack_name(self.pack),
+            (TryId::MIRROR, Some(lane)) => {
+                let prefix = PackId::LANE_PREFIXES[usize::from((lane + MIRROR_DISTANCE) % PackId::LANES)];
+                format!("{prefix}{MIRROR_OF}{}", pack_name(self.pack))
+            }
+            _ => format!("{}/{}", tries_dir(self.pack), self.id),
+        }
     }
 
     pub(crate) fn named(shard: ShardId, name: &str) -> Option<Key> {
+        if let Some((_, original)) = name.split_once(MIRROR_OF) {
+            return Key::mirror(pack_named(shard, original)?).filter(|key| key.name() == name);
+        }
         let Some((dir, id)) = name.split_once('/') else { return pack_named(shard, name).map(Key::first) };
         Some(Key { pack: pack_named(shard, dir.strip_suffix(TRIES)?)?, id: TryId::named(id)? })
     }
@@ -104,6 +136,11 @@ impl NewKey {
     /// Only for whoever has given `pack` its name, and only once.
     pub fn first(pack: PackId) -> NewKey {
         NewKey(Key::first(pack))
+    }
+
+    /// Likewise.
+    pub fn mirror(pack: PackId) -> Option<NewKey> {
+        Key::mirror(pack).map(NewKey)
     }
 
     /// One that outranks the first try, and those in `known`.
@@ -145,6 +182,18 @@ mod tests {
         assert_eq!(keys[0].to_string(), "1/2-3r");
         assert!(keys.is_sorted_by(|low, high| high.outranks(*low) && high.name() > low.name()));
         assert!(keys.iter().all(|&key| Key::named(PACK.shard, &key.name()) == Some(key)));
+    }
+
+    #[test]
+    fn a_mirror_is_in_another_lane_under_a_name_that_is_no_packs() {
+        for lane in 0..PackId::LANES {
+            let mirror = Key::mirror(PackId::in_lane(2, 1000, lane)).unwrap();
+            assert!(crate::backend::lane_of(PackId::SHARED, &mirror.name()).is_some_and(|it| it != lane));
+            assert_eq!(Key::named(PackId::SHARED, &mirror.name()), Some(mirror));
+            assert_eq!(pack_named(PackId::SHARED, &mirror.name()), None);
+            assert!(NewKey::later(mirror.pack, &[]).key().outranks(mirror));
+        }
+        assert_eq!((Key::mirror(PACK), Key::named(PackId::SHARED, "b_a2-1000")), (None, None));
     }
 
     #[test]

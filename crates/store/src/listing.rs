@@ -13,7 +13,8 @@ pub struct Listing {
     pub temp_files: Vec<TempFile>,
 }
 
-/// What all tries of one pack take up.
+/// What the tries of one pack take up. A mirror is no reason to write its pack again, so it counts only if it has outlived a compaction
+/// or a deletion.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stored {
     pub bytes: u64,
@@ -28,9 +29,12 @@ impl Listing {
     /// A pack that shows only as a temporary file is among them, so that the file goes when the pack is dead.
     pub fn packs(&self) -> FxHashMap<PackId, Stored> {
         let mut packs = FxHashMap::from_iter(self.temp_files.iter().map(|it| (it.pack, Stored::default())));
-        for &(key, bytes) in &self.objects {
+        let of_kind = |is_mirror| self.objects.iter().filter(move |(key, _)| key.is_mirror() == is_mirror);
+        for &(key, bytes) in of_kind(false).chain(of_kind(true)) {
             let stored = packs.entry(key.pack).or_default();
-            *stored = Stored { bytes: stored.bytes + bytes, tries: stored.tries + 1 };
+            if !key.is_mirror() || stored.bytes < bytes {
+                *stored = Stored { bytes: stored.bytes + bytes, tries: stored.tries + 1 };
+            }
         }
         packs
     }

@@ -276,7 +276,7 @@ impl Objects {
 
     /// Readers find a later try only by a listing, which may lag. It may also have been collected already.
     async fn wait_until_listed(&self, key: Key, patience: Duration) -> Result<(), StoreError> {
-        if key.is_first() || !self.is_service() {
+        if !key.is_later() || !self.is_service() {
             return Ok(());
         }
         let began = Instant::now();
@@ -289,7 +289,7 @@ impl Objects {
         Ok(())
     }
 
-    /// Like `put`, with a cheaper check, for bytes that are not yet saved anywhere.
+    /// Like `put`, with a cheaper check, for an object that takes the place of no other.
     pub async fn upload(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Location, StoreError> {
         let key = new.key();
         let location = self.name_in_error(self.write(new, parts, ReadBack::Samples).await)?;
@@ -373,8 +373,8 @@ impl Objects {
         Ok(())
     }
 
-    /// All but the first, by rank. That there are none proves nothing unless a probe shows that the store is there.
-    pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>, StoreError> {
+    /// All but the first and the mirror, by rank. That there are none proves nothing unless a probe shows that the store is there.
+    pub async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>, StoreError> {
         let mut keys = self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.later_tries(pack)).await,
             Backend::Bucket(bucket) => bucket.later_tries(pack).await,

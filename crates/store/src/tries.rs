@@ -23,8 +23,9 @@ pub struct Tries<'a> {
     queue: Vec<Key>,
     listed: Option<Vec<Key>>,
     must_list: bool,
-    /// It outranks none, so once it is missing there is no use in asking again.
-    has_asked_for_first: bool,
+    /// Of the first and the mirror. Nothing writes those later, so once one is missing there is no use in asking again.
+    unasked: Vec<Key>,
+    lacks_first: bool,
     /// Those that were there, even if damaged.
     pub met: Vec<Key>,
     has_read_any: bool,
@@ -42,7 +43,8 @@ impl<'a> Tries<'a> {
             queue: Vec::from_iter(likely.map(|id| Key { pack, id })),
             listed: None,
             must_list: true,
-            has_asked_for_first: false,
+            unasked: [Key::first(pack)].into_iter().chain(Key::mirror(pack)).collect(),
+            lacks_first: false,
             met: Vec::new(),
             has_read_any: false,
             damage: None,
@@ -67,7 +69,10 @@ impl<'a> Tries<'a> {
                     self.met.push(key);
                     self.damage = self.damage.filter(|_| damage != Damage::Unreadable).or(Some(damage));
                 }
-                Err(Failure::NotFound) => self.must_list = true,
+                Err(Failure::NotFound) => {
+                    self.must_list = true;
+                    self.lacks_first |= key.is_first();
+                }
                 Err(Failure::Store(error)) => self.error = Some(error),
             }
         }
@@ -78,17 +83,20 @@ impl<'a> Tries<'a> {
         }
     }
 
+    /// Whether it has passed over a try that is damaged, or a first try that is lost.
+    pub fn has_met_harm(&self) -> bool {
+        self.damage.is_some() || self.lacks_first && self.met.iter().any(|key| key.is_mirror())
+    }
+
     async fn next_key(&mut self) -> Result<Option<Key>, StoreError> {
-        let first = Key::first(self.pack);
         if self.queue.is_empty() && std::mem::take(&mut self.must_list) {
             let listed = self.objects.later_tries(self.pack).await?;
             if self.listed.as_ref() != Some(&listed) {
-                let first = (!self.has_asked_for_first).then_some(first);
-                self.queue.extend(first.iter().chain(&listed).filter(|key| !self.met.contains(key)));
+                self.queue.extend(self.unasked.iter().chain(&listed).filter(|key| !self.met.contains(key)));
                 self.listed = Some(listed);
             }
         }
-        self.has_asked_for_first |= self.queue.last() == Some(&first);
+        self.unasked.retain(|key| self.queue.last() != Some(key));
         Ok(self.queue.pop())
     }
 }

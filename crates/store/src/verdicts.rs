@@ -32,6 +32,10 @@ pub struct Verdicts {
     pub(crate) absence: Mutex<Absence>,
     /// Held by whoever waits for the end of that.
     pub(crate) watch: tokio::sync::Mutex<()>,
+    /// When each pack was first missed.
+    pub(crate) misses: Mutex<LruCache<PackId, Instant>>,
+    /// When the latest [tracer](crate::listing_lag) was begun, and whether it has been listed.
+    pub(crate) tracer: tokio::sync::Mutex<Option<(Instant, bool)>>,
     pub stage: Mutex<Stage>,
     /// Those that were last used, by name.
     pub endorsements: Mutex<LruCache<PackId, Arc<Endorsement>>>,
@@ -88,6 +92,8 @@ impl Default for Verdicts {
             alone: Mutex::new(LruCache::new(MAX_VERDICTS)),
             absence: Mutex::default(),
             watch: ().into(),
+            misses: Mutex::new(LruCache::new(MAX_VERDICTS)),
+            tracer: None.into(),
             stage: Stage::Open.into(),
             endorsements: Mutex::new(LruCache::new(MAX_ENDORSEMENTS)),
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_proto::{Chunk, ChunkHash, PackId, Resident, decode};
+use futures_util::future::{self, OptionFuture};
 use serde::de::DeserializeOwned;
 
 use crate::fetch;
@@ -32,7 +33,7 @@ impl Contents {
         let mut tries = Tries::new(objects, pack, Some(TryId::FIRST));
         let read = |key| Contents::of_try(objects, key, max_bytes);
         let mut contents = tries.next(read).await?.ok_or(Failure::NotFound)?;
-        while !contents.blocks.iter().all(|block| matches!(block, Block::Intact(_)))
+        while !contents.is_intact()
             && let Some(other) = tries.next(read).await?
         {
             merge(&mut contents.blocks, other.blocks);
@@ -72,6 +73,11 @@ impl Contents {
 
     pub fn is_compacted(&self) -> bool {
         self.is_compacted
+    }
+
+    /// Whether every block that was read is there, and intact.
+    pub fn is_intact(&self) -> bool {
+        self.blocks.iter().all(|block| matches!(block, Block::Intact(_)))
     }
 
     /// `None` for each that is not intact.
@@ -119,16 +125,40 @@ impl Objects {
 }
 
 pub async fn write(objects: &Objects, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
-    let (parts, seed) = (Parts::new(parts), objects.checksum_seed(new.key()));
-    let layout = Layout::whole(parts.len() as u32);
-    let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut parts.reader());
-    drop(parts);
-    objects.put(new, vec![layout.header_for(seed, &blocks).into(), blocks.into()]).await
+    let object = encoded(objects, new.key(), parts);
+    objects.put(new, object).await
 }
 
-/// Writes a try of `pack` that takes the place of all others.
+/// Writes a new shared pack, and its mirror beside it. Only the first is read back whole, since either will do.
+pub async fn write_twice(objects: &Objects, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
+    let mirror = NewKey::mirror(pack).map(|new| {
+        let object = encoded(objects, new.key(), parts.clone());
+        objects.upload(new, object)
+    });
+    let (first, mirror) =
+        future::join(write(objects, NewKey::first(pack), parts), OptionFuture::from(mirror)).await;
+    first.and(mirror.transpose()).map(drop)
+}
+
+fn encoded(objects: &Objects, key: Key, parts: Vec<Bytes>) -> Vec<Bytes> {
+    let (parts, seed) = (Parts::new(parts), objects.checksum_seed(key));
+    let layout = Layout::whole(parts.len() as u32);
+    let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut parts.reader());
+    vec![layout.header_for(seed, &blocks).into(), blocks.into()]
+}
+
+/// Writes a try of `pack` that takes the place of all others but its mirror.
 pub async fn replace(objects: &Arc<Objects>, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
-    let mut old = all_keys(objects, pack).await?;
+    supersede(objects, pack, all_keys(objects, pack).await?, parts).await
+}
+
+/// Writes a try of `pack` that takes the place of those `old` ones.
+pub async fn supersede(
+    objects: &Arc<Objects>,
+    pack: PackId,
+    mut old: Vec<Key>,
+    parts: Vec<Bytes>,
+) -> Result<(), StoreError> {
     let new = NewKey::later(pack, &old);
     let key = new.key();
     let confirmed = write(objects, new, parts).await.inspect_err(|_| objects.discard(key))?;
@@ -136,7 +166,7 @@ pub async fn replace(objects: &Arc<Objects>, pack: PackId, parts: Vec<Bytes>) ->
     objects.delete_keys(&old).await
 }
 
-/// The first is among them, whether or not it is there.
+/// The first is among them, whether or not it is there. The mirror is not.
 pub async fn all_keys(objects: &Objects, pack: PackId) -> Result<Vec<Key>, StoreError> {
     Ok([Key::first(pack)].into_iter().chain(objects.later_tries(pack).await?).collect())
 }

@@ -220,7 +220,7 @@ impl Client {
         self.base.writeback().check_lock(check.ino.origin(), check);
     }
 
-    /// A read has failed for good, since bytes of `pack` are damaged or lost.
+    /// A read has found bytes of `pack` damaged or lost. It has failed for good, unless another copy had them.
     pub fn on_unreadable(&mut self, pack: PackId) {
         self.base.sessions.report_damage(&mut self.base.rt, pack);
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_cluster::Cluster;
 use deputy_local::Node;
 
-use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs, under_load};
+use crate::harness::{TestCluster, bash, eventually, fail, list, succeed, syncfs, under_load};
 use crate::store_files::{objects, pack_of};
 use crate::tree::contents;
 
@@ -49,8 +49,13 @@ fn is_shared(object: &Path) -> bool {
     is_in(object, "shared") && !is_census(object) && !object.to_str().unwrap().contains('#')
 }
 
+fn is_mirror(object: &Path) -> bool {
+    is_shared(object) && object.file_name().unwrap().to_str().unwrap().contains('_')
+}
+
+/// Without the mirrors.
 pub(crate) fn shared_bytes(cluster: &TestCluster) -> u64 {
-    objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum()
+    objects(cluster).into_iter().filter(|it| is_shared(&it.0) && !is_mirror(&it.0)).map(|it| it.1).sum()
 }
 
 /// Unpacks the tree on mounts 0 and 1, and waits until the servers have shared it.
@@ -186,6 +191,31 @@ fn no_job_rests_on_shared_packs_that_the_store_has_lost_or_replaced() {
 }
 
 #[test]
+fn a_file_that_is_synced_after_its_shared_pack_has_rotted_is_read_from_the_mirror() {
+    let cluster = TestCluster::up("--shards 1 --mounts 2");
+    let (data, mut names) = (contents(900_000, 1), (0..).map(|number| format!("file{number}")));
+    let uploaded = || cluster.metric(Node::Mount(0), "deputy_mount_uploaded_bytes_total");
+    let mut save = || {
+        let (name, before) = (names.next().unwrap(), uploaded());
+        fs::write(cluster.mount(0).join(&name), &data).unwrap();
+        syncfs(&cluster.mount(0)).unwrap();
+        uploaded() == before
+    };
+    eventually("a file only points into a shared pack", &mut save);
+    let firsts = Vec::from_iter(objects(&cluster).into_keys().filter(|it| is_shared(it) && !is_mirror(it)));
+    // On tmpfs that changes no time, so a listing shows nothing. Elsewhere the next writer may upload.
+    let rot =
+        "import mmap, os, sys; pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); pages[500_000] ^= 1";
+    firsts.iter().for_each(|first| drop(succeed(Command::new("python3").args(["-c", rot]).arg(first))));
+    save();
+    for name in list(&cluster.mount(1)) {
+        assert!(fs::read(cluster.mount(1).join(name)).unwrap() == data);
+    }
+    eventually("the pack is mended", || firsts.iter().all(|first| !first.exists()));
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
 fn fsck_names_the_files_of_a_shared_pack_that_is_lost() {
     let cluster = TestCluster::up("--shards 2 --mounts 2");
     make_known(&cluster);
@@ -214,5 +244,5 @@ fn shared_packs_leave_a_store_that_is_full_to_its_last_block() {
     hasty.save(&cluster.layout.cluster_file()).unwrap();
     cluster.revive();
     bash(&cluster.mount(0), "rm -r third; sync -f .");
-    eventually("the shared packs are deleted", || shared_bytes(&cluster) == 0);
+    eventually("the shared packs are deleted", || !objects(&cluster).keys().any(|it| is_shared(it)));
 }

@@ -211,7 +211,8 @@ fn packs_in_any_lane_or_none_are_listed_once_and_deleted(site: Site) {
     let (written, store) = (Vec::from_iter(written), site.store());
     let (runtime, objects) = (store.runtime(), &store.objects);
     assert_eq!(runtime.block_on(objects.stamps(packs.clone())).unwrap(), written);
-    let keys = Vec::from_iter(packs.into_iter().map(deputy_store::Key::first));
+    let keys =
+        Vec::from_iter(packs.into_iter().flat_map(|it| [Some(Key::first(it)), Key::mirror(it)]).flatten());
     for listing in
         [runtime.block_on(objects.list(PackId::SHARED)), runtime.block_on(objects.list_shared_packs())]
     {
@@ -240,7 +241,9 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
     let damaged = Health::Damaged(list.clone());
     assert_eq!(checkup(&[], &[]), Health::Sound);
 
-    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
+    for copy in site.tries(shared()) {
+        site.tamper_with(&copy, |object| *object.last_mut().unwrap() ^= 1);
+    }
     assert_eq!((checkup(&[], &[]), checkup(&list, &spares[1..])), (Health::Damaged(list.clone()), damaged));
     assert_eq!((checkup(&list, &spares[..1]), is_whole()), (Health::Sound, true));
 

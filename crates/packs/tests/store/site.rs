@@ -14,7 +14,7 @@ use deputy_garage::Garage;
 use deputy_net::{Authority, Role};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError};
 use deputy_proto::{Extent, PackId, Reference, Retired, Seq, ServerId, SessionId, ShardId, Stock};
-use deputy_store::Store;
+use deputy_store::{Key, Store};
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -112,9 +112,12 @@ impl Site {
         let dir = name.rsplit_once('/').unwrap().0.into();
         let objects: Vec<_> = block_on(async { store.list(Some(&dir)).try_collect().await.unwrap() });
         let mut names = Vec::from_iter(objects.into_iter().map(|it| it.location.to_string()));
-        names.retain(|it| *it == name || it.starts_with(&format!("{name}.tries/")));
+        let mirror = Key::mirror(pack).map(|key| format!("{}/{key}", self.cluster.id));
+        names.retain(|it| {
+            *it == name || it.starts_with(&format!("{name}.tries/")) || Some(it) == mirror.as_ref()
+        });
         names.retain(|it| block_on(self.back_door().head(&it.as_str().into())).is_ok());
-        names.sort();
+        names.sort_by_key(|it| (it.contains(".tries/"), *it != name, it.clone()));
         names
     }
 
@@ -125,9 +128,12 @@ impl Site {
 
     /// Changes the stored form of the lowest try of `pack` behind everyone's back.
     pub(crate) fn tamper(&self, pack: PackId, edit: impl FnOnce(&mut Vec<u8>)) {
-        let (store, name) = (self.back_door(), self.tries(pack).remove(0));
-        self.garage.iter().for_each(|garage| garage.excuse(&name));
-        let path = name.into();
+        self.tamper_with(&self.tries(pack)[0], edit);
+    }
+
+    pub(crate) fn tamper_with(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        self.garage.iter().for_each(|garage| garage.excuse(name));
+        let (store, path) = (self.back_door(), name.into());
         block_on(async {
             let mut object = store.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
             edit(&mut object);
