@@ -120,7 +120,8 @@ pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     }
     let server = Server::start(&cluster, settings)?;
     if let Some(address) = &description.metrics {
-        serve_metrics(address.to_string(), server.metrics(), server.problems())
+        crate::listening::socket_for(&cluster, description, address)
+            .and_then(|socket| serve_metrics(socket, server.metrics(), server.problems()))
             .with_context(|| format!("cannot serve metrics on {address}"))?;
     }
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

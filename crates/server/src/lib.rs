@@ -33,6 +33,7 @@ mod growth;
 mod herald;
 mod history;
 mod jobs;
+mod listening;
 mod mailboxes;
 mod membership;
 mod metrics;
