@@ -140,6 +140,6 @@ impl Relays {
 
 fn is_unsaved_upload(pack: PackId, session: SessionId, state: &State) -> bool {
     (pack.shard, pack.session) == (state.id(), session)
-        && [pack.whole(), pack.whole().remainder()].contains(&pack)
+        && !pack.is_resident()
         && state.sessions().get(session).is_some_and(|it| it.saved() < pack.whole().batch)
 }

@@ -41,6 +41,17 @@ fn the_last_part_of_a_relayed_pack_gets_the_stores_answer() {
 }
 
 #[test]
+fn a_batchs_remainder_and_advances_are_relayed_too() {
+    let (mut rig, own) = rig();
+    for pack in own.siblings().filter(|it| !it.is_resident()) {
+        assert_eq!(send(&mut rig, pack, (0, 9), 9), None, "{pack}");
+        assert_eq!(std::mem::take(&mut rig.to_shelve), [(pack, false)]);
+        rig.shard.on_shelved(pack, true);
+        rig.commit();
+    }
+}
+
+#[test]
 fn no_pack_is_relayed_that_is_anothers_or_is_saved_or_has_a_gap() {
     let (mut rig, own) = rig();
     for pack in [
