@@ -8,6 +8,7 @@ tests:
       - { series: 'deputy_shard_is_leader{shard="0", instance="b"}', values: 1x9 0x20 }
       - { series: 'deputy_shard_is_leader{shard="0", instance="c"}', values: 0x30 }
       - { series: 'deputy_shard_is_waiting{shard="0", instance="c"}', values: 0x9 1x20 }
+      - { series: 'deputy_shard_is_unrepaired{shard="0", instance="c"}', values: 0x9 1x20 }
       - { series: 'deputy_server_tree_bytes{instance="b"}', values: 70x9 100x20 }
       - { series: 'deputy_server_room_bytes{instance="b"}', values: 30x9 0x20 }
       - { series: 'deputy_shard_evictions_total{shard="0", instance="b"}', values: 3x19 4x10 }
@@ -22,6 +23,7 @@ tests:
         eval_time: 25m
         exp_samples:
           - { labels: '{alertname="DeputyShardHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="DeputyShardAwaitsRepair"}', value: 1 }
           - { labels: '{alertname="DeputyServerDown"}', value: 1 }
           - { labels: '{alertname="DeputyReplicaWaiting"}', value: 1 }
           - { labels: '{alertname="DeputyServerFull"}', value: 1 }

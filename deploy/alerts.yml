@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} has no leader, and calls that need it wait. `deputy status` says why.
 
+      - alert: DeputyShardAwaitsRepair
+        expr: max by (shard) (deputy_shard_is_unrepaired) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} lets no mount in after an override. Run `deputy fsck --repair`.
+
       - alert: DeputyServerDown
         expr: up{job="deputy-server"} == 0
         for: 2m

@@ -5,8 +5,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use deputy_fsck::volumes::Misfit;
 use deputy_fsck::{Entry, Plan, Violation, join, plan};
-use deputy_proto::{Ino, PackHolds, ServerId, ShardId};
+use deputy_proto::{Format, Ino, PackHolds, ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
 
 use crate::scrub::{EXAMINATION_TIMEOUT, NeededPacks, RETRY_INTERVAL};
@@ -14,6 +15,9 @@ use crate::{
     Admin, AdminError, Audit, Call, Declined, Examination, Focus, LeaderCall, Lending, Progress,
     ReplicaReport, ServerReport,
 };
+
+/// So many fit into one call.
+const SUSPECTS_PER_AUDIT: usize = 100_000;
 
 #[derive(Debug, Default)]
 pub struct Findings {
@@ -45,21 +49,42 @@ impl Findings {
             .chain(self.plan.unsettled.iter().chain(&self.mischarged).copied())
             .collect()
     }
+
+    /// As many as one audit can inspect, without those that are `beyond_repair`. The repair of any inode rests on what is known of
+    /// directories with two copies or in a cycle, so those come first.
+    fn next_suspects(&self, beyond_repair: &BTreeSet<Ino>) -> BTreeSet<Ino> {
+        let is_basic = |it: &&Violation| {
+            matches!(it, Violation::Duplicate { .. } | Violation::Stray { .. } | Violation::Cycle(_))
+        };
+        let (all, basic) =
+            (self.suspects(), self.violations.iter().filter(is_basic).filter_map(Violation::suspect));
+        if all.len() <= SUSPECTS_PER_AUDIT {
+            return all;
+        }
+        basic.chain(all.difference(beyond_repair).copied()).take(SUSPECTS_PER_AUDIT).collect()
+    }
 }
 
 impl Admin {
-    /// Repairs `suspects`, and what comes to light by that. Gives up when nothing has changed for `timeout`.
-    pub fn repair(&mut self, mut suspects: BTreeSet<Ino>, timeout: Duration) -> Result<(), AdminError> {
-        let (mut last_repairs, mut changed_at) = (Vec::new(), Instant::now());
+    /// Repairs the suspects of these `findings`, and what comes to light by that. Gives up when nothing has changed for `timeout`.
+    pub fn repair(&mut self, findings: &Findings, timeout: Duration) -> Result<(), AdminError> {
+        let (mut last_repairs, mut changed_at, mut beyond_repair) =
+            (Vec::new(), Instant::now(), BTreeSet::new());
+        let mut suspects = findings.next_suspects(&beyond_repair);
         while !suspects.is_empty() {
             let findings = self.audit_with(&Focus::Suspects(suspects.clone()), timeout)?;
-            let inspected = std::mem::replace(&mut suspects, findings.suspects());
+            if findings.plan == Plan::default() {
+                beyond_repair.append(&mut suspects);
+            } else if findings.plan.repairs != last_repairs {
+                beyond_repair.clear();
+            }
+            suspects = findings.next_suspects(&beyond_repair);
             if findings.plan.repairs != last_repairs {
                 changed_at = Instant::now();
             } else if changed_at.elapsed() > timeout {
                 break;
             }
-            if findings.plan == Plan::default() && suspects.is_subset(&inspected) {
+            if findings.plan == Plan::default() && suspects.is_subset(&beyond_repair) {
                 break;
             }
             last_repairs = findings.plan.repairs;
@@ -87,6 +112,7 @@ impl Admin {
         let mut findings = self.audit_with(&Focus::Packs, timeout)?;
         let unheld = self.confirm_unheld(&findings, timeout)?;
         findings.violations.extend(unheld);
+        self.check_seals_and_revocations(&mut findings, timeout)?;
         findings.packs = findings.needed.count() as u64;
         for harm in self.scrub(&findings.needed, reads_contents, timeout, tell)? {
             findings.violations.extend(harm.unreadable);
@@ -97,7 +123,38 @@ impl Admin {
 
     /// The same as [`audit`](Admin::audit), but it reads no pack.
     pub(crate) fn audit_tree(&mut self, timeout: Duration) -> Result<Findings, AdminError> {
-        self.audit_with(&Focus::Suspects(BTreeSet::new()), timeout)
+        let mut findings = self.audit_with(&Focus::Suspects(BTreeSet::new()), timeout)?;
+        self.check_seals_and_revocations(&mut findings, timeout).map(|()| findings)
+    }
+
+    fn check_seals_and_revocations(
+        &mut self,
+        findings: &mut Findings,
+        timeout: Duration,
+    ) -> Result<(), AdminError> {
+        let check = |admin: &mut Admin| {
+            if !admin.can_restore_all()? {
+                return Ok(Vec::new());
+            }
+            let unrevoked = admin.lacking_revocations(timeout)?.into_iter();
+            let mut violations = Misfit::violations(&admin.seal_misfits()?);
+            violations.extend(unrevoked.map(|(shard, who)| Violation::Unrevoked { who, shard }));
+            Ok::<_, AdminError>(violations)
+        };
+        let deadline = Instant::now() + timeout;
+        loop {
+            match check(self) {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    thread::sleep(RETRY_INTERVAL)
+                }
+                found => return found.map(|violations| findings.violations.extend(violations)),
+            }
+        }
+    }
+
+    /// Whether every server knows how to check and restore seals and revocations. All do once any shard is in format 11.
+    pub(crate) fn can_restore_all(&mut self) -> Result<bool, AdminError> {
+        Ok(self.call_leader::<u16>(ShardId(0), LeaderCall::Format)? >= Format::V11.number())
     }
 
     /// Starts again if a leader changes or a replica is still catching up. One try may take longer than `timeout`, which
@@ -188,4 +245,27 @@ fn take_report(
     let report =
         reports.remove(&shard).unwrap_or_else(|| Err(Declined::Busy("it has not joined yet".into())));
     report.map_err(|reason| AdminError::Declined { server, reason })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_suspects_is_inspected_in_calls_that_fit() {
+        let (orphans, cycle) = ((0..150_000).map(|it| Violation::Orphan(Ino(1 << 50 | it))), Ino(1 << 51));
+        let findings = Findings {
+            violations: orphans.chain([Violation::Cycle(cycle)]).collect(),
+            ..Findings::default()
+        };
+        let first = findings.next_suspects(&BTreeSet::new());
+        let second = findings.next_suspects(&first);
+        assert_eq!(&first | &second, findings.suspects());
+        for suspects in [first, second] {
+            assert!(
+                suspects.contains(&cycle)
+                    && deputy_proto::encode(&suspects).len() < crate::MAX_CALL_BYTES - 4096
+            );
+        }
+    }
 }

@@ -46,6 +46,8 @@ pub enum Call {
     ActsAs(Principal),
     /// `Vec<DoubtfulPack>`: those of the packs whose bytes, up to the given end, can't all be read. It may take minutes.
     Scrub { packs: Vec<(PackId, u32)>, reads_contents: bool },
+    /// `BTreeSet<Principal>`: the revocations that the object store has a record of, once it has these too. From format 11 on.
+    RecordRevocations(BTreeSet<Principal>),
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
@@ -102,6 +104,16 @@ pub enum LeaderCall {
     FindHarm { packs: Vec<DoubtfulPack>, reads_contents: bool },
     /// `bool`: whether the shard has them all. Puts in the log those that it lacks.
     RestoreHolds(PackHolds),
+    /// `BTreeSet<Principal>`. This and those below are from format 11 on.
+    Revoked,
+    /// `Vec<Volume>`: those whose tops the shard has.
+    WholeSeals,
+    /// `BTreeMap<Volume, Vec<Ino>>`: see [`stamped`](deputy_fsck::volumes::stamped).
+    Stamped(BTreeSet<Volume>),
+    /// [`Part`](deputy_fsck::volumes::Part)
+    PartBelow(Vec<(Ino, Ino)>),
+    /// `()`. As [`Repair`](LeaderCall::Repair), for each.
+    Repairs(Vec<Repair>),
 }
 
 /// A directory that a job has claimed.

@@ -11,10 +11,12 @@ mod jobs;
 mod lost_shards;
 mod membership;
 mod paths;
+mod revocations;
 mod scrub;
 mod setbacks;
 mod status;
 mod trees;
+mod volumes;
 
 pub use audit::Findings;
 pub use call::{

@@ -84,7 +84,7 @@ impl Admin {
     /// Makes each call once with success: to its shard's leader if it names one, and otherwise to any server that is free.
     /// A server that refuses for good, as one without the store does, gets no more.
     /// Gives up when no call has succeeded for `timeout`.
-    fn share_out<T: DeserializeOwned>(
+    pub(crate) fn share_out<T: DeserializeOwned>(
         &mut self,
         calls: VecDeque<Call>,
         timeout: Duration,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_proto::{PackId, ShardId, encode};
+use deputy_proto::{PackId, Principal, Seq, SessionId, ShardId, encode};
 use deputy_store::listing::Listing;
 use deputy_store::tries::Failure;
 use deputy_store::whole;
@@ -23,7 +23,10 @@ fn name_of_damage(shard: ShardId) -> PackId {
     PackId::shared(0, 1 << u16::BITS | u64::from(shard.0)).signed()
 }
 
-/// Or a list of damaged packs, an endorsement or their roll.
+const REVOCATIONS: PackId =
+    PackId { shard: PackId::SHARED, session: SessionId(0), batch: Seq(2 << u16::BITS) }.signed();
+
+/// Or a list of damaged packs or of revocations, an endorsement or their roll.
 pub(crate) fn is_census(object: PackId) -> bool {
     object < PackId::shared(1, 0)
 }
@@ -65,6 +68,31 @@ pub(crate) fn replace_damaged_packs(
     new: &BTreeSet<PackId>,
 ) -> Result<(), StoreError> {
     post(store, name_of_damage(shard), Some(new).filter(|it| !it.is_empty()))
+}
+
+/// Adds `more` to the store's record of revoked certificates, which outlasts any override. Returns all that it has.
+pub fn record_revocations(
+    store: &Store,
+    more: BTreeSet<Principal>,
+) -> Result<BTreeSet<Principal>, StoreError> {
+    let objects = &store.objects;
+    let read = async || match objects.read_posted::<BTreeSet<Principal>>(REVOCATIONS).await {
+        Ok(Some(recorded)) => Ok(recorded),
+        Err(Failure::Store(error)) => Err(error),
+        Ok(None) | Err(Failure::NotFound | Failure::Damaged(_)) => {
+            objects.probe().await.map(|()| BTreeSet::new())
+        }
+    };
+    store.runtime().block_on(objects.in_time(async {
+        loop {
+            let recorded = read().await?;
+            if recorded.is_superset(&more) {
+                return Ok(recorded);
+            }
+            // Another server's write may outrank this one, so it is read again.
+            whole::replace(objects, REVOCATIONS, vec![encode(&(&recorded | &more)).into()]).await?;
+        }
+    }))?
 }
 
 fn posted<T: DeserializeOwned>(store: &Store, name: PackId) -> Result<Option<T>, StoreError> {

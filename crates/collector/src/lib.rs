@@ -22,6 +22,7 @@ mod tally;
 pub use census::{Census, Usage};
 pub use collector::Collector;
 pub use damage::DamagedPacks;
+pub use exchange::record_revocations;
 pub use noticeboard::Noticeboard;
 pub use round::{Reach, Round, Settled, SettledPacks, ShardSnapshot, Shelves, Source, delete_dead_packs};
 pub use scrub::{Condition, Depth, Fault, scrub};

@@ -231,6 +231,16 @@ impl Health {
             self.report("there is no leader".to_owned(), Some(id), advice);
         }
         self.available &= leader.is_none_or(|(_, it)| it.replica.waiting != Some(Waiting::StoreLease));
+        if let Some((_, leader)) = leader {
+            let voters = &leader.replica.membership.voters;
+            let is_stuck =
+                |server: &&ServerId| of(**server).is_some_and(|it| it.waiting == Some(Waiting::Disk));
+            let is_heard = |server: &&ServerId| {
+                leader.replica.followers.iter().all(|it| it.server != **server || it.is_answering)
+            };
+            self.available &=
+                2 * voters.iter().filter(is_heard).filter(|it| !is_stuck(it)).count() > voters.len();
+        }
         if leader.is_some_and(|(_, it)| it.core.is_some_and(|core| core.unrepaired.is_some())) {
             self.available = false;
             let what = "an override has given up saved changes, and the tree is not repaired yet".to_owned();
@@ -493,6 +503,34 @@ mod tests {
             let mut health = Health::without_problems(ClusterId::default());
             health.assess_shard(ShardId(0), &statuses);
             assert_eq!(health.problems[0].advice.contains("Bring a majority"), is_asked);
+        }
+    }
+
+    #[test]
+    fn a_shard_does_not_serve_while_most_of_its_voters_wait_for_their_disks() {
+        for (stuck, is_available) in [(0, true), (1, true), (2, false), (3, false)] {
+            let mut servers = Vec::from_iter((0..3).map(|id| server_with(ServerId(id), &[])));
+            for server in &mut servers {
+                let replica = &mut server.shards[0].replica;
+                replica.membership.voters = [0, 1, 2].map(ServerId).into();
+                replica.waiting = (server.id.0 >= 3 - stuck).then_some(Waiting::Disk);
+            }
+            let follower = |id| deputy_replica::FollowerStatus {
+                server: ServerId(id),
+                matched_index: 0,
+                is_answering: true,
+                is_fit_to_lead: true,
+            };
+            let leader = &mut servers[0].shards[0].replica;
+            (leader.role, leader.followers) = (Role::Leader, vec![follower(1), follower(2)]);
+            let statuses = ClusterStatus { servers: servers.into_iter().map(|it| (it.id, Ok(it))).collect() };
+            let mut health = Health::without_problems(ClusterId::default());
+            health.assess_shard(ShardId(0), &statuses);
+            assert_eq!(
+                (health.shards[0].leader, health.available),
+                (Some(ServerId(0)), is_available),
+                "{stuck}"
+            );
         }
     }
 

@@ -11,6 +11,7 @@ mod repairs;
 mod summary;
 mod tally;
 mod violation;
+pub mod volumes;
 
 use std::collections::BTreeSet;
 
@@ -20,7 +21,7 @@ use deputy_shard::Snapshot;
 
 pub use inspection::Inspection;
 pub use join::{Findings, join};
-pub use repairs::{Plan, plan};
+pub use repairs::{LOST_AND_FOUND, Plan, plan};
 pub use summary::Summary;
 pub use violation::{Entry, MAX_VIOLATIONS, Violation};
 
@@ -30,12 +31,13 @@ pub fn check(snapshots: &[Snapshot]) -> Vec<Violation> {
     join(&summaries).violations
 }
 
-/// The entries of `tree` that point to any of `inos`.
+/// For each of `inos` that has a name in `tree`, one such entry.
 pub fn names_of(tree: &Namespace, inos: &BTreeSet<Ino>) -> Vec<Entry> {
     if inos.is_empty() {
         return Vec::new();
     }
     let entries =
         tree.iter().flat_map(|(ino, inode)| inode.dir().map(|dir| Entry::all_in(ino, dir))).flatten();
-    entries.filter(|entry| inos.contains(&entry.ino)).take(MAX_VIOLATIONS).collect()
+    let mut unnamed = inos.clone();
+    entries.filter(|entry| unnamed.remove(&entry.ino)).collect()
 }

@@ -10,6 +10,12 @@ use deputy_shard::Repair;
 use crate::inspection::{Instance, Link};
 use crate::{Entry, Inspection, Summary};
 
+/// What the name of a directory for nameless inodes begins with. A number follows.
+pub const LOST_AND_FOUND: &str = "lost+found.";
+/// Each repair must fit in one call and one entry of the log.
+const NAMELESS_PER_DIR: usize = 32_768;
+const MAX_ENTRIES_BYTES: usize = 768 << 10;
+
 /// One round.
 #[derive(Debug, Default, PartialEq)]
 pub struct Plan {
@@ -83,10 +89,11 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
             plan.repairs.extend(recharge(shard, instance, to, shard != home));
         }
     }
-    if let Some(first) = nameless.first() {
+    for nameless in nameless.chunks(NAMELESS_PER_DIR) {
         // The same suspects give the same name, so a repeated repair does nothing.
-        let name = Name::new(format!("lost+found.{}", first.ino.0).as_bytes()).expect("it is short");
-        plan.repairs.push((Ino::ROOT.origin(), Repair::Gather { name, nameless }));
+        let name =
+            Name::new(format!("{LOST_AND_FOUND}{}", nameless[0].ino.0).as_bytes()).expect("it is short");
+        plan.repairs.push((Ino::ROOT.origin(), Repair::Gather { name, nameless: nameless.to_vec() }));
     }
     plan
 }
@@ -175,8 +182,17 @@ fn merge(copies: &[(ShardId, &Instance)], noted_home: ShardId) -> Vec<(ShardId, 
     if !additions.is_empty() {
         return additions;
     }
-    let entries = going.entries.iter().map(|it| (it.name.clone(), target(it))).collect();
-    vec![(shard, Repair::Yield { dir, home, entries })]
+    let (mut repairs, mut entries, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for entry in &going.entries {
+        bytes += entry.name.len() + size_of::<Target>();
+        entries.push((entry.name.clone(), target(entry)));
+        if bytes >= MAX_ENTRIES_BYTES {
+            repairs.push((shard, Repair::Shed { dir, entries: std::mem::take(&mut entries) }));
+            bytes = 0;
+        }
+    }
+    repairs.push((shard, Repair::Yield { dir, home, entries }));
+    repairs
 }
 
 fn target(&Entry { ino, kind, .. }: &Entry) -> Target {

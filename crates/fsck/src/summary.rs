@@ -1,10 +1,12 @@
 //! Everything that can be checked within one shard, and the cross-shard references that remain to be matched.
 
 use std::collections::BTreeSet;
+use std::mem::{Discriminant, discriminant};
 
 use deputy_namespace::{Dir, Inode, Namespace};
 use deputy_proto::{Charge, Ino, Kind, Residence, ShardId};
 use deputy_shard::Snapshot;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::Ancestry;
@@ -27,6 +29,9 @@ pub struct Summary {
     /// Inodes about which other shards' snapshots may rightly disagree with this one.
     pub(crate) unsettled: BTreeSet<Ino>,
     pub(crate) charges: Charges,
+    /// How many violations of each kind have been found.
+    #[serde(skip)]
+    reported: FxHashMap<Discriminant<Violation>, usize>,
 }
 
 /// An entry whose inode is not on this shard.
@@ -66,6 +71,7 @@ impl Summary {
             forwards: tree.forwards().collect(),
             unsettled: moved,
             charges: Charges::of(tree),
+            reported: FxHashMap::default(),
         };
         let has_root = tree.get(Ino::ROOT).is_some_and(|root| root.dir().is_some() && root.attr.nlink > 0);
         if tree.shard() == Ino::ROOT.origin() && !has_root {
@@ -85,7 +91,9 @@ impl Summary {
     }
 
     fn report(&mut self, violation: Violation) {
-        if self.violations.len() < MAX_VIOLATIONS {
+        let count = self.reported.entry(discriminant(&violation)).or_default();
+        *count += 1;
+        if *count <= MAX_VIOLATIONS {
             self.violations.push(violation);
         }
     }

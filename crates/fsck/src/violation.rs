@@ -3,10 +3,10 @@
 use std::fmt;
 
 use deputy_namespace::Dir;
-use deputy_proto::{Amount, Extent, Ino, Kind, Name, PackId, ServerId, ShardId, Target};
+use deputy_proto::{Amount, Extent, Ino, Kind, Name, PackId, Principal, ServerId, ShardId, Target};
 use serde::{Deserialize, Serialize};
 
-/// A shard reports no more than this many.
+/// A shard reports no more than this many of each kind.
 pub const MAX_VIOLATIONS: usize = 1000;
 
 /// A name in a directory, and the inode that it points to.
@@ -80,6 +80,12 @@ pub enum Violation {
     Miscounted { top: Ino, shard: ShardId, counted: Amount, found: Amount },
     #[error("the replicas of shard {shard} on servers {one} and {other} differ at the same point in its log")]
     ReplicasDiffer { shard: ShardId, one: ServerId, other: ServerId },
+    #[error("inode {ino} is in the sealed tree of directory {top}, and can be changed")]
+    Unsealed { top: Ino, ino: Ino },
+    #[error("inode {ino} is under the seal of directory {top}, and is not in that tree")]
+    SealedOutside { top: Ino, ino: Ino },
+    #[error("certificate {:032x} has been revoked, and shard {shard} would let it in", who.0)]
+    Unrevoked { who: Principal, shard: ShardId },
 }
 
 impl Violation {

@@ -378,8 +378,9 @@ impl Namespace {
         })
     }
 
+    /// With no check.
     #[inline]
-    fn put_stamp(&mut self, ino: Ino, new: Option<Volume>) {
+    pub fn put_stamp(&mut self, ino: Ino, new: Option<Volume>) {
         let old = self.volume(ino);
         if old != new {
             self.undo.push(|| Undo::Stamp(ino, old));

@@ -7,11 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
+use deputy_fsck::volumes::{self, Part};
 use deputy_namespace::{Dir, InodeRef, Namespace};
 use deputy_net::{BlockingLink, Credentials, Link, LinkError, Roster};
 use deputy_proto::{Ino, Name, ServerId, ShardId};
 use deputy_replica::{PlaceError, Replica, Role};
-use deputy_shard::Shard;
+use deputy_shard::{Repair, Shard};
 use deputy_store::StoreTester;
 use futures_executor::block_on;
 use serde::Serialize;
@@ -103,6 +104,11 @@ impl Operator<'_> {
                 let shared = self.shared;
                 let doubtful = self.while_alive(|| audit::doubtful_packs(shared, &packs, reads_contents))?;
                 self.answer(doubtful)
+            }
+            Call::RecordRevocations(more) => {
+                let store = &self.shared.store;
+                let recorded = self.while_alive(|| deputy_collector::record_revocations(store, more))?;
+                self.answer(recorded.map_err(|error| Declined::Failed(error.to_string())))
             }
             Call::Audit(request) => {
                 let shared = self.shared;
@@ -237,11 +243,18 @@ impl Operator<'_> {
             LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
             LeaderCall::Repair(repair) => {
                 warn!(shard = shard.0, ?repair, "an operator is repairing the tree");
-                self.answer(self.shared.on_leader(shard, move |replica| {
-                    replica.machine_mut().repair(repair);
-                    Ok(())
-                }))
+                self.answer(self.repair(shard, vec![repair]))
             }
+            LeaderCall::Repairs(repairs) => {
+                warn!(shard = shard.0, count = repairs.len(), first = ?repairs.first(), "an operator is repairing the tree");
+                self.answer(self.repair(shard, repairs))
+            }
+            LeaderCall::Revoked => {
+                self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().revoked().clone())))
+            }
+            LeaderCall::WholeSeals => self.answer_from_copy(shard, volumes::whole_seals),
+            LeaderCall::Stamped(seals) => self.answer_from_copy(shard, |tree| volumes::stamped(tree, &seals)),
+            LeaderCall::PartBelow(starts) => self.answer_from_copy(shard, |tree| Part::below(tree, starts)),
             LeaderCall::Repaired { era } => self.answer(
                 self.shared.on_leader(shard, move |replica| Ok(replica.machine_mut().on_repaired(era))),
             ),
@@ -268,6 +281,13 @@ impl Operator<'_> {
                 self.answer(self.shared.on_leader(shard, place))
             }
         }
+    }
+
+    fn repair(&self, shard: ShardId, repairs: Vec<Repair>) -> Result<(), Declined> {
+        self.shared.on_leader(shard, move |replica| {
+            repairs.into_iter().for_each(|repair| replica.machine_mut().repair(repair));
+            Ok(())
+        })
     }
 
     /// `search` may read all of the shard.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
+use std::mem::discriminant;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -122,16 +123,21 @@ pub(crate) fn find_harm(
 
     // Files have been removed meanwhile, and their bytes collected. What counts is what is still needed.
     let later = fresh_snapshot(shared, shard, AuditId(RandomState::new().hash_one(())))?;
+    // The packs of one lost node must not hide other damage.
+    let mut counts = FxHashMap::<_, usize>::default();
     let faults = later.namespace().iter().filter_map(|(ino, inode)| {
         inode.extents().find_map(|extent| {
             let place = later.place_in_store(extent.source());
             let fault = conditions.get(&place.pack)?.fault(place.offset, place.len)?;
             shared.damaged_packs[usize::from(shard.0)].suspect(place.pack);
             let extent = Extent { pack: place.pack, pack_offset: place.offset, ..extent };
-            Some((ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
+            let count = counts.entry((discriminant(&fault), place.pack.shard)).or_default();
+            *count += 1;
+            (*count <= MAX_VIOLATIONS)
+                .then(|| (ino, Violation::Unreadable { ino, extent, why: fault.to_string() }))
         })
     });
-    let (inos, unreadable): (BTreeSet<_>, _) = faults.take(MAX_VIOLATIONS).unzip();
+    let (inos, unreadable): (BTreeSet<_>, _) = faults.unzip();
     Ok(Harm { unreadable, victims: names_of(later.namespace(), &inos) })
 }
 

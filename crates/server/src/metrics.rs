@@ -78,6 +78,7 @@ const OF_CORE: &[Metric<deputy_shard::Status>] = &[
     (Gauge, "deputy_shard_file_bytes", "The sum of the sizes of files", |s| s.bytes),
     (Gauge, "deputy_shard_sessions", "Live sessions", |s| s.sessions),
     (Gauge, "deputy_shard_is_refusing_sessions", "Whether it, or a certificate, has all the sessions that it may", |s| s.is_refusing_sessions.into()),
+    (Gauge, "deputy_shard_is_unrepaired", "Whether it lets no mount in until the tree is repaired after an override", |s| s.unrepaired.is_some().into()),
     (Gauge, "deputy_shard_waiting_queries", "Queries that wait for a right", |s| s.waiting),
     (Gauge, "deputy_shard_open_recalls", "Recalls not yet answered", |s| s.open_recalls),
     (Gauge, "deputy_shard_queued_bytes", "Requests not yet in the log", |s| s.queued_bytes),

@@ -79,5 +79,9 @@ pub(crate) fn problems(shared: &Shared) -> Vec<String> {
         (_, Some(waiting)) => Some(format!("shard {}: {waiting}", replica.shard)),
         (role, None) => Some(format!("shard {}: {role}", replica.shard)),
     };
-    shared.shards.iter().map(|shard| shard.status()).filter_map(problem).collect()
+    let unrepaired =
+        gather(shared).shards.into_iter().filter(|it| it.core.is_some_and(|core| core.unrepaired.is_some()));
+    let shut = unrepaired
+        .map(|it| format!("shard {}: it lets no mount in until the tree is repaired", it.replica.shard));
+    shared.shards.iter().map(|shard| shard.status()).filter_map(problem).chain(shut).collect()
 }

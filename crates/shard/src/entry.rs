@@ -6,7 +6,7 @@ use std::time::Duration;
 use deputy_proto::{
     Batch, Charge, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Moment, Name, Note, Opening,
     PackHolds, PackId, Place, Principal, QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq,
-    SessionId, ShardId, Span, Target, Timestamp,
+    SessionId, ShardId, Span, Target, Timestamp, Volume,
 };
 use serde::{Deserialize, Serialize};
 
@@ -288,14 +288,29 @@ pub enum Repair {
     Gather { name: Name, nameless: Vec<Target> },
     /// The quotas that an inode counts for. A directory's forward takes `to` whatever it has.
     Charge { ino: Ino, from: Charge, to: Charge },
+    /// The seal that an inode is under. Unless it is that seal's top, it ceases to be the top of any other tree. Even if the
+    /// stamp stays the same, every client has given the inode back.
+    Stamp { ino: Ino, from: Option<Volume>, to: Option<Volume> },
+    /// Ends the claim on a directory, and its expiry unless the removal has begun.
+    Rescue { dir: Ino },
+    /// Takes some `entries` out of a second copy of a directory, which has too many for one [`Yield`](Repair::Yield).
+    Shed { dir: Ino, entries: Vec<(Name, Target)> },
 }
 
 impl Repair {
+    /// Whether a shard in this `format` may log it.
+    pub(crate) fn is_known_to(&self, format: Format) -> bool {
+        format >= Format::V11
+            || !matches!(self, Repair::Stamp { .. } | Repair::Rescue { .. } | Repair::Shed { .. })
+    }
+
     /// The inode that it changes.
     pub(crate) fn subject(&self) -> Ino {
         match *self {
             Repair::Blank { ino, .. } | Repair::Links { ino, .. } | Repair::Charge { ino, .. } => ino,
             Repair::Forward { dir, .. } | Repair::Parent { dir, .. } | Repair::Yield { dir, .. } => dir,
+            Repair::Stamp { ino, .. } => ino,
+            Repair::Rescue { dir } | Repair::Shed { dir, .. } => dir,
             Repair::Entry { ref place, .. } => place.dir,
             Repair::Gather { .. } => Ino::ROOT,
         }

@@ -651,7 +651,7 @@ impl Shard {
 
     /// Puts a repair in the log, if this replica leads.
     pub fn repair(&mut self, repair: Repair) {
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.leader.as_mut().filter(|_| repair.is_known_to(self.state.format())) {
             leader.repair(repair, &self.state, &mut self.outputs);
         }
     }

@@ -463,6 +463,9 @@ impl State {
             Command::Lead { era, build, patience, limits, started } => {
                 if self.recalls.leader_number() == 0 {
                     self.tree.date_root(started);
+                    if self.format >= Format::V11 && era == 0 && !self.is_counted() {
+                        self.era_names.enter(era, started);
+                    }
                 }
                 let downtime =
                     (self.format() == Format::V6).then(|| self.history.note_date(started, self.time));

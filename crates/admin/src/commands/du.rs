@@ -10,10 +10,11 @@ use std::thread;
 use bytesize::ByteSize;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_namespace::PartSizes;
-use deputy_proto::{Amount, Ino, ShardId};
+use deputy_proto::{Amount, Ino};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+use crate::volumes::by_shard;
 use crate::{Admin, AdminError, Declined, LeaderCall};
 
 /// So many fit into one call.
@@ -107,10 +108,8 @@ fn count(cluster: &Cluster, tops: impl ExactSizeIterator<Item = Ino>) -> anyhow:
     let mut admins = (0..CALLERS).map(|_| Admin::new(cluster)).collect::<Result<Vec<_>, _>>()?;
     let (mut asked, mut linked) = (BTreeSet::new(), BTreeMap::new());
     while !rest.is_empty() {
-        let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
-        for (shard, tree, ino) in rest.drain(..).filter(|&(shard, _, ino)| asked.insert((shard, ino))) {
-            by_shard.entry(shard).or_default().push((tree, ino));
-        }
+        let new = rest.drain(..).filter(|&(shard, _, ino)| asked.insert((shard, ino)));
+        let by_shard = by_shard(new.map(|(shard, tree, ino)| (shard, (tree, ino))));
         let calls =
             by_shard.iter().flat_map(|(&shard, tops)| tops.chunks(TOPS_PER_CALL).map(move |it| (shard, it)));
         let calls = Mutex::new(calls);

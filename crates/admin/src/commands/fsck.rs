@@ -1,15 +1,17 @@
 //! `deputy fsck`: checks a live cluster. It changes nothing unless it is asked to repair.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
+use deputy_proto::Ino;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::{Admin, Findings, Progress};
+use crate::{Admin, AdminError, Findings, Progress};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const INCOMPLETE: &str = "the repair could not be completed";
@@ -25,7 +27,7 @@ pub struct Args {
     pub quick: bool,
     // Gains a tree that is safe to use; nothing to measure. Off since an empty file then stands where a lost one gave an
     // error. Turn it on after an override. See journal/bugs/restores/dangling-names-after-an-override.md.
-    /// Mend what an override has left of changes across shards. A name whose inode is lost gets an empty one, with no permissions
+    /// Mend what an override has left of changes across shards, of seals and of revocations. A name whose inode is lost gets an empty one, with no permissions
     #[arg(long)]
     pub repair: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
@@ -65,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let (findings, repaired) = if args.repair {
         let setbacks = admin.setbacks(args.timeout).context(INCOMPLETE)?;
-        let outcome = repair(&mut admin, audit, args.timeout)?;
+        let outcome = repair(&mut admin, audit, !setbacks.is_empty(), args.timeout)?;
         // What it can't mend must not shut them for good. The operator is told of that.
         admin.end_setbacks(&setbacks, args.timeout).context(INCOMPLETE)?;
         outcome
@@ -80,11 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         replicas: findings.replicas,
         unsettled_inodes: findings.unsettled,
         absent_replicas: findings.absent.iter().map(|(shard, why)| format!("shard {shard}: {why}")).collect(),
-        violations: findings
-            .violations
-            .iter()
-            .map(|it| describe(&mut admin, it, &findings.victims))
-            .collect(),
+        violations: describe(&mut admin, findings.violations.iter(), &findings.victims),
     };
     let mut out = io::stdout().lock();
     if args.json {
@@ -107,32 +105,50 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn repair(
     admin: &mut Admin,
     audit: impl Fn(&mut Admin) -> anyhow::Result<Findings>,
+    has_setbacks: bool,
     timeout: Duration,
 ) -> anyhow::Result<(Findings, Vec<String>)> {
     let before = audit(admin)?;
-    if !is_repairable(&before) {
+    // An earlier run may have been cut short in `lost+found`, of which no violation tells.
+    if !is_repairable(&before) && !has_setbacks {
         return Ok((before, Vec::new()));
     }
-    if before.violations.iter().any(is_unheld) {
-        admin.restore_holds(&before, timeout).context(INCOMPLETE)?;
-    }
-    admin.repair(before.suspects(), timeout).context(INCOMPLETE)?;
+    mend(admin, &before, timeout).context(INCOMPLETE)?;
     let findings = audit(admin)?;
     let left = findings.suspects();
     let is_mended = |it: &&Violation| {
         it.suspect().is_some_and(|ino| !left.contains(&ino))
-            || is_unheld(it) && !findings.violations.contains(it)
+            || has_repair_of_its_own(it) && !findings.violations.contains(it)
     };
-    let mended = before.violations.iter().filter(is_mended).map(|it| describe(admin, it, &[])).collect();
+    let mended = describe(admin, before.violations.iter().filter(is_mended), &[]);
     Ok((findings, mended))
 }
 
-fn is_repairable(findings: &Findings) -> bool {
-    !findings.suspects().is_empty() || findings.violations.iter().any(is_unheld)
+/// Revocations come first, since nothing else keeps those certificates out. Seals go by the tree as its repair leaves it.
+fn mend(admin: &mut Admin, findings: &Findings, timeout: Duration) -> Result<(), AdminError> {
+    let unrevoked = findings.violations.iter().filter_map(|violation| match *violation {
+        Violation::Unrevoked { who, shard } => Some((shard, who)),
+        _ => None,
+    });
+    admin.restore_revocations(&Vec::from_iter(unrevoked), timeout)?;
+    if findings.violations.iter().any(|it| matches!(it, Violation::Unheld { .. })) {
+        admin.restore_holds(findings, timeout)?;
+    }
+    admin.repair(findings, timeout)?;
+    if admin.can_restore_all()? {
+        admin.restore_seals(timeout)?;
+        admin.rescue_lost_jobs(timeout)?;
+    }
+    Ok(())
 }
 
-fn is_unheld(violation: &Violation) -> bool {
-    matches!(violation, Violation::Unheld { .. })
+fn is_repairable(findings: &Findings) -> bool {
+    !findings.suspects().is_empty() || findings.violations.iter().any(has_repair_of_its_own)
+}
+
+fn has_repair_of_its_own(violation: &Violation) -> bool {
+    use Violation::{SealedOutside, Unheld, Unrevoked, Unsealed};
+    matches!(violation, Unheld { .. } | Unsealed { .. } | SealedOutside { .. } | Unrevoked { .. })
 }
 
 /// Repairs the tree if any shard waits for that, and returns whether one did. It reads no pack.
@@ -142,25 +158,37 @@ pub(super) fn repair_setbacks(admin: &mut Admin, timeout: Duration) -> anyhow::R
         return Ok(false);
     }
     println!("Saved changes have been given up, so the tree is repaired before those shards are used.");
-    let (findings, repaired) = repair(admin, |admin| Ok(admin.audit_tree(timeout)?), timeout)?;
+    let (findings, repaired) = repair(admin, |admin| Ok(admin.audit_tree(timeout)?), true, timeout)?;
     repaired.iter().for_each(|violation| println!("Repaired: {violation}"));
     ensure!(findings.suspects().is_empty(), INCOMPLETE);
     admin.end_setbacks(&setbacks, timeout)?;
     Ok(true)
 }
 
-/// With the path of the file that is hurt, if that can be told.
-fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
-    let entry = match violation {
-        Violation::Unreadable { ino, .. } => victims.iter().find(|entry| entry.ino == *ino),
-        Violation::Dangling(entry) | Violation::BadName(entry) => Some(entry),
-        Violation::WrongKind { entry, .. } | Violation::WrongParent { entry, .. } => Some(entry),
-        _ => None,
+/// Each with the path of the file or the sealed tree that is hurt, if that can be told.
+fn describe<'a>(
+    admin: &mut Admin,
+    violations: impl Iterator<Item = &'a Violation>,
+    victims: &[Entry],
+) -> Vec<String> {
+    let mut paths = BTreeMap::new();
+    let mut path_of =
+        |dir: Ino| paths.entry(dir).or_insert_with(|| admin.path_of(dir.origin(), dir).ok()).clone();
+    let describe = |violation: &Violation| {
+        let mut of_entry =
+            |it: &Entry| Some(format!("{}/{}", path_of(it.dir)?.trim_end_matches('/'), it.name));
+        let path = match violation {
+            Violation::Unreadable { ino, .. } => {
+                victims.iter().find(|entry| entry.ino == *ino).and_then(of_entry)
+            }
+            Violation::Dangling(entry) | Violation::BadName(entry) => of_entry(entry),
+            Violation::WrongKind { entry, .. } | Violation::WrongParent { entry, .. } => of_entry(entry),
+            Violation::Unsealed { top, .. } | Violation::SealedOutside { top, .. } => path_of(*top),
+            _ => None,
+        };
+        path.map_or_else(|| violation.to_string(), |path| format!("{path}: {violation}"))
     };
-    match entry.and_then(|entry| Some((admin.path_of(entry.dir.origin(), entry.dir).ok()?, &entry.name))) {
-        Some((dir, name)) => format!("{}/{name}: {violation}", dir.trim_end_matches('/')),
-        None => violation.to_string(),
-    }
+    violations.map(describe).collect()
 }
 
 fn print(out: &mut impl Write, report: &Report) -> io::Result<()> {

@@ -103,9 +103,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     ensure!(refusals.is_empty(), "nothing was done.\n{}", refusals.join("\n"));
     // An earlier run may have got no further than this.
-    if waiting.is_empty() && args.accept_data_loss && repair(&mut admin)? {
-        println!("The shards serve.");
-        return Ok(());
+    if waiting.is_empty() && args.accept_data_loss {
+        let overridden =
+            Vec::from_iter(statuses.shards().filter(|&shard| is_giving_notice(&statuses, shard)));
+        if !overridden.is_empty() {
+            println!("An override has been ordered already, and its shards do not serve yet.");
+            let leases = statuses.answers().flat_map(|it| &it.shards).map(|it| outlasting(it.replica.known));
+            let patience = PATIENCE + cluster.recall_timeout / 2 + leases.max().unwrap_or_default();
+            let all_serve = await_leaders(&mut admin, overridden.into_iter(), patience);
+            return conclude(&mut admin, all_serve);
+        }
+        if repair(&mut admin)? {
+            println!("The shards serve.");
+            return Ok(());
+        }
     }
     ensure!(!waiting.is_empty(), "no shard waits for anything that an override can end");
     ensure!(
@@ -160,9 +171,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             all_serve = await_leaders(&mut admin, shards.clone(), patience);
         }
     }
+    conclude(&mut admin, all_serve)
+}
+
+/// Whether an override has gone through for that shard, which has yet to have a leader.
+fn is_giving_notice(statuses: &ClusterStatus, shard: ShardId) -> bool {
+    let replicas = survey(statuses, shard).into_values().flatten();
+    statuses.leader(shard).is_none() && replicas.map(|it| it.waiting).any(|it| awaits_its_start(it.as_ref()))
+}
+
+fn awaits_its_start(waiting: Option<&Waiting>) -> bool {
+    matches!(waiting, Some(Waiting::Notice | Waiting::Majority))
+}
+
+fn conclude(admin: &mut Admin, all_serve: bool) -> anyhow::Result<()> {
     let statuses = admin.cluster_status();
     if statuses.shards().all(|shard| statuses.leader(shard).is_some()) {
-        repair(&mut admin)?;
+        repair(admin)?;
     } else if !admin.setbacks(Duration::ZERO).is_ok_and(|it| it.is_empty()) {
         println!(
             "A shard that has lost saved changes lets no mount in until the tree is repaired. Once every shard has a leader, run `deputy fsck --repair`."
@@ -316,7 +341,7 @@ fn await_leaders(
             return all_serve;
         }
         let mut replicas = statuses.answers().flat_map(|server| &server.shards);
-        if replicas.any(|it| matches!(it.replica.waiting, Some(Waiting::Notice | Waiting::Majority))) {
+        if replicas.any(|it| awaits_its_start(it.replica.waiting.as_ref())) {
             last_hope = Instant::now();
         }
         sleep(POLL_INTERVAL);

@@ -11,6 +11,7 @@ use deputy_proto::CertificateName;
 use crate::{Admin, Call, issued};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RECORDING_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_MACHINES_SHOWN: usize = 5;
 const REISSUE: &str = "Give them a new credentials/client.pem, from `deputy issue`; they need no restart";
 
@@ -61,7 +62,8 @@ pub fn run(Args { cluster, name, force }: Args) -> Result<()> {
     if !servers.is_empty() {
         println!("One step is left: {advice}.");
     }
-    Ok(())
+    let advice = "the store has no record of that, so an override could undo it; run this again with --force";
+    admin.record_revocations(RECORDING_PATIENCE).context(advice)
 }
 
 fn check(cluster: &Cluster, admin: &mut Admin, name: &CertificateName) -> Result<()> {

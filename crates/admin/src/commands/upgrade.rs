@@ -163,7 +163,8 @@ impl Survey {
                 thread::sleep(POLL_INTERVAL);
             }
         }
-        Ok(())
+        // Earlier formats kept no such record.
+        Ok(admin.record_revocations(COMMIT_PATIENCE)?)
     }
 }
 

@@ -27,6 +27,11 @@ impl Claims {
         self.ended.contains(&volume)
     }
 
+    /// An override may have brought their tops back.
+    pub(crate) fn forget_ends(&mut self) {
+        self.ended.clear();
+    }
+
     pub(crate) fn note_ended(&mut self, volume: Volume) {
         if self.ended.len() >= MAX_ENDED {
             self.ended.clear();

@@ -29,6 +29,7 @@ impl Client {
     fn on_inbound(&mut self, shard: ShardId, inbound: Inbound) {
         match inbound {
             Inbound::Welcome => {
+                self.base.cache.claims().forget_ends();
                 // A new leader does not know what a recall is waiting for.
                 if !self.recalls.is_empty() {
                     let now = self.base.rt.now();

@@ -34,6 +34,11 @@ impl Eras {
         }
     }
 
+    /// Whether the first shard has told of another era than the one that it is now in.
+    pub(super) fn has_first_shard_left(&self, era: u64) -> bool {
+        self.announced.is_some_and(|known| known != era)
+    }
+
     /// The request for it was `sent` then.
     pub(super) fn on_lease(&mut self, rt: &mut Runtime, shard: ShardId, sent: Instant) {
         if shard == Ino::ROOT.origin() && self.suspended_at.is_some_and(|at| at <= sent) {

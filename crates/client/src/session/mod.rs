@@ -60,6 +60,8 @@ pub(crate) struct Sessions {
     sessions: Table,
     /// Those after these are still being added.
     open_shards: u16,
+    /// How many shards the first one last said that there are, and when.
+    first_shards_count: (u16, Instant),
     config: Config,
     queries: Queries,
     index: IndexView,
@@ -160,6 +162,7 @@ impl Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config, home)).collect(),
             homes,
             open_shards: config.shards,
+            first_shards_count: (config.shards, Instant::default()),
             config: config.clone(),
             queries: Queries::default(),
             index: IndexView::new(config),
@@ -378,7 +381,16 @@ impl Sessions {
         shard: ShardId,
         reply: Reply,
     ) -> Option<Inbound> {
-        let reply = self.hear_home(rt, (server, shard), reply)?;
+        let reply = match self.hear_home(rt, (server, shard), reply)? {
+            Reply::Welcome { sent, era, .. }
+                if shard == ShardId(0)
+                    && self[shard].link.awaits_welcome(server, sent)
+                    && self.has_lost_shards(sent, era) =>
+            {
+                Reply::Refused(Refusal::OtherHistory)
+            }
+            reply => reply,
+        };
         let session = &mut self.sessions[usize::from(shard.0)];
         if session.link.late_server(rt.now()) == Some(server) {
             self.budget.on_late_reply(rt.now(), server);
@@ -409,7 +421,11 @@ impl Sessions {
                     if session.enter_era(rt, era) {
                         self.prepare_again(rt, shard);
                     }
-                    self[shard].replay(rt)
+                    self[shard].replay(rt);
+                    // The shard may have logged it, and its call may be gone. The end of a later loan ends that one too.
+                    if self.queries.take_lost_loan(shard) {
+                        self.query_ahead(rt, shard, Query::Loan);
+                    }
                 }
                 self.end_holds(rt, shard);
                 self.resume_searches(rt, shard);
@@ -475,7 +491,7 @@ impl Sessions {
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
             Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
             Reply::NewIndex => self.offer_again(rt, shard),
-            Reply::Shards(count) => self.on_shards(rt, count),
+            Reply::Shards(count) => self.on_shards(rt, shard, count),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
             Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),
             Reply::Pong if session.link.is_attached() => {

@@ -1,6 +1,6 @@
 //! Queries that have been sent and not answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_proto::{
     Answer, Bulk, Ino, Intent, MAX_QUERIES, Moment, PackId, Part, Query, QueryId, Request, ShardId,
@@ -13,6 +13,8 @@ pub(crate) struct Queries {
     /// Each was sent on a link that is still attached.
     open: BTreeMap<QueryId, OpenQuery>,
     last_id: QueryId,
+    /// The shards that may have opened a loan of which this client has not heard.
+    lost_loans: BTreeSet<ShardId>,
 }
 
 pub(crate) struct OpenQuery {
@@ -106,9 +108,15 @@ impl Queries {
 
     /// Forgets the queries to `shard`. Calls that still need the answers will ask again.
     pub(super) fn cancel(&mut self, rt: &mut Runtime, shard: ShardId) {
+        self.lost_loans.extend(self.find_loan(shard).map(|_| shard));
         for (id, _) in self.open.extract_if(.., |_, query| query.shard == shard) {
             rt.waiters_mut().wake(Wait::Answer(id));
         }
+    }
+
+    /// Whether a query for a loan has been cancelled since the last call.
+    pub(super) fn take_lost_loan(&mut self, shard: ShardId) -> bool {
+        self.lost_loans.remove(&shard)
     }
 
     pub(crate) fn is_open(&self, id: QueryId) -> bool {

@@ -220,6 +220,15 @@ fn resume_in(era: u64, sessions: &mut Sessions, rt: &mut Runtime) {
     sessions.on_reply(rt, ServerId(server), SHARD, welcome);
 }
 
+#[test]
+fn a_loan_is_asked_for_again_after_a_welcome_though_its_call_is_gone() {
+    let (sessions, rt) = &mut attached();
+    sessions.query(rt, SHARD, Ticket::default(), Query::Loan);
+    sent(rt);
+    resume_in(0, sessions, rt);
+    assert!(matches!(&sent(rt)[..], [(_, Request::Query { query: Query::Loan, .. })]));
+}
+
 /// The shard may have ended the session, collected the pack, and then gone back in time.
 #[test]
 fn a_batch_goes_to_a_new_era_only_when_its_pack_has_been_uploaded_again() {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_fsck::Violation::*;
-use deputy_fsck::{Entry, Violation, check};
+use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation, check};
 use deputy_namespace::{Access, Inode};
 use deputy_proto::{Amount, Attr, Edit, Ino, Kind, PackId, Quota, Seq, SessionId, ShardId, Target, Xattrs};
 use deputy_shard::Snapshot;
@@ -209,4 +209,14 @@ fn files_that_escape_a_quota_on_any_shard_are_found_and_so_is_a_wrong_account() 
     vandal.edit(b_file.ino, |inode| inode.attr.size = 11);
     let [counted, found] = [10, 11].map(|bytes| Amount { files: 1, bytes });
     assert!(vandal.check().contains(&Miscounted { top: b.ino, shard: ShardId(1), counted, found }));
+}
+
+#[test]
+fn one_kind_of_violation_hides_no_other() {
+    let (farm, mut vandal) = Vandal::new();
+    let as_a_fifo = Target { kind: Kind::Fifo, ..farm.a_file };
+    (0..2 * MAX_VIOLATIONS).for_each(|number| vandal.point(farm.a.ino, &number.to_string(), Some(as_a_fifo)));
+    let violations = vandal.check();
+    assert_eq!(violations.iter().filter(|it| matches!(it, WrongKind { .. })).count(), MAX_VIOLATIONS);
+    assert!(violations.iter().any(|it| matches!(it, NameCount { .. })), "the file has too many names");
 }

@@ -4,3 +4,4 @@ mod damage;
 mod farm;
 mod motion;
 mod repairs;
+mod seals;

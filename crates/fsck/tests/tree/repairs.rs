@@ -15,7 +15,7 @@ use crate::farm::{Farm, Step, TIME, config, place, rename};
 
 impl Farm {
     /// Gives `shard` the tree that it had `then`. The client's stream goes on.
-    fn take_back(&mut self, shard: usize, then: &[Snapshot; 2]) {
+    pub(crate) fn take_back(&mut self, shard: usize, then: &[Snapshot; 2]) {
         let mut snapshot = self.shards[shard].snapshot();
         *snapshot.namespace_mut() = then[shard].namespace().clone();
         self.shards[shard] = Shard::restore(config(shard as u16), snapshot);
@@ -23,7 +23,7 @@ impl Farm {
         self.commit(shard);
     }
 
-    fn release_all(&mut self) {
+    pub(crate) fn release_all(&mut self) {
         for shard in 0..2 {
             for ino in Vec::from_iter(self.shards[shard].namespace().iter().map(|(ino, _)| ino)) {
                 self.stream(shard, Record::Release { ino, span: Span::Whole });
@@ -38,6 +38,7 @@ impl Farm {
             .map(|it| (Summary::of(&it, BTreeSet::new()), Inspection::of(it.namespace(), &suspects)));
         let repairs =
             plan(&suspects, &reports.each_ref().map(|(summary, inspection)| (summary, inspection))).repairs;
+        assert!(repairs.iter().all(|it| deputy_proto::encode(it).len() < 1 << 20));
         // Each may be repeated.
         for (shard, repair) in [repairs.clone(), repairs].concat() {
             self.shards[usize::from(shard.0)].repair(repair);
@@ -191,6 +192,28 @@ fn a_directory_that_is_on_two_shards_becomes_one_with_the_entries_of_both() {
     assert_eq!(farm.repair(), []);
     let found = ["a/file", "a/only", "a/both", &format!("a/both.{}", here.ino.0)].map(|it| farm.find(it));
     assert_eq!(found, [farm.a_file, only_here, there, here].map(Some));
+}
+
+#[test]
+fn the_second_copy_of_a_large_directory_goes_in_repairs_that_fit_in_a_call() {
+    let mut farm = Farm::new();
+    let (a, names) = (farm.a.ino, Vec::from_iter((0..5000).map(|number| format!("{number:0>250}"))));
+    for name in &names {
+        farm.take(Step::Local(0, Change::Link { place: place(a, name), target: farm.a_file, time: TIME }));
+    }
+    let earlier = farm.snapshots();
+    // One batch could not move so many.
+    let mut snapshot = farm.shards[1].snapshot();
+    snapshot.namespace_mut().insert(a, earlier[0].namespace().get(a).unwrap().to_inode());
+    farm.shards[1] = Shard::restore(config(1), snapshot);
+    farm.shards[1].lead(Instant(0), 0);
+    farm.commit(1);
+    farm.greet(1, Some(SessionId(1)));
+    farm.release_all();
+
+    assert_eq!(farm.repair(), []);
+    assert!(farm.shards[0].namespace().get(a).is_none());
+    assert_eq!(farm.shards[1].namespace().dir(a).unwrap().entries.iter().count(), names.len() + 1);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_proto::{Amount, Ino, Kind, ShardId, Volume};
+use deputy_proto::{Amount, Attr, Ino, Kind, ShardId, Volume};
 use serde::{Deserialize, Serialize};
 
 use super::Namespace;
@@ -22,25 +22,49 @@ pub struct PartSizes {
 impl Namespace {
     /// Counts the `tops` themselves too.
     pub fn sizes_below(&self, tops: Vec<(u32, Ino)>) -> PartSizes {
+        let mut part = PartSizes::default();
+        part.rest = self.walk(tops, |tree, ino, attr| {
+            if attr.kind != Kind::Dir && attr.nlink > 1 {
+                part.linked.insert(ino, (tree, Amount::of(attr)));
+            } else {
+                let size = part.sizes.entry(tree).or_default();
+                *size = *size + Amount::of(attr);
+            }
+        });
+        part
+    }
+
+    /// Calls `visit` for the `tops` and what is here below them: once for a directory, and otherwise for each name. Returns where
+    /// the trees go on.
+    pub fn walk<T: Copy>(
+        &self,
+        tops: Vec<(T, Ino)>,
+        mut visit: impl FnMut(T, Ino, &Attr),
+    ) -> Vec<(ShardId, T, Ino)> {
         // A hostile client can make a cycle.
-        let (mut part, mut unvisited, mut dirs) = (PartSizes::default(), tops, BTreeSet::new());
+        let (mut rest, mut unvisited, mut dirs) = (Vec::new(), tops, BTreeSet::new());
         while let Some((tree, ino)) = unvisited.pop() {
             let Some(inode) = self.get(ino) else {
                 let home = self.forward(ino).unwrap_or(ino.origin());
-                part.rest.extend((home != self.shard()).then_some((home, tree, ino)));
+                rest.extend((home != self.shard()).then_some((home, tree, ino)));
                 continue;
             };
-            if inode.attr.kind != Kind::Dir && inode.attr.nlink > 1 {
-                part.linked.insert(ino, (tree, Amount::of(&inode.attr)));
-            } else if inode.attr.kind != Kind::Dir || dirs.insert(ino) {
-                let size = part.sizes.entry(tree).or_default();
-                *size = *size + Amount::of(&inode.attr);
+            if inode.attr.kind != Kind::Dir || dirs.insert(ino) {
+                visit(tree, ino, &inode.attr);
                 unvisited.extend(
                     inode.dir().into_iter().flat_map(|it| it.entries.iter()).map(|(_, it)| (tree, it.ino)),
                 );
             }
         }
-        part
+        rest
+    }
+
+    /// The inodes here that have a seal's stamp, whether or not its top still has that seal.
+    pub fn stamped_for_seals(&self) -> impl Iterator<Item = (Volume, Ino)> {
+        self.stamp_pages().flat_map(|(number, page)| {
+            let seals = page.iter().filter(|(volume, _)| volume.is_seal);
+            seals.flat_map(move |&(volume, bits)| inodes_of(number, bits).map(move |ino| (volume, ino)))
+        })
     }
 
     /// What is here of each, without its top.

@@ -10,7 +10,8 @@ const NUMBER_BITS: u32 = 20;
 /// The numbers of batches go on from a name, and their top bits have other uses.
 const NAME_BITS: u32 = 60;
 
-/// The first era has none, since every start from a backup begins another. Nor have those before format 8.
+/// The first era of a founding shard has none, since every start from a backup begins another. Nor have those before format 8.
+/// An added shard can be founded again after a restore, so from format 11 on its first era has one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EraNames(Vec<u64>);
 

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use deputy_namespace::{Access, Inode};
-use deputy_proto::{Attr, Ino, Kind, Mode, Name, Place, SessionId, Settings, Target, Timestamp};
+use deputy_proto::{
+    Attr, Expiry, Ino, Kind, Mode, Name, Place, SessionId, Settings, Target, Timestamp, Xattrs,
+};
 
 use super::State;
 use crate::entry::Repair;
@@ -53,6 +55,23 @@ impl State {
                     self.moved.push(ino);
                 }
             }
+            Repair::Stamp { ino, from, to } if self.tree.contains(ino) && self.tree.volume(ino) == from => {
+                self.tree.put_stamp(ino, to);
+                if to.is_some_and(|seal| seal.top != ino) {
+                    self.edit_xattrs(ino, |it| it.with_claim(None).with_seal(None).with_expiry(None));
+                }
+            }
+            Repair::Stamp { .. } => {}
+            Repair::Rescue { dir } => self.edit_xattrs(dir, |xattrs| {
+                let expiry = Expiry::of(&xattrs).filter(|it| it.has_struck);
+                xattrs.with_claim(None).with_expiry(expiry.as_ref())
+            }),
+            Repair::Shed { dir, entries } => {
+                for (name, target) in entries {
+                    self.repair(Repair::Entry { place: Place { dir, name }, from: Some(target), to: None });
+                    self.amend(target.ino, |_| Some(()));
+                }
+            }
             Repair::Gather { name, nameless } => self.gather(name, nameless),
             Repair::Yield { dir, home, entries } => {
                 let stated = entries.iter().map(|(name, target)| (&name[..], *target));
@@ -69,6 +88,10 @@ impl State {
                 }
             }
         }
+    }
+
+    fn edit_xattrs(&mut self, ino: Ino, edit: impl FnOnce(Xattrs) -> Xattrs) {
+        self.tree.put_xattrs(ino, edit(self.tree.xattrs(ino)));
     }
 
     fn gather(&mut self, name: Name, nameless: Vec<Target>) {

@@ -1,0 +1,15 @@
+# An override let a revoked worker back in
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Shard 0 went back to before a revocation. `fsck --repair` and `status` passed, and the worker read and removed a newer file.
+
+**Cause.** Each shard logs revocations for itself, and nothing compared them.
+
+**Fix.** `deputy revoke` and `deputy upgrade --finish` also record them in the store, which is the witness if every shard goes back. `fsck` reports a shard that lacks any of the union, and the repair restores those before a shard opens (`admin/src/revocations.rs`).
+
+**Tests.** `restored_state::a_shard_that_goes_back_gets_its_part_of_a_seal…`, `a_revocation_outlasts_an_override_of_every_shard…`.
+
+**Cost.** Three admin calls of format 11. `fsck` and the repair now need the store even if no file has contents.
+
+**Left.** A restore of disks and store together leaves no trace of a later revocation, so the guide says to revoke again.

@@ -1,0 +1,15 @@
+# `statfs` hung after a restore from before `add-shards`
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A mount that had stayed went on greeting shards that were gone, so its `df` never returned.
+
+**Cause.** A client's count of shards only rose.
+
+**Fix.** If shard 0 welcomes it in a new era with fewer shards than it knows, it stops for good, as for any other history with the same ids.
+
+**Tests.** `restored_state::a_mount_that_outlives_a_restore_from_before_a_shard_was_added…`.
+
+**Cost.** Such a mount must be mounted again, even if it had used no added shard.
+
+**Not taken.** Dropping the lost shards would let it go on, but any inode number that it has seen in a listing may be issued again.
