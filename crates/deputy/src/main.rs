@@ -91,7 +91,8 @@ enum Command {
     JobMount(deputy_mount::job::daemon::Args),
     /// Unpack an archive, as `tar -xf TAR -C DIR` does, inside the mount's daemon
     ///
-    /// Nothing is written outside DIR: a member is refused if its path has `..` in it, or leads through a symbolic link.
+    /// Nothing is written outside DIR: a member is refused if its path has `..` in it, or leads through a symbolic link that
+    /// is absolute or leaves DIR.
     /// Like tar, it goes on after a failure, exits with 1 then, and does not sync.
     Unpack(deputy_mount::bulk_command::UnpackArgs),
     /// Copy a tree to a new name, as `cp -a` does, inside the mount's daemon

@@ -21,6 +21,6 @@ pub use host::{
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use requests::{
-    Bulk, Commander, DirEntry, Filesystem, Item, LAST_BYTE, LockRequest, Member, MemberKind, NamedAccount,
-    Opening, Origin, SetAttrRequest, StatFs, Unsent, WriteRequest,
+    Bulk, Cloned, Commander, DirEntry, Filesystem, Inspection, Item, LAST_BYTE, LockRequest, Member,
+    MemberKind, NamedAccount, Opening, Origin, Removal, SetAttrRequest, StatFs, Unsent, WriteRequest,
 };

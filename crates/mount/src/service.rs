@@ -171,6 +171,7 @@ impl Service {
             jobs_per_user: setting.jobs_per_user,
             terms: terms(options, cluster, &setting.view, setting.restrictions),
             cluster: cluster.id,
+            identity: Box::leak(control::identity::Identity::of(cluster).into()),
             options: options.made_absolute()?,
             is_for_job: setting.is_for_job,
         };

@@ -132,6 +132,10 @@ impl Cache {
         }
     }
 
+    pub(crate) fn clear(&mut self) {
+        *self = Cache { past_eras: self.past_eras, ..Cache::new(self.capacity_bytes) };
+    }
+
     pub(crate) fn remove(&mut self, id: SegmentId) {
         self.bytes -= self.entries.pop(&self.key(id)).map_or(0, |entry| weight(&entry.segment));
     }

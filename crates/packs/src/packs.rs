@@ -324,6 +324,13 @@ impl Packs {
         self.inner.disk.as_ref().map(|disk| disk.queue_bytes)
     }
 
+    /// Has the next read of any bytes go to the disk cache, if there is one. A read from memory would not show what that lacks.
+    pub fn fall_back_on_disk_cache(&self) {
+        if self.inner.disk.is_some() {
+            self.inner.state.lock().cache.clear();
+        }
+    }
+
     /// Blocks until the disk cache has written what it was given, unless its disk stalls.
     pub fn flush_disk_cache(&self, patience: Duration) {
         self.inner.disk.iter().for_each(|disk| disk.await_writes(patience));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use deputy_proto::{AclDigest, Attr};
+use deputy_proto::{AclDigest, Attr, Ino, Timestamp};
 
 use super::route::Route;
 
@@ -26,6 +26,22 @@ pub struct Caller {
     pub standing: Standing,
     /// The path that must still lead to where it acts. The kernel follows a program's.
     pub route: Route,
+    /// Its `Unlink` fails as stale unless it finds this.
+    pub only_unlinks: Option<Box<Imprint>>,
+}
+
+/// A file as its maker has left it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Imprint {
+    pub ino: Ino,
+    /// Its size and mtime, if it was finished.
+    pub contents: Option<(u64, Timestamp)>,
+}
+
+impl Imprint {
+    pub(crate) fn fits(&self, ino: Ino, attr: &Attr) -> bool {
+        self.ino == ino && self.contents.is_none_or(|it| it == (attr.size, attr.mtime))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

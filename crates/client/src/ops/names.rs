@@ -258,7 +258,10 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     let target =
         at.ensure_name(place).map_err(|wait| unless_gone(at, place, wait))?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
-    if victim.is_other_than(Some(target.ino)) {
+    let imprint = at.call.caller().only_unlinks.as_deref();
+    if victim.is_other_than(Some(target.ino))
+        || imprint.is_some_and(|it| !it.fits(target.ino, at.wb.cache[target.ino].attr()))
+    {
         return Err(FsError::Stale.into());
     }
     let unnamed = Unnamed { ino: target.ino, replaced: None, has_links_left: has_other_names(at, target) };

@@ -8,7 +8,7 @@ use crate::harness::{TestCluster, bash, eventually};
 
 const MOUNT: Node = Node::Mount(0);
 
-fn with_disk_cache() -> TestCluster {
+pub(crate) fn with_disk_cache() -> TestCluster {
     let cluster = TestCluster::up("--no-start");
     let (file, dir) = (cluster.layout.environment_file(MOUNT), cluster.scratch().join("cache"));
     fs::create_dir_all(file.parent().unwrap()).unwrap();

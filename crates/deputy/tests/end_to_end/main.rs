@@ -88,6 +88,7 @@ mod threads;
 mod times;
 mod tools;
 mod tree;
+mod tree_commands;
 mod unasked;
 mod unpacking;
 mod unseen_callers;

@@ -18,7 +18,7 @@ fn mount_command(cluster: &TestCluster, k: u32, subdir: &str) -> Command {
     command
 }
 
-fn mount(cluster: &TestCluster, k: u32, subdir: &str) -> PathBuf {
+pub(crate) fn mount(cluster: &TestCluster, k: u32, subdir: &str) -> PathBuf {
     cluster.start(Node::Mount(k), mount_command(cluster, k, subdir));
     eventually("it is mounted", || cluster.log(Node::Mount(k)).contains("mounted path="));
     cluster.mount(k)

@@ -46,7 +46,7 @@ use futures_util::future::{Either, select};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::attributes::{SetAttrRequest, StatFs};
-pub use self::bulk::{Bulk, Commander, Item, Member, MemberKind, NamedAccount};
+pub use self::bulk::{Bulk, Cloned, Commander, Inspection, Item, Member, MemberKind, NamedAccount, Removal};
 pub use self::cached_reads::Unsent;
 use self::claimed::Claimed;
 use self::fifos::Fifos;
@@ -167,7 +167,7 @@ impl Origin {
             leaves_whiteout,
             synchronous,
             standing,
-            route: Default::default(),
+            ..Caller::default()
         }
     }
 

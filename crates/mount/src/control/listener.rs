@@ -22,6 +22,7 @@ use serde_json::{Value, to_value};
 use tracing::{debug, warn};
 
 use super::bulk::daemon::Site;
+use super::identity::Identity;
 use super::{Request, SOCKETS, socket_of};
 use crate::kernel::{DeviceNumber, Peer};
 use crate::link;
@@ -45,6 +46,7 @@ const MAX_OF_ALL_GUESTS: usize = 256;
 pub(crate) struct Profile {
     pub(crate) terms: String,
     pub(crate) cluster: ClusterId,
+    pub(crate) identity: &'static Identity,
     pub(crate) options: Options,
     pub(crate) is_for_job: bool,
     pub(crate) worker: Worker,
@@ -71,7 +73,7 @@ pub(crate) fn serve(
 ) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let site = Site { mount, ledger, visits, device, cluster: profile.cluster };
+    let site = Site { mount, ledger, visits, device, cluster: profile.identity };
     let (guests, workspaces) = Default::default();
     let responder = Arc::new(Responder { site, ledger, profile, guests, workspaces });
     thread::Builder::new().name("control".into()).spawn(move || {
@@ -197,6 +199,7 @@ impl Responder {
             }
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
+            Request::ShowIdentity => Ok(to_value(self.profile.identity)?),
             Request::IsForJob => Ok(self.profile.is_for_job.into()),
             Request::ShowOptions => {
                 ensure!(is_owner, "only root or the mount's owner may see its options");

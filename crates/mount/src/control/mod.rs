@@ -4,6 +4,7 @@
 //! the servers. This works while they are down. Only the commands in [`bulk`] and those for jobs go on talking.
 
 pub(crate) mod bulk;
+pub(crate) mod identity;
 mod listener;
 pub mod loss;
 pub mod paths;
@@ -79,6 +80,8 @@ pub(crate) enum Request {
     FinishJob {
         dir: u64,
     },
+    /// Answered with the [`Identity`](identity::Identity) of its cluster.
+    ShowIdentity,
 }
 
 /// Asks the mount that `path` is on.
@@ -124,17 +127,29 @@ fn connect(path: &Path) -> Result<UnixStream> {
 }
 
 fn exchange<T: DeserializeOwned>(
-    mut stream: UnixStream,
+    stream: UnixStream,
     request: &Request,
     patience: Option<Duration>,
 ) -> Result<T> {
+    try_exchange(stream, request, patience)?.map_err(|refusal| anyhow!(refusal))
+}
+
+/// The inner error is the mount's refusal.
+fn try_exchange<T: DeserializeOwned>(
+    mut stream: UnixStream,
+    request: &Request,
+    patience: Option<Duration>,
+) -> Result<Result<T, String>> {
     stream.set_read_timeout(patience)?;
     stream.write_all(&serde_json::to_vec(request)?)?;
     let mut reply = Vec::new();
     stream.read_to_end(&mut reply).context("the mount does not answer; is its process paused?")?;
-    let reply: Result<T, String> =
-        serde_json::from_slice(&reply).context("cannot read the mount's answer")?;
-    reply.map_err(|refusal| anyhow!(refusal))
+    serde_json::from_slice(&reply).context("cannot read the mount's answer")
+}
+
+/// Returns once the mount with `device` has saved all its earlier work.
+fn have_saved(device: DeviceNumber) -> Result<()> {
+    exchange::<serde::de::IgnoredAny>(UnixStream::connect(socket_of(device))?, &Request::Save, None).map(drop)
 }
 
 /// Whether the daemon of the mount that `path` is on lives. It may be paused: this never waits.

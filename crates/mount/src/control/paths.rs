@@ -4,21 +4,25 @@ use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use deputy_cluster::{Cluster, ClusterId, ClusterOption};
 
+use crate::control::bulk::command::locate;
+use crate::control::identity::Identity;
 use crate::control::{self, Request};
 use crate::kernel::{MountEntry, MountTable, Purpose};
+use crate::link;
 use crate::options::Options;
 
 /// A mount that takes longer to say which cluster it is of is paused.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// As in the kernel.
 const MAX_LINKS: usize = 40;
+const NO_MOUNT: &str = "no Deputy mount is running here";
 
 /// For the commands that ask the servers. If `path` is on a mount, it is made to lead from the root, and a `cluster` whose file is
-/// missing becomes that mount's. Nothing on the mount is looked at, since these commands are needed most when that hangs.
+/// missing becomes that mount's. Nothing below the mount's top is looked at, since these commands are needed most when that hangs.
 pub fn lead_from_root(path: &mut PathBuf, cluster: &mut ClusterOption) -> Result<()> {
     let table = MountTable::own()?;
     let local = resolve_up_to_mount(&table, std::path::absolute(&path)?);
@@ -32,12 +36,16 @@ pub fn lead_from_root(path: &mut PathBuf, cluster: &mut ClusterOption) -> Result
     {
         *cluster = options.cluster;
     }
-    let id = cluster.load()?.id.to_string();
+    let named = Identity::of(&cluster.load()?);
+    let its = Identity::of_mount(mount.device, PATIENCE).ok();
     ensure!(
-        cluster_of(mount).is_none_or(|it| it == id),
+        its.as_ref().is_none_or(|it| it.is(&named)),
         "{} is on a mount of another cluster",
         path.display()
     );
+    // One that is paused or of an older build can't tell more than the table does.
+    let mount =
+        if its.is_some_and(|it| it.is_complete()) { with_present_root(mount)? } else { mount.clone() };
     *path = mount.root.components().chain(local.strip_prefix(&mount.mountpoint)?.components()).collect();
     Ok(())
 }
@@ -81,27 +89,50 @@ pub(crate) fn on_a_mount(path: &Path) -> Option<OsString> {
     is_there.then_some(local)
 }
 
-/// One that shows `path`, which leads from the root, or else any. It is that of the working directory, or of the cluster that
-/// `DEPUTY_CLUSTER` describes, or of the only one that is mounted.
+/// One that shows `path`, which leads from the root, or else any. It is of the one cluster that the working directory and
+/// `DEPUTY_CLUSTER` stand for, or else of the only one that is mounted.
 pub(crate) fn any_mount(path: &Path) -> Result<MountEntry> {
     let table = MountTable::own()?;
     let here = MountEntry::of(".".as_ref()).ok().flatten().filter(|it| it.is_deputy);
+    let own = here.as_ref().map(|it| Identity::of_mount(it.device, PATIENCE)).transpose()?;
     let named = std::env::var_os("DEPUTY_CLUSTER").map(|it| Cluster::load(it.as_ref())).transpose()?;
-    let wanted = here.as_ref().and_then(cluster_of).or(named.map(|it| it.id.to_string()));
-    let mut mounts = Vec::from_iter(table.visible().filter(|it| it.is_deputy && !it.is_for(Purpose::Claim)));
-    mounts.sort_by_key(|it| (!path.starts_with(&it.root), here.as_ref().is_none_or(|here| here.id != it.id)));
-    let mut mounts = mounts.into_iter().filter_map(|it| Some((it, cluster_of(it)?)));
-    let Some((mount, cluster)) = mounts.find(|(_, its)| wanted.as_ref().is_none_or(|it| it == its)) else {
-        bail!("no Deputy mount is running here");
-    };
+    let named = named.as_ref().map(Identity::of);
     ensure!(
-        wanted.is_some() || mounts.all(|(_, its)| its == cluster),
-        "several clusters are mounted here; name a mount point"
+        own.as_ref().zip(named.as_ref()).is_none_or(|(own, named)| own.is(named)),
+        "the working directory is on another cluster than DEPUTY_CLUSTER describes; name a mount point"
     );
-    Ok(mount.clone())
+    let mut mounts = Vec::from_iter(table.visible().filter(|it| it.is_deputy && !it.is_for(Purpose::Claim)));
+    mounts.retain(|it| link::has_listener(&control::socket_of(it.device)));
+    mounts.sort_by_key(|it| (!path.starts_with(&it.root), here.as_ref().is_none_or(|here| here.id != it.id)));
+    let wanted = match own.or(named) {
+        Some(wanted) => wanted,
+        None => only_cluster(&mounts)?,
+    };
+    let is_wanted = |it: &&MountEntry| Identity::of_mount(it.device, PATIENCE).is_ok_and(|it| it.is(&wanted));
+    let mut other = None;
+    for mount in mounts.into_iter().filter(is_wanted).filter_map(|it| with_present_root(it).ok()) {
+        if path.starts_with(&mount.root) {
+            return Ok(mount);
+        }
+        other.get_or_insert(mount);
+    }
+    other.context(NO_MOUNT)
 }
 
-fn cluster_of(mount: &MountEntry) -> Option<String> {
-    let terms: String = control::ask_within(mount.device, &Request::ShowTerms, PATIENCE).ok()?;
-    Some(terms.split(',').next()?.strip_prefix("cluster=")?.to_owned())
+/// A mount that does not answer could be of any.
+fn only_cluster(mounts: &[&MountEntry]) -> Result<Identity> {
+    let each = mounts.iter().map(|it| Identity::of_mount(it.device, PATIENCE));
+    let all = each.collect::<Result<Vec<_>>>()?;
+    let first = all.first().context(NO_MOUNT)?;
+    ensure!(all.iter().all(|it| it.is(first)), "several clusters are mounted here; name a mount point");
+    Ok(first.clone())
+}
+
+/// The table of mounts has the path that the kernel last knew, though another mount may have moved that directory.
+pub(crate) fn with_present_root(mount: &MountEntry) -> Result<MountEntry> {
+    let mut mount = mount.clone();
+    if mount.root != Path::new("/") {
+        mount.root = locate(&mount.mountpoint).with_context(|| mount.mountpoint.display().to_string())?;
+    }
+    Ok(mount)
 }

@@ -13,15 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{
     Access, AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, accessat, fstat, mkdirat, openat2,
-    renameat, renameat_with, unlinkat,
+    renameat, renameat_with, statat, unlinkat,
 };
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::graft::{inode, path_of};
 use super::user::User;
+use crate::control::bulk::Purpose;
 use crate::control::bulk::command::Delegate;
-use crate::control::bulk::versions::{self, copy_one_version};
+use crate::control::bulk::versions::{self, Attempt, Failures, IfMissing, copy_one_version};
 use crate::control::paths::on_a_mount;
 use crate::control::{self, Request};
 use crate::kernel::{DeviceNumber, request_syncfs};
@@ -111,7 +112,7 @@ impl Cache {
             let src = nearest.canonicalize()?.join(option.src().strip_prefix(nearest)?);
             ensure!(!src.starts_with(dir) && !dir.starts_with(&src), "it overlaps the job's directory");
             std::fs::create_dir_all(&option.parent)?;
-            let parent = openat2(CWD, &option.parent, DIRECTORY, Mode::empty(), ResolveFlags::NO_MAGICLINKS)?;
+            let parent = open_parent(option)?;
             ensure!(DeviceNumber::of_file(parent.as_fd())? == device, "it has left its mount meanwhile");
             ensure_replaceable(parent.as_fd(), &option.name)
                 .context("the job's user could not replace it")?;
@@ -133,26 +134,53 @@ impl Cache {
             let place = self.acting(|| {
                 dest.parent().into_iter().flatten().try_fold(dir.try_clone_to_owned()?, make_or_enter)
             })?;
-            self.clear(place.as_fd(), name)?;
-            let open = || self.acting(|| Ok(unless_missing(enter(self.parent.as_fd(), &self.option.name))?));
-            let Some(first) = open()? else { return self.acting(|| make_or_enter(place, name).map(drop)) };
-            let copy = |version: BorrowedFd<'_>| self.delegate().copy(version, place.as_fd(), name, &src);
-            let undo = || self.delegate().remove(place.as_fd(), name, dest);
-            copy_one_version(first, (self.parent.as_fd(), &self.option.name), open, copy, undo)
+            let aside = OsString::from_iter([name, ".deputy-replaced".as_ref()]);
+            self.clear(place.as_fd(), name, &aside)?;
+            let mut is_copied = self.copy_into(place.as_fd(), name);
+            let is_over_quota =
+                |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Failures| it.is_over_quota);
+            // An earlier run's copy must not keep the job from being run again.
+            if is_copied.as_ref().is_err_and(is_over_quota)
+                && self.acting(|| Ok(statat(&place, &aside, AtFlags::SYMLINK_NOFOLLOW).is_ok()))?
+            {
+                tracing::warn!("the job's quota has no room for {}, which is removed", aside.display());
+                self.delegate().remove(place.as_fd(), name, dest)?;
+                self.delegate().remove(place.as_fd(), &aside, aside.as_ref())?;
+                is_copied = self.copy_into(place.as_fd(), name);
+            }
+            if is_copied? { Ok(()) } else { self.acting(|| make_or_enter(place, name).map(drop)) }
         };
         fill().with_context(|| format!("--cache {}", src.display()))
     }
 
-    /// What an earlier job has left under that name gets another, in case that was no cache.
-    fn clear(&self, place: BorrowedFd<'_>, name: &OsStr) -> Result<()> {
+    /// Returns false if SRC is missing.
+    fn copy_into(&self, place: BorrowedFd<'_>, name: &OsStr) -> Result<bool> {
+        let source = (self.parent.as_fd(), &*self.option.name);
+        let open = || self.acting(|| Ok(unless_missing(enter(source.0, source.1))?));
+        let Some(first) = open()? else { return Ok(false) };
+        let copy =
+            |it: BorrowedFd<'_>| self.delegate().copy(it, (place, name), Purpose::Cache, &self.option.src());
+        copy_one_version(first, source, open, copy, IfMissing::Undo)
+    }
+
+    /// What an earlier job has left under that name is moved `aside`, in case that was no cache.
+    fn clear(&self, place: BorrowedFd<'_>, name: &OsStr, aside: &OsStr) -> Result<()> {
         if self
             .acting(|| Ok(matches!(unlinkat(place, name, AtFlags::REMOVEDIR), Ok(()) | Err(Errno::NOENT))))?
         {
             return Ok(());
         }
-        let aside = OsString::from_iter([name, ".deputy-replaced".as_ref()]);
-        self.delegate().remove(place, &aside, aside.as_ref())?;
-        self.acting(|| Ok(renameat(place, name, place, &aside)?))
+        self.delegate().remove(place, aside, aside.as_ref())?;
+        self.acting(|| Ok(renameat(place, name, place, aside)?))
+    }
+
+    /// Another mount may have moved SRC's directory since the job began, and what has SRC's name there is then no cache.
+    fn ensure_at_its_path(&self) -> Result<()> {
+        let found = unless_missing(open_parent(&self.option))?;
+        let identify = |dir: BorrowedFd<'_>| Ok::<_, Errno>((DeviceNumber::of_file(dir)?, inode(dir)?));
+        let found = found.map(|it| identify(it.as_fd())).transpose()?;
+        ensure!(found == Some(identify(self.parent())?), "its directory has been moved since the job began");
+        Ok(())
     }
 
     /// Call once the job's work is saved. The last step is saved by the next sync.
@@ -161,6 +189,7 @@ impl Cache {
         let publish = || {
             let new = OsString::from(format!(".deputy-new-{}-{index}", job.number()));
             let (copy, bench) = self.acting(|| {
+                self.ensure_at_its_path()?;
                 let copy = enter(dir, dest.as_os_str()).with_context(|| dest.display().to_string())?;
                 mkdirat(parent, &new, Mode::from_raw_mode(0o755))?;
                 let bench = enter(parent, &new)?;
@@ -176,9 +205,15 @@ impl Cache {
             })?;
             self.expire(bench.as_fd(), &new, TIME_TO_PUBLISH)?;
             let replace = || {
-                self.delegate().copy(copy.as_fd(), bench.as_fd(), versions::TREE.as_ref(), dest)?;
+                let old = self.acting(|| Ok(unless_missing(enter(parent, name))?))?;
+                let purpose =
+                    old.map(|it| inode(it.as_fd())).transpose()?.map_or(Purpose::Plain, Purpose::Successor);
+                let place = (bench.as_fd(), versions::TREE.as_ref());
+                self.delegate().copy(copy.as_fd(), place, purpose, dest)?.keep()?;
                 request_syncfs(parent)?;
-                self.acting(|| Ok(take_place(bench.as_fd(), parent, name)?))
+                self.acting(|| {
+                    self.ensure_at_its_path().and_then(|()| Ok(take_place(bench.as_fd(), parent, name)?))
+                })
             };
             let outcome = replace();
             let tidy_up = || match &outcome {
@@ -226,6 +261,10 @@ fn acting<T: Send>(user: Option<&User>, work: impl FnOnce() -> Result<T> + Send)
     }
 }
 
+fn open_parent(option: &CacheOption) -> Result<OwnedFd, Errno> {
+    openat2(CWD, &option.parent, DIRECTORY, Mode::empty(), ResolveFlags::NO_MAGICLINKS)
+}
+
 /// It follows no symbolic link, and stays on the mount.
 fn enter(start: BorrowedFd<'_>, path: &OsStr) -> Result<OwnedFd, Errno> {
     openat2(
@@ -269,7 +308,7 @@ fn take_place(bench: BorrowedFd<'_>, parent: BorrowedFd<'_>, name: &OsStr) -> Re
     for _ in 0..ATTEMPTS {
         let rename = |how| renameat_with(bench, versions::TREE, parent, name, how);
         if unless_missing(rename(RenameFlags::EXCHANGE))?.is_some() {
-            return Ok(Some(rustix::fs::statat(bench, versions::TREE, AtFlags::SYMLINK_NOFOLLOW)?.st_ino));
+            return Ok(Some(statat(bench, versions::TREE, AtFlags::SYMLINK_NOFOLLOW)?.st_ino));
         }
         match rename(RenameFlags::NOREPLACE) {
             Err(Errno::EXIST) => {}

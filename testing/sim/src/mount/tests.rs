@@ -4,6 +4,7 @@ mod defences;
 mod old_pages;
 mod sealed;
 mod starved_readers;
+mod trees;
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -963,25 +964,30 @@ async fn cut(fs: Fs, size: u64) -> FsResult<()> {
     fs.call(deputy_client::op::SetAttr { ino, handle: None, set }).await.map(drop)
 }
 
+fn root_commander(thread: &Thread) -> deputy_filesystem::Commander {
+    let credentials = deputy_client::Credentials::root().into();
+    deputy_filesystem::Commander {
+        uid: 0,
+        gid: 0,
+        umask: 0,
+        credentials,
+        process: thread.id,
+        is_synchronous: false,
+    }
+}
+
 /// The oracle judges each of the daemon's calls, and what the kernel shows afterwards.
 #[test]
 fn the_kernel_shows_a_clone_and_a_removal_that_the_daemon_made_beside_another_clients_reads() {
     let program = async |thread: &mut Thread, root: Rc<Dentry>| {
         let (machine, original) = (Rc::clone(&thread.machine), thread.resolve(&path(&root, "d")).await?);
         machine.output(Output::Leave(thread.id));
-        let credentials = deputy_client::Credentials::root().into();
-        let who = deputy_filesystem::Commander {
-            uid: 0,
-            gid: 0,
-            umask: 0,
-            credentials,
-            process: thread.id,
-            is_synchronous: false,
-        };
-        let bulk = machine.fs.bulk(who, &|path, errno| panic!("{}: {errno}", path.escape_ascii()));
+        let bulk = machine
+            .fs
+            .bulk(root_commander(thread), &|path, errno| panic!("{}: {errno}", path.escape_ascii()));
         let [old, new] = ["d", "e"].map(|it| deputy_proto::Place { dir: Ino::ROOT, name: name(it) });
-        bulk.clone_tree(original.inode().ino, new).await;
-        bulk.remove(old, false).await;
+        bulk.clone_tree(original.inode().ino, new, None).await;
+        bulk.remove(old, Default::default()).await;
         next_call(thread);
         assert_eq!(thread.resolve(&path(&root, "d")).await.err(), Some(Errno::NOENT));
         next_call(thread);

@@ -276,6 +276,14 @@ impl Tree {
             Call::Unlink { place } => {
                 object(self.entry(place).is_none(), NotFound);
                 object(is_dir(self.entry(place)), IsDir);
+                if let (Some(made), Some(found)) = (&op.caller.only_unlinks, self.entry(place)) {
+                    let node = &self.0[&found.ino];
+                    let is_changed = |(size, mtime)| {
+                        size != node.data.len() as u64 + node.device
+                            || node.mtime.is_some_and(|it| it != mtime)
+                    };
+                    object(made.ino != found.ino || made.contents.is_some_and(is_changed), Stale);
+                }
             }
             Call::Rmdir { place, victim } => {
                 object(victim.is_other_than(self.entry(place).map(|it| it.ino)), Stale);

@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use deputy_client::{
-    Caller, Capability, NewInode, Piece, Position, SetAttr, SetTime, Sought, Stat, XattrChange, op,
+    Caller, Capability, Limits, NewInode, Piece, Position, SetAttr, SetTime, Sought, Stat, XattrChange, op,
 };
-use deputy_proto::{Attr, Entries, Ino, Kind, MAX_CHUNK_BYTES, OpenMode, Place, Target, Xattrs};
+use deputy_proto::{Attr, Entries, Ino, Kind, MAX_CHUNK_BYTES, OpenMode, Place, Target, Timestamp, Xattrs};
 use futures_util::lock::Mutex;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use super::super::copies::share;
@@ -17,11 +18,34 @@ use super::{Bulk, OpenFile};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
 
-struct Cloner<'a, H> {
-    bulk: &'a Bulk<'a, H>,
+/// Each inode of a copy, with the size and mtime that it was left with, if it was finished.
+pub(super) type Made = FxHashMap<Ino, Option<(u64, Timestamp)>>;
+
+/// What a clone has done.
+pub struct Cloned {
     /// The top of the copy.
-    target: Place,
+    pub(super) target: Place,
+    pub(super) made: Made,
+    /// The original's directories, as they were when they were copied.
+    listings: Vec<(Ino, Entries)>,
+}
+
+/// What has been done to an original's directories since they were copied or made.
+#[derive(Clone, Copy, Default)]
+pub struct Inspection {
+    /// A name that the clone has listed is gone.
+    pub has_shrunk: bool,
+    /// When one of them last gained or lost an entry. A clone's don't count, since it sets their mtimes afterwards.
+    pub changed_at: Option<Timestamp>,
+}
+
+struct Cloner<'a, H> {
+    /// For the original. Like a program that has gone into a directory, it copies that to its end wherever that is moved.
+    bulk: &'a Bulk<'a, H>,
+    cloned: RefCell<Cloned>,
     top: Cell<Option<Ino>>,
+    /// What the top gets before its entries.
+    quota: Option<Limits>,
     /// The copies of files that have several names. Each is locked while it is made.
     linked: RefCell<FxHashMap<Ino, Rc<Mutex<Option<Ino>>>>>,
 }
@@ -32,98 +56,159 @@ struct Twin {
     copy: Stat,
 }
 
+/// A directory of the copy, and the command as it is in there.
+struct Within<'a, H> {
+    twin: Twin,
+    to: Bulk<'a, H>,
+}
+
 impl<H: Host> Bulk<'_, H> {
-    /// `target` must be free.
-    pub async fn clone_tree(&self, source: Ino, target: Place) {
+    /// `target` must be free. If it is to be a directory, it gets the `quota`, which asks for no permission.
+    pub async fn clone_tree(&self, source: Ino, target: Place, quota: Option<Limits>) -> Cloned {
+        let cloned = Cloned { target: target.clone(), made: Made::default(), listings: Vec::new() }.into();
+        let cloner = Cloner { bulk: self, cloned, top: None.into(), quota, linked: RefCell::default() };
         if let Some(stat) = self.conclude(self.call(op::GetAttr { ino: source }).await, Vec::new) {
-            let cloner =
-                Cloner { bulk: self, target: target.clone(), top: None.into(), linked: RefCell::default() };
             self.walk(&cloner, None, target, Target { ino: source, kind: stat.attr.kind }).await;
         }
+        cloner.cloned.into_inner()
+    }
+
+    pub async fn inspect_original(&self, cloned: &Cloned) -> Result<Inspection> {
+        let inspect = async |&(dir, ref listed): &(Ino, Entries)| {
+            let look = async {
+                let entries = self.call_as(Caller::default(), op::List { dir }).await?.entries;
+                Ok((entries, self.call_as(Caller::default(), op::GetAttr { ino: dir }).await?.attr))
+            };
+            match look.await {
+                Ok((entries, attr)) => Ok(Inspection {
+                    has_shrunk: attr.nlink == 0 || listed.iter().any(|(name, _)| entries.get(name).is_none()),
+                    changed_at: (attr.mtime == attr.ctime).then_some(attr.ctime),
+                }),
+                Err(Errno::NOENT | Errno::STALE) => Ok(Inspection { has_shrunk: true, changed_at: None }),
+                Err(errno) => Err(errno),
+            }
+        };
+        let merge = async |all: Inspection, one: Inspection| {
+            let changed_at = all.changed_at.max(one.changed_at);
+            Ok(Inspection { has_shrunk: all.has_shrunk || one.has_shrunk, changed_at })
+        };
+        let each = stream::iter(&cloned.listings).map(inspect).buffer_unordered(Cloner::<H>::WIDTH);
+        each.try_fold(Inspection::default(), merge).await
     }
 }
 
-impl<H: Host> Visitor for Cloner<'_, H> {
+impl<'a, H: Host> Visitor for Cloner<'a, H> {
     /// Each may hold a chunk in memory.
     const WIDTH: usize = 64;
-    type Dir = Option<Twin>;
+    type Dir = Option<Within<'a, H>>;
 
-    async fn visit(&self, parent: &Option<Twin>, place: &Place, target: Target) -> Result<()> {
-        let (original, place) = self.find(parent, place, target.ino).await?;
+    async fn visit(&self, parent: &Self::Dir, place: &Place, target: Target) -> Result<()> {
+        let (original, to, place) = self.find(parent, place, target).await?;
         if original.attr.nlink <= 1 {
-            return self.copy(original, &place).await.map(drop);
+            return self.copy(original, to, &place).await.map(drop);
         }
         let first = Rc::clone(self.linked.borrow_mut().entry(original.ino).or_default());
         match &mut *first.lock().await {
-            Some(copy) => self.bulk.link(*copy, &place).await,
-            first => self.copy(original, &place).await.map(|copy| *first = Some(copy)),
+            Some(copy) => to.link(*copy, &place).await,
+            first => self.copy(original, to, &place).await.map(|copy| *first = Some(copy)),
         }
     }
 
-    async fn enter(&self, parent: &Option<Twin>, place: &Place, dir: Ino) -> Result<(Option<Twin>, Entries)> {
+    async fn enter(&self, parent: &Self::Dir, place: &Place, dir: Ino) -> Result<(Self::Dir, Entries)> {
         if self.top.get() == Some(dir) {
             return Err(Errno::DEADLK);
         }
-        let (original, place) = self.find(parent, place, dir).await?;
-        let twin = Twin { original, copy: self.bulk.make(&place, 0o700, NewInode::Dir).await? };
-        self.top.update(|top| top.or(Some(twin.copy.ino)));
+        let (original, above, place) = self.find(parent, place, Target { ino: dir, kind: Kind::Dir }).await?;
+        let copy = above.make(&place, 0o700, NewInode::Dir).await?;
+        self.note_made(copy.ino, None);
+        let within = Within { twin: Twin { original, copy }, to: above.down(&place, copy.ino) };
+        if parent.is_none() {
+            self.top.set(Some(copy.ino));
+            if let Some(limits) = self.quota {
+                within.to.set_quota(copy.ino, limits).await?;
+            }
+        }
         match self.bulk.list(dir).await {
-            Ok(entries) => Ok((Some(twin), entries)),
-            Err(errno) => self.finish(&twin).await.and(Err(errno)),
+            Ok(entries) => {
+                self.cloned.borrow_mut().listings.push((dir, entries.clone()));
+                Ok((Some(within), entries))
+            }
+            Err(errno) => {
+                // The entry fails either way.
+                let _ = self.finish(&within.twin, &within.to).await;
+                Err(errno)
+            }
         }
     }
 
-    async fn leave(&self, twin: &Option<Twin>, _: &Place, _: Ino, _: bool) -> Result<()> {
-        self.finish(twin.as_ref().expect("it has been entered")).await
+    async fn leave(&self, within: &Self::Dir, _: &Place, _: Ino, _: bool) -> Result<()> {
+        let Within { twin, to } = within.as_ref().expect("it has been entered");
+        self.finish(twin, to).await
     }
 }
 
-impl<H: Host> Cloner<'_, H> {
-    /// Returns what was listed at `place`, and where its copy belongs. The lookup takes the permission to search.
-    async fn find(&self, parent: &Option<Twin>, place: &Place, ino: Ino) -> Result<(Stat, Place)> {
-        let Some(parent) = parent else {
-            return Ok((self.bulk.call(op::GetAttr { ino }).await?, self.target.clone()));
+impl<'a, H: Host> Cloner<'a, H> {
+    /// Returns what is at `place`, and where its copy belongs. The lookup takes the permission to search.
+    ///
+    /// Another file may have taken a `listed` file's name. A directory is entered by its number, so that must be the same.
+    async fn find<'p>(
+        &'p self,
+        parent: &'p Option<Within<'a, H>>,
+        place: &Place,
+        listed: Target,
+    ) -> Result<(Stat, &'p Bulk<'a, H>, Place)> {
+        let Some(Within { twin, to }) = parent else {
+            let original = self.bulk.call(op::GetAttr { ino: listed.ino }).await?;
+            return Ok((original, self.bulk, self.cloned.borrow().target.clone()));
         };
         match self.bulk.stat_at(place).await? {
-            Some(it) if it.ino == ino || it.attr.kind != Kind::Dir => {
+            Some(it) if it.ino == listed.ino || ![it.attr.kind, listed.kind].contains(&Kind::Dir) => {
                 self.bulk.require_uncovered(it.ino)?;
-                Ok((it, Place { dir: parent.copy.ino, name: place.name.clone() }))
+                Ok((it, to, Place { dir: twin.copy.ino, name: place.name.clone() }))
             }
             _ => Err(Errno::NOENT),
         }
     }
 
-    async fn copy(&self, original: Stat, place: &Place) -> Result<Ino> {
-        let (bulk, ino) = (self.bulk, original.ino);
+    /// It has been `finished` as a copy of that.
+    fn note_made(&self, copy: Ino, finished: Option<&Attr>) {
+        self.cloned.borrow_mut().made.insert(copy, finished.map(|it| (it.size, it.mtime)));
+    }
+
+    async fn copy(&self, original: Stat, to: &Bulk<'a, H>, place: &Place) -> Result<Ino> {
+        let ino = original.ino;
         let (perm, inode) = match original.attr.kind {
             Kind::File => {
-                return match self.clone_at_once(&original, place).await? {
+                return match self.clone_at_once(&original, to, place).await? {
                     Some(copy) => Ok(copy),
-                    None => Box::pin(self.copy_file(ino, place)).await,
+                    None => Box::pin(self.copy_file(ino, to, place)).await,
                 };
             }
-            Kind::Symlink => (0o777, NewInode::Symlink(bulk.call(op::ReadLink { ino }).await?)),
+            Kind::Symlink => (0o777, NewInode::Symlink(self.bulk.call(op::ReadLink { ino }).await?)),
             kind => (0o600, NewInode::Special { kind, device: original.attr.size }),
         };
-        let copy = bulk.make(place, perm, inode).await?;
-        self.finish(&Twin { original, copy }).await.and(Ok(copy.ino))
+        let copy = to.make(place, perm, inode).await?;
+        self.note_made(copy.ino, None);
+        self.finish(&Twin { original, copy }, to).await.and(Ok(copy.ino))
     }
 
     /// One call does for most files.
-    async fn clone_at_once(&self, original: &Stat, place: &Place) -> Result<Option<Ino>> {
+    async fn clone_at_once(&self, original: &Stat, to: &Bulk<'a, H>, place: &Place) -> Result<Option<Ino>> {
         if original.attr.perm > 0o777 {
             return Ok(None);
         }
         let (attr, set) = (original.attr.into(), self.settings(&original.attr, None).into());
         let call = op::CloneFile { original: original.ino, attr, place: place.clone(), set };
-        self.bulk.change(Some(place), None, call).await
+        let copy = to.change(Some(place), None, call).await?;
+        Ok(copy.inspect(|&copy| self.note_made(copy, Some(&original.attr))))
     }
 
-    async fn copy_file(&self, ino: Ino, place: &Place) -> Result<Ino> {
+    async fn copy_file(&self, ino: Ino, within: &Bulk<'a, H>, place: &Place) -> Result<Ino> {
         let bulk = self.bulk;
         let opened = bulk.call(op::Open { ino, mode: OpenMode::READ }).await?;
         let from = OpenFile { host: &bulk.fs.host, handle: opened.handle, stat: opened.stat };
-        let (to, size) = (bulk.create(place, 0o600).await?, from.stat.attr.size);
+        let (to, size) = (within.create(place, 0o600).await?, from.stat.attr.size);
+        self.note_made(to.stat.ino, None);
         let (mut offset, mut written) = (0, 0);
         while offset < size {
             let Some(data) =
@@ -154,7 +239,7 @@ impl<H: Host> Cloner<'_, H> {
             bulk.change(None, Some(ino), op::SetAttr { ino, handle: Some(to.handle), set }).await?;
         }
         bulk.announce_size(ino).await;
-        self.finish(&Twin { original: from.stat, copy: to.stat }).await.and(Ok(ino))
+        self.finish(&Twin { original: from.stat, copy: to.stat }, within).await.and(Ok(ino))
     }
 
     /// Leaves the holes out. Returns where the last bytes end.
@@ -186,22 +271,16 @@ impl<H: Host> Cloner<'_, H> {
         SetAttr { perm, uid, gid, size: None, atime, mtime }
     }
 
-    async fn finish(&self, Twin { original, copy }: &Twin) -> Result<()> {
-        let (bulk, ino) = (self.bulk, copy.ino);
+    async fn finish(&self, Twin { original, copy }: &Twin, to: &Bulk<'a, H>) -> Result<()> {
+        let ino = copy.ino;
         // A change of the owners would take the capabilities away.
         let changes = self.xattr_changes(original.ino, copy).await?;
         let (last, first): (Vec<_>, _) = changes.into_iter().partition(|it| it.name == Xattrs::CAPABILITIES);
-        self.change_xattrs(ino, first).await?;
+        to.change_xattrs(ino, first).await?;
         let set = self.settings(&original.attr, Some(copy.attr.gid));
-        bulk.change(None, Some(ino), op::SetAttr { ino, handle: None, set }).await?;
-        self.change_xattrs(ino, last).await
-    }
-
-    async fn change_xattrs(&self, ino: Ino, changes: Vec<XattrChange>) -> Result<()> {
-        for change in changes {
-            self.bulk.change(None, Some(ino), op::ChangeXattr { ino, change }).await?;
-        }
-        Ok(())
+        to.change(None, Some(ino), op::SetAttr { ino, handle: None, set }).await?;
+        self.note_made(ino, Some(&original.attr));
+        to.change_xattrs(ino, last).await
     }
 
     /// The copy loses the ACLs that it has inherited.
@@ -231,5 +310,14 @@ impl<H: Host> Cloner<'_, H> {
         // An ACL can take away the permission to set the others.
         changes.sort_by_key(|it| Xattrs::is_acl(&it.name));
         Ok(changes)
+    }
+}
+
+impl<H: Host> Bulk<'_, H> {
+    async fn change_xattrs(&self, ino: Ino, changes: Vec<XattrChange>) -> Result<()> {
+        for change in changes {
+            self.change(None, Some(ino), op::ChangeXattr { ino, change }).await?;
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Whole trees in one step: `deputy remove`, `unpack`, `clone`, `seal` and `warm`.
 //!
 //! Each is a loop over ordinary calls on the client core, which checks the caller's permissions and answers recalls between any
-//! two. All go by inode from a directory that the caller has opened, so no symbolic link leads out of it. The kernel sees none of it.
+//! two. All go by inode from a directory that the caller has opened, so no symbolic link leads out of it. Each change has the [`Route`] from
+//! there, so it is made only where the caller could go by name at that moment. The kernel sees none of it.
 
 mod clone;
 mod quotas;
@@ -12,19 +13,21 @@ mod unpack;
 mod walk;
 mod warm;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use deputy_client::{
-    Call, CallId, Caller, Capability, Created, Credentials, FsError, Handle, LookupResult, NewInode,
-    Operation, Standing, Stat, Victim, op,
+    Call, CallId, Caller, Capability, Created, Credentials, FsError, Handle, Imprint, LookupResult, NewInode,
+    Operation, Route, Standing, Stat, Victim, op,
 };
-use deputy_kernel_cache::Tid;
-use deputy_proto::{Ino, Kind, OpenMode, Place, Target};
+use deputy_kernel_cache::{Dentry, NodeId, Tid};
+use deputy_proto::{Ino, Kind, Name, OpenMode, Place, Target};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
+pub use self::clone::{Cloned, Inspection};
 pub use self::quotas::NamedAccount;
+pub use self::remove::Removal;
 pub use self::unpack::{Item, Member, MemberKind};
 use super::Filesystem;
 use crate::errno::{Errno, Result, errno};
@@ -44,17 +47,28 @@ pub struct Commander {
 /// Is given what has gone wrong, and the path to there from the top of the command's tree.
 type Report<'a> = &'a (dyn Fn(&[u8], Errno) + Sync);
 
-/// One command. It goes on after a failure, unless the mount can make no more changes.
+/// One command, at one place in its tree. It goes on after a failure, unless the mount can make no more changes.
 pub struct Bulk<'a, H> {
     fs: &'a Filesystem<H>,
-    who: Commander,
+    who: Arc<Commander>,
     report: Report<'a>,
-    /// What the caller has something mounted on, and so can neither see nor change.
-    covered: FxHashSet<Ino>,
-    waiting: Mutex<FxHashSet<CallId>>,
     /// In a claim, changes take turns. One may block the thread for a directory's lock, whose holder may wait for another.
-    turn: futures_util::lock::Mutex<()>,
-    is_stopped: AtomicBool,
+    turn: Arc<futures_util::lock::Mutex<()>>,
+    progress: Arc<Progress>,
+    /// How it has come here from the top.
+    route: Route,
+    only_unlinks: Option<Imprint>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// What the caller has something mounted on, and so can neither see nor change.
+    covered: Mutex<FxHashSet<Ino>>,
+    above_covered: Mutex<FxHashSet<Ino>>,
+    waiting: Mutex<FxHashSet<CallId>>,
+    /// Every later call fails with this.
+    stop: OnceLock<Errno>,
+    is_stop_reported: AtomicBool,
     entries: AtomicU64,
     /// How many lookups and listings are under way.
     looks: AtomicU64,
@@ -62,8 +76,8 @@ pub struct Bulk<'a, H> {
 
 impl<H: Host> Filesystem<H> {
     pub fn bulk<'a>(&'a self, who: Commander, report: Report<'a>) -> Bulk<'a, H> {
-        let (covered, waiting, turn, is_stopped, entries, looks) = Default::default();
-        Bulk { fs: self, who, report, covered, waiting, turn, is_stopped, entries, looks }
+        let (turn, progress, route) = Default::default();
+        Bulk { fs: self, who: who.into(), report, turn, progress, route, only_unlinks: None }
     }
 }
 
@@ -80,57 +94,110 @@ impl<H: Host> Drop for OpenFile<'_, H> {
     }
 }
 
-impl<H: Host> Bulk<'_, H> {
-    /// Notes a mount point, by its `path` from the root.
-    pub async fn cover(&mut self, path: &[u8]) -> Result<()> {
-        let ino = self.resolve(path).await?;
-        self.covered.insert(ino);
-        Ok(())
+impl<'a, H: Host> Bulk<'a, H> {
+    /// The same command, whose calls take that `route`.
+    fn along(&self, route: Route) -> Bulk<'a, H> {
+        let Bulk { fs, report, ref who, ref turn, ref progress, .. } = *self;
+        let (who, turn, progress) = (Arc::clone(who), Arc::clone(turn), Arc::clone(progress));
+        Bulk { fs, who, report, turn, progress, route, only_unlinks: None }
+    }
+
+    /// The same command, in the directory `dir` at `place`.
+    fn down(&self, place: &Place, dir: Ino) -> Bulk<'a, H> {
+        self.along(self.route.down(place.clone(), dir))
+    }
+
+    /// Notes a mount point, by the `path` from the root that the table of mounts has. Returns false if it can't be found.
+    ///
+    /// That path is what a kernel last knew. If it is that `of_own_kernel`, its directories are found whoever has moved them since.
+    pub async fn cover(&self, path: &[u8], of_own_kernel: bool) -> Result<bool> {
+        let mut node = (of_own_kernel && !self.fs.is_claimed()).then_some(NodeId::of(Ino::ROOT));
+        let mut ino = Ino::ROOT;
+        for name in unpack::names_of(path)? {
+            self.progress.above_covered.lock().insert(ino);
+            node =
+                node.and_then(|parent| self.fs.cache.lock().dir_at(&Dentry { parent, name: name.clone() }));
+            let known = node.map(|node| self.fs.cache.lock().ino(node));
+            let Some(next) = (if known.is_some() { known } else { self.child(ino, name).await? }) else {
+                return Ok(false);
+            };
+            ino = next;
+        }
+        self.progress.covered.lock().insert(ino);
+        Ok(true)
     }
 
     /// Follows `path` from the root, whatever the caller may search. So other mounts save the names on the way.
-    pub async fn resolve(&self, path: &[u8]) -> Result<Ino> {
+    pub async fn resolve(&self, path: &[u8]) -> Result<Option<Ino>> {
         let mut ino = Ino::ROOT;
         for name in unpack::names_of(path)? {
-            match self.call_as(Caller::default(), op::Lookup { place: Place { dir: ino, name } }).await? {
-                LookupResult::Found(found) => ino = found.stat.ino,
-                LookupResult::Absent => return Err(Errno::STALE),
-            }
+            let Some(next) = self.child(ino, name).await? else { return Ok(None) };
+            ino = next;
         }
-        Ok(ino)
+        Ok(Some(ino))
+    }
+
+    /// Whether a shard or this mount knows `ino`.
+    pub async fn exists(&self, ino: Ino) -> Result<bool> {
+        match self.call(op::GetAttr { ino }).await {
+            Err(Errno::STALE) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    async fn child(&self, dir: Ino, name: Name) -> Result<Option<Ino>> {
+        match self.call_as(Caller::default(), op::Lookup { place: Place { dir, name } }).await {
+            Ok(LookupResult::Found(found)) => Ok(Some(found.stat.ino)),
+            Ok(LookupResult::Absent) | Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => Ok(None),
+            Err(errno) => Err(errno),
+        }
     }
 
     /// How many it has dealt with so far.
     pub fn entries(&self) -> u64 {
-        self.entries.load(Ordering::Relaxed)
+        self.progress.entries.load(Ordering::Relaxed)
     }
 
     /// It makes no further change.
     pub fn stop(&self) {
-        self.is_stopped.store(true, Ordering::SeqCst);
-        let waiting = self.waiting.lock().clone();
+        self.stop_with(Errno::CANCELED);
+        let waiting = self.progress.waiting.lock().clone();
         waiting.into_iter().for_each(|id| self.fs.host.interrupt(id));
     }
 
-    fn is_stopped(&self) -> bool {
-        self.is_stopped.load(Ordering::SeqCst)
+    /// Returns what it was first stopped with.
+    fn stop_with(&self, errno: Errno) -> Errno {
+        *self.progress.stop.get_or_init(|| errno)
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.progress.stop.get().is_some()
+    }
+
+    /// Each command ends with this. So one that has stopped has reported a failure, whatever became of the call that met it.
+    fn report_stop(&self) {
+        self.progress.stop.get().into_iter().for_each(|&errno| self.report_failure(errno, Vec::new));
     }
 
     /// Counts an entry, and reports its failure.
     fn conclude<T>(&self, outcome: Result<T>, path: impl FnOnce() -> Vec<u8>) -> Option<T> {
-        self.entries.fetch_add(1, Ordering::Relaxed);
-        if let Err(errno) = outcome
-            && errno != Errno::CANCELED
-        {
+        self.progress.entries.fetch_add(1, Ordering::Relaxed);
+        outcome.map_err(|errno| self.report_failure(errno, path)).ok()
+    }
+
+    /// What has stopped the command is reported once.
+    fn report_failure(&self, errno: Errno, path: impl FnOnce() -> Vec<u8>) {
+        let Progress { stop, is_stop_reported, .. } = &*self.progress;
+        if stop.get() != Some(&errno) || !is_stop_reported.swap(true, Ordering::Relaxed) {
             (self.report)(&path(), errno);
         }
-        outcome.ok()
     }
 
     fn caller(&self) -> Caller {
-        let Commander { uid, gid, umask, ref credentials, .. } = self.who;
+        let Commander { uid, gid, umask, ref credentials, .. } = *self.who;
         let standing = Standing::Known(Arc::clone(credentials));
-        Caller { uid, gid, umask, reads: true, standing, ..Caller::default() }
+        let (route, only_unlinks) = (self.route.clone(), self.only_unlinks.map(Box::new));
+        Caller { uid, gid, umask, reads: true, standing, route, only_unlinks, ..Caller::default() }
     }
 
     /// A user namespace of the caller's own does not help.
@@ -148,7 +215,12 @@ impl<H: Host> Bulk<'_, H> {
     }
 
     fn require_uncovered(&self, ino: Ino) -> Result<()> {
-        if self.covered.contains(&ino) { Err(Errno::XDEV) } else { Ok(()) }
+        if self.progress.covered.lock().contains(&ino) { Err(Errno::XDEV) } else { Ok(()) }
+    }
+
+    /// For what acts on all of a tree at once, or leaves it to the cluster, which knows of no mounts.
+    pub fn require_none_covered_in(&self, dir: Ino) -> Result<()> {
+        if self.progress.above_covered.lock().contains(&dir) { Err(Errno::XDEV) } else { Ok(()) }
     }
 
     async fn call<O: Operation>(&self, operation: O) -> Result<O::Output> {
@@ -161,21 +233,21 @@ impl<H: Host> Bulk<'_, H> {
 
     async fn call_as<O: Operation>(&self, caller: Caller, operation: O) -> Result<O::Output> {
         let caller = Caller { synchronous: self.who.is_synchronous, ..caller };
-        if self.is_stopped() {
-            return Err(Errno::CANCELED);
+        if let Some(&errno) = self.progress.stop.get() {
+            return Err(errno);
         }
         // The kernel's requests have the even numbers, the control socket has 1, and a job's claim 3 and 5.
         let id = CallId(7 + 2 * self.fs.bulk_calls.fetch_add(1, Ordering::Relaxed));
         let (origin, call) =
             (self.fs.origin(id, [caller.uid, caller.gid], self.who.process), operation.into());
-        let end = |errno| if self.is_stopped.swap(true, Ordering::SeqCst) { Errno::CANCELED } else { errno };
+        let end = |errno| self.stop_with(errno);
         self.fs.admit(origin, &call).map_err(end)?;
-        self.waiting.lock().insert(id);
+        self.progress.waiting.lock().insert(id);
         let looks = u64::from(matches!(call, Call::Lookup { .. } | Call::List { .. }));
-        self.looks.fetch_add(looks, Ordering::Relaxed);
+        self.progress.looks.fetch_add(looks, Ordering::Relaxed);
         let outcome = self.fs.host.call(id, caller, call).await;
-        self.looks.fetch_sub(looks, Ordering::Relaxed);
-        self.waiting.lock().remove(&id);
+        self.progress.looks.fetch_sub(looks, Ordering::Relaxed);
+        self.progress.waiting.lock().remove(&id);
         self.fs.calls.lock().remove(&id);
         outcome.map(O::output).map_err(|error| match error {
             FsError::Interrupted => end(Errno::NOTCONN),
@@ -203,7 +275,7 @@ impl<H: Host> Bulk<'_, H> {
         Ok(self.change(Some(place), None, op::Make { place: place.clone(), perm, inode }).await?.stat)
     }
 
-    async fn create(&self, place: &Place, perm: u16) -> Result<OpenFile<'_, H>> {
+    async fn create(&self, place: &Place, perm: u16) -> Result<OpenFile<'a, H>> {
         let create = op::Create {
             place: place.clone(),
             perm,
@@ -223,7 +295,7 @@ impl<H: Host> Bulk<'_, H> {
     async fn unname(&self, place: &Place, target: Target) -> Result<()> {
         self.require_uncovered(target.ino)?;
         let call: Call = match target.kind {
-            Kind::Dir => op::Rmdir { place: place.clone(), victim: Victim::Any }.into(),
+            Kind::Dir => op::Rmdir { place: place.clone(), victim: Victim::Only(target.ino) }.into(),
             _ => op::Unlink { place: place.clone() }.into(),
         };
         let ino = op::Unlink::output(self.change(Some(place), Some(target.ino), call).await?).ino;

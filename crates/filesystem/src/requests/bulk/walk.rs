@@ -68,8 +68,8 @@ impl<H: Host> Bulk<'_, H> {
             loop {
                 let polled = steps.poll_next_unpin(context);
                 // A miss fetches what follows it. Further ones meanwhile would fetch that again.
-                let has_room =
-                    steps.is_empty() || steps.len() < V::WIDTH && self.looks.load(Ordering::Relaxed) == 0;
+                let has_room = steps.is_empty()
+                    || steps.len() < V::WIDTH && self.progress.looks.load(Ordering::Relaxed) == 0;
                 if let Poll::Ready(Some(rest)) = polled {
                     stack.push(rest);
                 } else if let Some(step) = has_room.then(|| self.next_step(&mut stack)).flatten() {
@@ -79,7 +79,8 @@ impl<H: Host> Bulk<'_, H> {
                 }
             }
         })
-        .await
+        .await;
+        self.report_stop();
     }
 
     fn next_step<D>(&self, stack: &mut Vec<Rest<D>>) -> Option<Step<D>> {

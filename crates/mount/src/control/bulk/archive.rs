@@ -21,6 +21,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 /// Of the records that describe one member, and of a long name.
 const MAX_EXTENSION_BYTES: u64 = 64 << 20;
 const MAX_PATH_BYTES: usize = 64 << 10;
+/// Where a header has six bytes of magic, and then two of a version.
+const MAGIC_AT: usize = 257;
 
 /// Keywords and values that override a header's. The last of each counts.
 #[derive(Clone, Default)]
@@ -65,6 +67,7 @@ impl<R: BufRead> Archive<R> {
                 return Ok(io::copy(&mut self.input, &mut io::sink()).map(drop)?);
             }
             ensure!(is_sound(&header), "this is damaged, or no tar archive");
+            conform(&mut header);
             match header.entry_type() {
                 EntryType::GNULongName => records.add_name(b"path", self.extension(&header)?),
                 EntryType::GNULongLink => records.add_name(b"linkpath", self.extension(&header)?),
@@ -223,6 +226,18 @@ impl Records {
             self.0.push(next(&mut text).context("an extended header is damaged")?);
         }
         Ok(())
+    }
+}
+
+/// GNU tar knows the format `ustar` by its magic alone, and Solaris's extended header for the one of `posix`. The `tar` crate would
+/// pass over the start of a path, the names of the owners and the numbers of a device.
+fn conform(header: &mut Header) {
+    let bytes = header.as_mut_bytes();
+    if bytes[MAGIC_AT..].starts_with(b"ustar\0") {
+        bytes[MAGIC_AT..][6..8].copy_from_slice(b"00");
+    }
+    if header.entry_type().as_byte() == b'X' {
+        header.set_entry_type(EntryType::XHeader);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, IoSlice};
+use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -10,6 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_filesystem::Errno;
@@ -18,14 +19,18 @@ use rustix::fs::{Mode, OFlags};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::frames::Sender;
-use super::versions::{Failures, copy_one_version};
-use super::{Ids, News, Order, archive};
+use super::versions::{Alteration, Attempt, Failures, IfMissing, copy_one_version};
+use super::{Ids, News, Order, Purpose, archive};
 use crate::control::paths::either_form;
 use crate::control::{self, Request};
 
+/// The bounds on the pause before a command that a busy mount has turned away tries again.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
 #[derive(clap::Args)]
 pub struct RemoveArgs {
-    /// A file or directory on a mount
+    /// A file or directory on a mount. An absolute path whose first name this machine lacks leads from the root of the file system
     #[arg(value_parser = either_form::<PathBuf>())]
     path: PathBuf,
     // Gains the room of a job that will never end its claim; nothing to measure. Off since a job that still runs loses its
@@ -63,7 +68,7 @@ pub struct TreeArgs {
 
 pub fn seal(TreeArgs { dir }: TreeArgs) -> Result<()> {
     let sealed = Conversation::begin(&dir, Order::Seal, &[open(&dir, OFlags::DIRECTORY)?]);
-    let sealed = sealed.and_then(|it| it.hear(&dir, &bar(None, "{spinner}")));
+    let sealed = sealed.and_then(|mut it| it.hear(&dir, &bar(None, "{spinner}")));
     sealed.with_context(|| format!("cannot seal {}", dir.display()))
 }
 
@@ -81,7 +86,8 @@ pub fn remove(RemoveArgs { path, force }: RemoveArgs) -> Result<()> {
         Err(error) if error.downcast_ref() == Some(&Errno::NOENT) => return require_mount_above(parent),
         dir => dir?,
     };
-    Conversation::begin(parent, Order::Remove { name, force }, &[dir])?.hear(&path, &counter())
+    Conversation::begin(parent, Order::Remove { name, force, opens_dirs: false }, &[dir])?
+        .hear(&path, &counter())
 }
 
 pub fn clone(CloneArgs { src, dir }: CloneArgs) -> Result<()> {
@@ -92,43 +98,85 @@ pub fn clone(CloneArgs { src, dir }: CloneArgs) -> Result<()> {
     ensure!(src.is_symlink() || is_within() != Some(true), "cannot copy {} into itself", src.display());
     control::connect(parent)?;
     let (own, place) = (Delegate(None), (parent_of_copy.as_fd(), OsStr::from_bytes(&name)));
-    let copy = |version: BorrowedFd<'_>| own.copy(version, place.0, place.1, &src);
+    let copy = |version: BorrowedFd<'_>| own.copy(version, place, Purpose::Undoable, &src);
     // A path such as `.` or `link/` names no entry that could be replaced.
     let entry = split(&src)
         .ok()
         .filter(|_| !src.as_os_str().as_bytes().ends_with(b"/") || !src.components().as_path().is_symlink());
-    let Some((above, name)) = entry else { return copy(first.as_fd()) };
+    let Some((above, name)) = entry else { return copy(first.as_fd())?.keep() };
     let (above, again) = (open(above, OFlags::DIRECTORY)?, || Ok(open(&src, OFlags::NOFOLLOW).ok()));
-    copy_one_version(first, (above.as_fd(), OsStr::from_bytes(&name)), again, copy, || {
-        own.remove(place.0, place.1, &dir)
-    })
+    copy_one_version(first, (above.as_fd(), OsStr::from_bytes(&name)), again, copy, IfMissing::Keep).map(drop)
+}
+
+/// The path that leads from the root of the file system to `dir` now. The kernel knows nothing of other mounts' moves above a mount's top.
+pub(crate) fn locate(dir: &Path) -> Result<PathBuf> {
+    let mut conversation = Conversation::begin(dir, Order::Locate, &[open(dir, OFlags::empty())?])?;
+    loop {
+        if let News::Path(path) = conversation.next()? {
+            return Ok(path.into());
+        }
+    }
 }
 
 /// Gives orders by descriptors, with a user's rights in place of root's if it has one. `shown` is a tree's path in messages.
 pub(crate) struct Delegate(pub(crate) Option<Ids>);
 
+/// A clone that the mount has gone through with, and may still take back.
+pub(crate) struct Copy {
+    conversation: Conversation,
+    outcome: Result<()>,
+    name: PathBuf,
+}
+
 impl Delegate {
     pub(crate) fn copy(
         &self,
         original: BorrowedFd<'_>,
-        dir: BorrowedFd<'_>,
-        name: &OsStr,
+        (dir, name): (BorrowedFd<'_>, &OsStr),
+        purpose: Purpose,
         shown: &Path,
-    ) -> Result<()> {
-        self.give(Order::Clone { name: name.as_bytes().to_vec() }, &[dir, original], shown)
+    ) -> Result<Copy> {
+        let order = Order::Clone { name: name.as_bytes().to_vec(), purpose };
+        let mut conversation = self.give(order, &[dir, original])?;
+        match conversation.hear(shown, &counter()) {
+            Err(error) if !error.is::<Failures>() => Err(error),
+            outcome => Ok(Copy { conversation, outcome, name: name.into() }),
+        }
     }
 
+    /// Also where the user's own directories lack permissions.
     pub(crate) fn remove(&self, dir: BorrowedFd<'_>, name: &OsStr, shown: &Path) -> Result<()> {
-        self.give(Order::Remove { name: name.as_bytes().to_vec(), force: false }, &[dir], shown)
+        let order = Order::Remove { name: name.as_bytes().to_vec(), force: false, opens_dirs: true };
+        self.give(order, &[dir])?.hear(shown, &counter())
     }
 
-    fn give(&self, order: Order, descriptors: &[BorrowedFd<'_>], shown: &Path) -> Result<()> {
+    fn give(&self, order: Order, descriptors: &[BorrowedFd<'_>]) -> Result<Conversation> {
         let request = match self.0.clone() {
             Some(user) => Request::BulkFor(user, order),
             None => Request::Bulk(order),
         };
-        let stream = control::connect(format!("/proc/self/fd/{}", descriptors[0].as_raw_fd()).as_ref())?;
-        Conversation::on(stream, &request, descriptors)?.hear(shown, &counter())
+        let path = format!("/proc/self/fd/{}", descriptors[0].as_raw_fd());
+        Conversation::with(path.as_ref(), &request, descriptors)
+    }
+}
+
+impl Attempt for Copy {
+    fn alteration(&self) -> Option<Alteration> {
+        self.conversation.alteration
+    }
+
+    fn keep(mut self) -> Result<()> {
+        // The mount has said how it went. This only waits until it is done with the command.
+        let stream = &mut self.conversation.stream;
+        let _ = stream.get_ref().shutdown(Shutdown::Write).and_then(|()| io::copy(stream, &mut io::sink()));
+        self.outcome
+    }
+
+    fn undo(mut self) -> Result<()> {
+        let asked = self.conversation.stream.get_mut().write_all(&[0]).map_err(Into::into);
+        asked.and_then(|()| self.conversation.hear(&self.name, &counter())).context(
+            "the original was replaced meanwhile, and the first copy can't be removed, or has others' work in it",
+        )
     }
 }
 
@@ -143,12 +191,12 @@ pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
     require_mount_above(&dir)?;
     fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
     let order = Order::Unpack { umask: rustix::process::umask(Mode::empty()).bits() as u16 };
-    let conversation = Conversation::begin(&dir, order, &[open(&dir, OFlags::DIRECTORY)?])?;
+    let mut conversation = Conversation::begin(&dir, order, &[open(&dir, OFlags::DIRECTORY)?])?;
     let bar = match input.metadata()?.len() {
         0 => bar(None, "{spinner} {bytes}, {bytes_per_sec}"),
         len => bar(Some(len), "{wide_bar} {bytes} of {total_bytes}, {eta} left"),
     };
-    let (stream, input) = (conversation.0.get_ref().try_clone()?, bar.wrap_read(input));
+    let (stream, input) = (conversation.stream.get_ref().try_clone()?, bar.wrap_read(input));
     let (verdict, reading) = std::sync::mpsc::channel();
     // It is not waited for if the daemon gives up, since its pipe may stay silent.
     thread::spawn(move || {
@@ -179,31 +227,45 @@ fn require_mount_above(dir: &Path) -> Result<()> {
     control::connect(nearest.unwrap_or(dir)).map(drop).with_context(|| dir.display().to_string())
 }
 
-pub(super) struct Conversation(BufReader<UnixStream>);
+pub(super) struct Conversation {
+    stream: BufReader<UnixStream>,
+    alteration: Option<Alteration>,
+}
 
 impl Conversation {
     /// Returns once the mount that `path` is on has taken the order.
     pub(super) fn begin(path: &Path, order: Order, descriptors: &[OwnedFd]) -> Result<Conversation> {
         let descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
-        Conversation::on(control::connect(path)?, &Request::Bulk(order), &descriptors)
+        Conversation::with(path, &Request::Bulk(order), &descriptors)
     }
 
-    fn on(stream: UnixStream, request: &Request, descriptors: &[BorrowedFd<'_>]) -> Result<Conversation> {
-        let request = serde_json::to_vec(request)?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        rights.push(SendAncillaryMessage::ScmRights(descriptors));
-        if let Err(error) = sendmsg(&stream, &[IoSlice::new(&request)], &mut rights, SendFlags::NOSIGNAL) {
-            bail!("the mount takes no command, and may have too many: {error}");
+    /// A mount that has too many commands of this user hangs up before it answers. The command then waits for its turn.
+    fn with(path: &Path, request: &Request, descriptors: &[BorrowedFd<'_>]) -> Result<Conversation> {
+        let (request, mut pause) = (serde_json::to_vec(request)?, FIRST_PAUSE);
+        loop {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+            let mut rights = SendAncillaryBuffer::new(&mut space);
+            rights.push(SendAncillaryMessage::ScmRights(descriptors));
+            let mut stream = BufReader::new(control::connect(path)?);
+            match sendmsg(stream.get_ref(), &[IoSlice::new(&request)], &mut rights, SendFlags::NOSIGNAL) {
+                Ok(_) | Err(Errno::PIPE | Errno::CONNRESET) => {}
+                Err(error) => bail!("the mount takes no command: {error}"),
+            }
+            if stream.fill_buf().is_ok_and(|news| !news.is_empty()) {
+                let mut conversation = Conversation { stream, alteration: None };
+                return conversation.next().map(|_| conversation);
+            }
+            thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
-        let mut conversation = Conversation(BufReader::new(stream));
-        conversation.next()?;
-        Ok(conversation)
     }
 
     pub(super) fn next(&mut self) -> Result<News> {
         let mut line = String::new();
-        ensure!(self.0.read_line(&mut line).is_ok_and(|len| len > 0), "the mount hung up before it was done");
+        ensure!(
+            self.stream.read_line(&mut line).is_ok_and(|len| len > 0),
+            "the mount hung up before it was done"
+        );
         match serde_json::from_str(&line)
             .context("cannot read the mount's answer; is it of an older version?")?
         {
@@ -213,21 +275,22 @@ impl Conversation {
     }
 
     /// Prints each failure, with its path below `top`.
-    fn hear(mut self, top: &Path, bar: &ProgressBar) -> Result<()> {
-        let (mut failures, mut is_name_taken) = (0_u64, false);
+    fn hear(&mut self, top: &Path, bar: &ProgressBar) -> Result<()> {
+        let (mut failures, mut is_over_quota) = (0_u64, false);
         loop {
             match self.next()? {
                 News::Working(entries) => bar.set_message(entries.to_string()),
                 News::Failed { path, errno } => {
-                    is_name_taken |= path.is_empty() && errno == libc::EEXIST;
+                    is_over_quota |= errno == libc::EDQUOT;
                     let path = if path.is_empty() { top.to_owned() } else { join(top, &path) };
                     bar.suspend(|| {
                         eprintln!("deputy: {path:?}: {}", explain(Errno::from_raw_os_error(errno)))
                     });
                     failures += 1;
                 }
+                News::Altered(alteration) => self.alteration = Some(alteration),
                 _ if failures == 0 => return Ok(()),
-                _ => bail!(Failures { count: failures, is_name_taken }),
+                _ => bail!(Failures { count: failures, is_over_quota }),
             }
         }
     }
@@ -245,6 +308,7 @@ fn explain(errno: Errno) -> String {
         Errno::XDEV => "another file system is mounted there, or it would cross the edge of a quota".into(),
         Errno::BUSY => "a job has claimed it".into(),
         Errno::ROFS => "it is in a sealed tree, which can only be removed whole".into(),
+        Errno::STALE => "it has been moved or removed meanwhile, or a directory above it has".into(),
         Errno::DEADLK => "it is the copy itself".into(),
         Errno::OVERFLOW => "this user namespace lacks its owner or group".into(),
         errno => errno.to_string(),

@@ -1,9 +1,10 @@
 //! The mount's side. It trusts only the socket's credentials and the descriptors, and checks what the kernel would of those.
 
 use std::cell::Cell;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
@@ -14,8 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{Credentials, Limits};
-use deputy_cluster::ClusterId;
-use deputy_filesystem::{Bulk, Commander, Errno, Item, NamedAccount};
+use deputy_filesystem::{Bulk, Cloned, Commander, Errno, Item, NamedAccount, Removal};
 use deputy_kernel_cache::Tid;
 use deputy_packs::Packs;
 use deputy_proto::{Ino, MAX_NESTED_QUOTAS, Name, Place};
@@ -27,8 +27,10 @@ use rustix::net::UCred;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, geteuid};
 
-use super::{Ids, News, Order, QuotaReport, frames};
-use crate::control::{self, Request};
+use super::versions::Alteration;
+use super::{Ids, News, Order, Purpose, QuotaReport, frames};
+use crate::control;
+use crate::control::identity::Identity;
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 use crate::loss::ledger::Ledger;
 use crate::shell::{Linux, Mount, Remover, before_removal_of_tree, save_for_command};
@@ -40,6 +42,8 @@ use crate::visits::notes::Stake;
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
 /// For how long at most `deputy warm` waits for the disk.
 const TIME_TO_FLUSH: Duration = Duration::from_secs(60);
+/// A cache whose directories have been changed in place must be left alone for this long before a copy of it counts as whole.
+const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
 
 /// The mount that takes an order.
 #[derive(Clone, Copy)]
@@ -48,7 +52,7 @@ pub(crate) struct Site {
     pub(crate) ledger: &'static Ledger,
     pub(crate) visits: &'static Visits,
     pub(crate) device: DeviceNumber,
-    pub(crate) cluster: ClusterId,
+    pub(crate) cluster: &'static Identity,
 }
 
 /// What a descriptor shows its caller.
@@ -138,7 +142,7 @@ impl Site {
             .filter(|it| it.mount.device == self.device)
             .context("the directory is not on this mount")?;
         let only_lists = matches!(order, Order::Quota { limits, .. } if limits.get().is_none())
-            || matches!(order, Order::Warm);
+            || matches!(order, Order::Warm | Order::Locate);
         ensure!(
             only_lists || !dir.mount.flags.contains(MountFlags::RDONLY),
             "the file system is mounted read-only"
@@ -154,20 +158,24 @@ impl Site {
         let report = |path: &[u8], errno: Errno| {
             _ = tell(News::Failed { path: path.to_vec(), errno: errno.raw_os_error() })
         };
-        let mut bulk = self.mount.bulk(who, &report);
+        let bulk = self.mount.bulk(who, &report);
         let walked = match order {
             Order::Clone { .. } => shown.get(1).context("the original is missing")?,
             _ => dir,
         };
-        // A removal would also detach what is mounted there by way of another bind mount.
-        let removes = matches!(order, Order::Remove { .. });
-        let walks = !matches!(order, Order::Quota { .. } | Order::Seal);
+        // A removal would also detach what is mounted there by way of another bind mount, and a seal would freeze it.
+        let removes = matches!(order, Order::Remove { .. } | Order::Seal);
+        let walks = !matches!(order, Order::Quota { .. } | Order::Locate);
         for path in
             mountpoints(&table, |it| walks && it.id == walked.mount.id || removes && it.device == self.device)
         {
-            let found = block_on(bulk.cover(path.as_os_str().as_bytes()));
-            found
-                .with_context(|| format!("cannot find {}, on which something is mounted", path.display()))?;
+            let is_found =
+                block_on(bulk.cover(path.as_os_str().as_bytes(), walked.mount.device == self.device))?;
+            ensure!(
+                is_found || walked.path.as_ref().is_some_and(|top| !path.starts_with(top)),
+                "cannot find {}, on which something is mounted",
+                path.display()
+            );
         }
         let place = |name: &[u8]| {
             Name::new(name)
@@ -185,28 +193,54 @@ impl Site {
                     }
                 }
             })?;
+            // The mount may have lost its place only since the command began.
+            let save_if_replaced = || match !only_lists && self.ledger.is_replaced() {
+                true => block_on(save_for_command(self.mount, process)).context("its work is not saved"),
+                false => Ok(()),
+            };
             match order {
-                Order::Remove { name, force } => {
+                Order::Remove { name, force, opens_dirs } => {
                     ensure!(!force || peer.uid.is_root(), "only root may end a claim");
                     // The job whose claim is to end may be dead or paused.
                     let writer = visit.and_then(|it| it.writer).filter(|_| !force);
                     let remover = Remover { thread: process, writer, writers: &self.visits.writers };
                     block_on(before_removal_of_tree(self.mount, remover))?;
-                    block_on(bulk.remove(place(&name)?, force))
+                    block_on(bulk.remove(place(&name)?, Removal { ends_claims: force, opens_dirs }))
                 }
-                Order::Clone { name } => {
+                Order::Clone { name, purpose } => {
                     block_on(self.mount.host().write_stores_back(process))?;
-                    // No shard knows the original before its name is saved. If it has another by now, that is saved too.
-                    if let Some(path) = walked.path.as_ref().filter(|_| walked.mount.device != self.device) {
-                        let _ = block_on(bulk.resolve(path.as_os_str().as_bytes()));
+                    if walked.mount.device != self.device {
+                        have_saved(bulk, walked)?;
                     }
-                    block_on(bulk.clone_tree(walked.ino, place(&name)?));
+                    let quota = match purpose {
+                        Purpose::Successor(old) => {
+                            ensure!(peer.uid.is_root(), "only root may give a clone a quota");
+                            block_on(bulk.quota_of(Ino(old)))?
+                        }
+                        _ => None,
+                    };
+                    let cloned = block_on(bulk.clone_tree(walked.ino, place(&name)?, quota));
+                    if purpose == Purpose::Cache
+                        // If the command has stopped, it has said so already.
+                        && !bulk.is_stopped()
+                        && let Some(alteration) = alteration(bulk, &cloned)?
+                    {
+                        tell(News::Altered(alteration));
+                    }
+                    if let Purpose::Undoable | Purpose::Cache = purpose {
+                        save_if_replaced()?;
+                        if tell(News::Done) && { stream }.read_exact(&mut [0]).is_ok() {
+                            block_on(bulk.undo(&cloned));
+                        }
+                    }
                 }
+                Order::Locate => _ = tell(News::Path(locate(bulk, dir)?)),
                 Order::Seal => {
                     ensure!(
                         dir.ino != Ino::ROOT,
                         "it is the root of the file system, which could never be removed"
                     );
+                    ensure!(bulk.require_none_covered_in(dir.ino).is_ok(), "something is mounted in it");
                     if let Some(hindrance) = block_on(bulk.seal(dir.ino, RandomState::new().hash_one(())))? {
                         bail!(hindrance);
                     }
@@ -219,18 +253,51 @@ impl Site {
                     tell(News::Quotas(quota(bulk, dir, limits.get(), is_owner)?));
                 }
             }
-            // The mount may have lost its place only since the command began.
-            if !only_lists && self.ledger.is_replaced() {
-                block_on(save_for_command(self.mount, process)).context("its work is not saved")?;
-            }
-            Ok(())
+            save_if_replaced()
         })
     }
 
     fn shares_cluster_with(self, device: DeviceNumber) -> bool {
-        let is_ours = |terms: String| terms.starts_with(&format!("cluster={},", self.cluster));
-        device == self.device || control::ask_device(device, &Request::ShowTerms).is_ok_and(is_ours)
+        device == self.device
+            || Identity::of_mount(device, control::PATIENCE).is_ok_and(|it| it.is(self.cluster))
     }
+}
+
+fn is_at_its_path(bulk: &Bulk<'_, Linux>, shown: &Shown) -> Result<bool> {
+    let Some(path) = &shown.path else { return Ok(false) };
+    Ok(block_on(bulk.resolve(path.as_os_str().as_bytes()))? == Some(shown.ino))
+}
+
+fn locate(bulk: &Bulk<'_, Linux>, dir: &Shown) -> Result<OsString> {
+    if is_at_its_path(bulk, dir)? {
+        return Ok(dir.path.clone().unwrap_or_default().into());
+    }
+    let names = block_on(bulk.saved_path(dir.ino))?;
+    let path =
+        PathBuf::from_iter(["/".as_ref()].into_iter().chain(names.iter().map(|it| OsStr::from_bytes(it))));
+    let found = block_on(bulk.resolve(path.as_os_str().as_bytes()))?;
+    ensure!(found == Some(dir.ino), "what it shows has been removed, or is being moved");
+    Ok(path.into())
+}
+
+/// No shard knows an `original` on another mount before its name is saved. A look at its path does that, unless it has been moved.
+fn have_saved(bulk: &Bulk<'_, Linux>, original: &Shown) -> Result<()> {
+    if !is_at_its_path(bulk, original)? && !block_on(bulk.exists(original.ino))? {
+        control::have_saved(original.mount.device).context("the original is not saved")?;
+    }
+    Ok(())
+}
+
+/// A removal empties a tree under its name, and may be between two steps for all of a short clone.
+fn alteration(bulk: &Bulk<'_, Linux>, cloned: &Cloned) -> Result<Option<Alteration>> {
+    let mut found = block_on(bulk.inspect_original(cloned))?;
+    let age = found.changed_at.map(|at| deputy_driver::now().wall.0.saturating_sub(at.0).max(0));
+    let pause = age.and_then(|age| TIME_TO_SETTLE.checked_sub(Duration::from_nanos(age.unsigned_abs())));
+    if let Some(pause) = pause.filter(|_| !found.has_shrunk) {
+        thread::sleep(pause);
+        found = block_on(bulk.inspect_original(cloned))?;
+    }
+    Ok(if found.has_shrunk { Some(Alteration::Shrunk) } else { pause.map(|_| Alteration::Changed) })
 }
 
 fn identify(UCred { pid, uid, gid }: UCred, umask: u16) -> Result<Commander> {
@@ -289,6 +356,7 @@ fn warm(bulk: &Bulk<'_, Linux>, dir: Ino, packs: &Packs) {
             packs.flush_disk_cache(TIME_TO_FLUSH);
         }
     };
+    packs.fall_back_on_disk_cache();
     block_on(bulk.warm(dir, &on_read));
     packs.flush_disk_cache(TIME_TO_FLUSH);
 }

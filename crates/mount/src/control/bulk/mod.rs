@@ -12,6 +12,8 @@ pub mod quota;
 mod sparse;
 pub(crate) mod versions;
 
+use std::ffi::OsString;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::LimitArgs;
@@ -22,6 +24,9 @@ pub(crate) enum Order {
     Remove {
         name: Vec<u8>,
         force: bool,
+        /// See [`Removal::opens_dirs`](deputy_filesystem::Removal::opens_dirs).
+        #[serde(default)]
+        opens_dirs: bool,
     },
     Unpack {
         umask: u16,
@@ -29,6 +34,8 @@ pub(crate) enum Order {
     /// The second is the original's.
     Clone {
         name: Vec<u8>,
+        #[serde(default)]
+        purpose: Purpose,
     },
     /// Answered with [`News::Quotas`].
     Quota {
@@ -37,6 +44,22 @@ pub(crate) enum Order {
     },
     Seal,
     Warm,
+    /// Answered with [`News::Path`].
+    Locate,
+}
+
+/// What a clone is for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The command says nothing more.
+    #[default]
+    Plain,
+    /// After [`News::Done`] the command may send a byte, which has the copy removed, and is answered with further news.
+    Undoable,
+    /// The same, and [`News::Altered`] tells if the original may be in the middle of its removal.
+    Cache,
+    /// From root. The copy gets the quota of the directory with this number, whose place it is to take.
+    Successor(u64),
 }
 
 /// A user for whom root gives an order.
@@ -58,6 +81,9 @@ enum News {
     Quotas(Vec<QuotaReport>),
     Refused(String),
     Done,
+    Altered(versions::Alteration),
+    /// The one that leads from the root of the file system to the directory now.
+    Path(OsString),
 }
 
 /// `deputy quota --json` prints these, so the names of the fields are an interface.

@@ -1,7 +1,8 @@
 //! A clone shows one whole version of a directory that is replaced meanwhile, as a job's cache is when another publishes it.
 //!
 //! The replaced version is left whole for a while, in a directory beside the new one that is named for it. That is renamed before
-//! anything in it is removed. So a version that is in either place after it has been copied has been whole all along.
+//! anything in it is removed. So a version that is in either place after it has been copied has been whole all along, unless somebody
+//! has emptied it in place, as `rm -rf` does. For a cache, the mount looks for that.
 
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -9,6 +10,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use rustix::fs::{AtFlags, FileType, StatxFlags, statat, statx};
+use serde::{Deserialize, Serialize};
 
 /// What a replaced version is called in its [home](home_of).
 pub(crate) const TREE: &str = "tree";
@@ -18,24 +20,50 @@ const ATTEMPTS: usize = 8;
 /// A command has gone through its tree, and has printed these.
 #[derive(Debug, thiserror::Error)]
 #[error("{count} {} failed", if *count == 1 { "entry has" } else { "entries have" })]
-pub(super) struct Failures {
+pub(crate) struct Failures {
     pub(super) count: u64,
-    /// What has the name of the copy is somebody else's.
-    pub(super) is_name_taken: bool,
+    pub(crate) is_over_quota: bool,
+}
+
+/// What has been done to a version's own directories.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Alteration {
+    /// They had only just gained or lost entries, but have lost none since the clone listed them.
+    Changed,
+    Shrunk,
+}
+
+/// A copy of one version, which may have failed in part.
+pub(crate) trait Attempt {
+    fn alteration(&self) -> Option<Alteration>;
+
+    /// Returns how it went.
+    fn keep(self) -> Result<()>;
+
+    /// Removes what it has made, and nothing else.
+    fn undo(self) -> Result<()>;
+}
+
+/// What becomes of the copy of a version that has been moved or removed, if no other has taken its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfMissing {
+    /// As with `cp`.
+    Keep,
+    Undo,
 }
 
 pub(crate) fn home_of(version: u64) -> OsString {
     format!(".deputy-old-{version}").into()
 }
 
-/// `first` has had `name` in `parent`, and `open` returns what has it now. `undo` removes a copy.
-pub(crate) fn copy_one_version(
+/// `first` has had `name` in `parent`, and `open` returns what has it now. Returns whether there is a copy.
+pub(crate) fn copy_one_version<A: Attempt>(
     first: OwnedFd,
     (parent, name): (BorrowedFd<'_>, &OsStr),
     open: impl Fn() -> Result<Option<OwnedFd>>,
-    copy: impl Fn(BorrowedFd<'_>) -> Result<()>,
-    undo: impl Fn() -> Result<()>,
-) -> Result<()> {
+    copy: impl Fn(BorrowedFd<'_>) -> Result<A>,
+    if_missing: IfMissing,
+) -> Result<bool> {
     let mut version = first;
     for _ in 0..ATTEMPTS {
         let stat = statx(
@@ -44,27 +72,26 @@ pub(crate) fn copy_one_version(
             AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC,
             StatxFlags::INO | StatxFlags::TYPE,
         )?;
-        let outcome = copy(version.as_fd());
+        let attempt = copy(version.as_fd())?;
         let is_at = |path: &Path| {
             statat(parent, path, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|it| it.st_ino == stat.stx_ino)
         };
-        let is_ours = outcome
-            .as_ref()
-            .err()
-            .is_none_or(|it| it.downcast_ref().is_some_and(|it: &Failures| !it.is_name_taken));
-        if !is_ours
-            || !FileType::from_raw_mode(stat.stx_mode.into()).is_dir()
-            || is_at(name.as_ref())
-            || is_at(&Path::new(&home_of(stat.stx_ino)).join(TREE))
-        {
-            return outcome;
+        let is_whole = match attempt.alteration() {
+            _ if !FileType::from_raw_mode(stat.stx_mode.into()).is_dir() => true,
+            None => is_at(name.as_ref()) || is_at(&Path::new(&home_of(stat.stx_ino)).join(TREE)),
+            // Its replacement may be all that has stopped a removal.
+            Some(Alteration::Changed) => is_at(name.as_ref()),
+            Some(Alteration::Shrunk) => false,
+        };
+        let next = if is_whole { None } else { open()? };
+        if is_whole || next.is_none() && if_missing == IfMissing::Keep {
+            return attempt.keep().map(|()| true);
         }
-        // One that has only been moved or removed is copied as `cp` would.
-        let Some(next) = open()? else { return outcome };
-        undo()?;
+        attempt.undo()?;
+        let Some(next) = next else { return Ok(false) };
         version = next;
     }
-    bail!("it was replaced during each of {ATTEMPTS} attempts to copy it")
+    bail!("it was replaced or emptied during each of {ATTEMPTS} attempts to copy it")
 }
 
 #[cfg(test)]
@@ -75,43 +102,75 @@ mod tests {
 
     use super::*;
 
-    /// The first version is replaced during its copy, which has `first_outcome`, and `is_kept` in its home or not. Returns what was done.
-    fn copy_while_replaced(is_kept: bool, first_outcome: fn() -> Result<()>) -> Vec<&'static str> {
+    struct Noted<'a>(&'a RefCell<Vec<&'static str>>, Option<Alteration>);
+
+    impl Attempt for Noted<'_> {
+        fn alteration(&self) -> Option<Alteration> {
+            self.1
+        }
+
+        fn keep(self) -> Result<()> {
+            self.0.borrow_mut().push("keep");
+            Ok(())
+        }
+
+        fn undo(self) -> Result<()> {
+            self.0.borrow_mut().push("undo");
+            Ok(())
+        }
+    }
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum Fate {
+        Stays,
+        ReplacedAndKept,
+        ReplacedAndExpired,
+        Moved,
+    }
+
+    /// The first version meets that `fate` during its copy. Returns what became of each copy.
+    fn copy_beside(fate: Fate, alteration: Option<Alteration>, if_missing: IfMissing) -> Vec<&'static str> {
         let (dir, done) = (tempfile::tempdir().unwrap(), RefCell::new(Vec::new()));
         let src = dir.path().join("src");
         fs::create_dir(&src).unwrap();
-        let open = || Ok(Some(File::open(&src)?.into()));
+        let open = || Ok(File::open(&src).ok().map(Into::into));
         let copy = |_: BorrowedFd<'_>| {
-            done.borrow_mut().push("copy");
-            if done.borrow().len() > 1 {
-                return Ok(());
+            if !done.borrow().is_empty() {
+                return Ok(Noted(&done, None));
             }
-            let home =
-                dir.path().join(if is_kept { home_of(src.metadata()?.ino()) } else { "expired".into() });
-            fs::create_dir(&home)?;
-            fs::rename(&src, home.join(TREE))?;
-            fs::create_dir(&src)?;
-            first_outcome()
+            if fate != Fate::Stays {
+                let is_kept = fate == Fate::ReplacedAndKept;
+                let home =
+                    dir.path().join(if is_kept { home_of(src.metadata()?.ino()) } else { "aside".into() });
+                fs::create_dir(&home)?;
+                fs::rename(&src, home.join(TREE))?;
+                if fate != Fate::Moved {
+                    fs::create_dir(&src)?;
+                }
+            }
+            Ok(Noted(&done, alteration))
         };
-        let undo = || {
-            done.borrow_mut().push("undo");
-            Ok(())
-        };
-        let parent = File::open(dir.path()).unwrap();
-        let _ =
-            copy_one_version(open().unwrap().unwrap(), (parent.as_fd(), "src".as_ref()), open, copy, undo);
+        let (parent, first) = (File::open(dir.path()).unwrap(), open().unwrap().unwrap());
+        let has_copy = copy_one_version(first, (parent.as_fd(), "src".as_ref()), open, copy, if_missing);
+        assert_eq!(has_copy.unwrap(), done.borrow().ends_with(&["keep"]));
         done.into_inner()
     }
 
     #[test]
-    fn a_copy_starts_over_only_if_its_version_may_have_been_removed_and_never_removes_anothers() {
-        assert_eq!(copy_while_replaced(true, || Ok(())), ["copy"]);
-        assert_eq!(copy_while_replaced(false, || Ok(())), ["copy", "undo", "copy"]);
-        let partly = || bail!(Failures { count: 1, is_name_taken: false });
-        assert_eq!(copy_while_replaced(false, partly), ["copy", "undo", "copy"]);
-        assert_eq!(
-            copy_while_replaced(false, || bail!(Failures { count: 1, is_name_taken: true })),
-            ["copy"]
-        );
+    fn a_copy_starts_over_only_if_its_version_may_have_been_removed() {
+        use Alteration::*;
+        let (once, twice) = (&["keep"][..], &["undo", "keep"][..]);
+        for (fate, alteration, done) in [
+            (Fate::Stays, None, once),
+            (Fate::Stays, Some(Changed), once),
+            (Fate::Stays, Some(Shrunk), twice),
+            (Fate::ReplacedAndKept, None, once),
+            (Fate::ReplacedAndKept, Some(Changed), twice),
+            (Fate::ReplacedAndExpired, None, twice),
+        ] {
+            assert_eq!(copy_beside(fate, alteration, IfMissing::Undo), done);
+        }
+        assert_eq!(copy_beside(Fate::Moved, None, IfMissing::Keep), once);
+        assert_eq!(copy_beside(Fate::Moved, None, IfMissing::Undo), ["undo"]);
     }
 }

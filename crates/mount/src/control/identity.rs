@@ -1,0 +1,58 @@
+//! Which cluster a mount is of. The id alone does not tell, since the trial of a backup has that of its original.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use deputy_cluster::{Address, Cluster, Store};
+use serde::{Deserialize, Serialize};
+
+use super::Request;
+use crate::kernel::DeviceNumber;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    id: String,
+    /// A mount of format 10 does not tell.
+    parts: Option<Parts>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Parts {
+    servers: Vec<Address>,
+    store: Store,
+}
+
+impl Identity {
+    pub(crate) fn of(cluster: &Cluster) -> Identity {
+        let store = match &cluster.store {
+            Store::Directory { path } => {
+                let path = cluster.base.join(path);
+                Store::Directory { path: std::path::absolute(&path).unwrap_or(path) }
+            }
+            bucket => bucket.clone(),
+        };
+        let servers = cluster.servers.iter().map(|it| it.address.clone()).collect();
+        Identity { id: cluster.id.to_string(), parts: Some(Parts { servers, store }) }
+    }
+
+    pub(crate) fn of_mount(device: DeviceNumber, patience: Duration) -> Result<Identity> {
+        let terms: String = super::ask_within(device, &Request::ShowTerms, patience)?;
+        let id = terms.split(',').next().and_then(|it| it.strip_prefix("cluster="));
+        let id = id.context("the mount does not name its cluster")?.to_owned();
+        let stream = std::os::unix::net::UnixStream::connect(super::socket_of(device))?;
+        let answer = super::try_exchange(stream, &Request::ShowIdentity, Some(patience))?;
+        Ok(answer.unwrap_or(Identity { id, parts: None }))
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.parts.is_some()
+    }
+
+    /// Two files of one cluster may differ, as after a server's replacement or the store's move. A trial shares neither with it.
+    pub(crate) fn is(&self, other: &Identity) -> bool {
+        let overlap = |(one, other): (&Parts, &Parts)| {
+            one.store == other.store || one.servers.iter().any(|it| other.servers.contains(it))
+        };
+        self.id == other.id && self.parts.as_ref().zip(other.parts.as_ref()).is_none_or(overlap)
+    }
+}
