@@ -23,15 +23,17 @@ const ORPHAN_IDLE: Duration = Duration::from_secs(10);
 const SPARE_NAMES: usize = 32;
 /// And at most this many of those with one, which this client will probably remove or rename.
 const NAMES_IN_USE: usize = 1024;
-/// A directory with this many entries may not be sent again unasked. The one last used stays for this long, even in a full cache.
+/// A directory with this many entries may not be sent again unasked. Those last used stay for this long, even in a full cache.
 const LARGE_DIR: usize = 1 << 14;
 const LARGE_DIR_IDLE: Duration = Duration::from_secs(10);
+/// A copy works in two at a time.
+const LARGE_DIRS_SPARED: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Reclaimer {
     due: Instant,
-    /// The large directory that stayed when the cache was last full.
-    spared: Option<Ino>,
+    /// The large directories that stayed when the cache was last full.
+    spared: Vec<Ino>,
 }
 
 impl Reclaimer {
@@ -170,21 +172,21 @@ fn release_idle_orphans(wb: &mut Writeback<'_>) {
 }
 
 /// Releases the least recently used nodes, if the cache is over its limit.
-fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Option<Ino>) {
+fn shrink_cache(wb: &mut Writeback<'_>, spared: &mut Vec<Ino>) {
     let may_stay = |wb: &Writeback<'_>, dir| {
         let is_in_use = |node: &Node| wb.rt.now().since(node.used_at()) < LARGE_DIR_IDLE;
         wb.cache.get(dir).is_some_and(|node| node.weight() > LARGE_DIR && is_in_use(node))
     };
-    *spared = spared.filter(|&dir| may_stay(wb, dir));
-    if wb.cache.excess_weight(*spared) == 0 {
+    spared.retain(|&dir| may_stay(wb, dir));
+    if wb.cache.excess_weight(spared) == 0 {
         return;
     }
     probe::reached("shrank the cache");
     let by_age = Vec::from_iter(wb.cache.least_recently_used());
-    *spared = by_age.iter().copied().rfind(|&dir| may_stay(wb, dir));
-    let mut excess = wb.cache.excess_weight(*spared);
+    *spared = by_age.iter().rev().copied().filter(|&dir| may_stay(wb, dir)).take(LARGE_DIRS_SPARED).collect();
+    let mut excess = wb.cache.excess_weight(spared);
     for ino in by_age {
-        if excess > 0 && Some(ino) != *spared && may_release(wb, ino) {
+        if excess > 0 && !spared.contains(&ino) && may_release(wb, ino) {
             let shard = wb.cache[ino].home();
             excess = excess.saturating_sub(wb.cache[ino].weight());
             wb.release(ino);
@@ -259,6 +261,18 @@ mod tests {
         assert_eq!(after_reading(10..40, 1000), (true, 30));
         assert_eq!(after_reading(40..100, 2000), (true, 30));
         assert_eq!(after_reading(0..0, 11_000), (false, 30));
+    }
+
+    #[test]
+    fn a_large_directory_and_its_copy_both_stay_in_a_full_cache() {
+        let names = Vec::from_iter((0..2 * LARGE_DIR).map(|it| format!("{it:08}")));
+        let grant = dir_grant(Mode::Read, Span::Whole, &Vec::from_iter(names.iter().map(String::as_str)));
+        let mut rig = Rig::holding_with(crate::Config { cache_items: 80, ..config() }, grant.clone());
+        let wb = &mut rig.writeback();
+        wb.cache.install(wb.rt, SHARD, Seq(0), Grant { ino: Ino(10), ..grant });
+        wb.rt.set_now(at(1000));
+        Reclaimer::default().on_timer(wb, &mut Prefixes::default());
+        assert!(wb.cache.contains(DIR) && wb.cache.contains(Ino(10)));
     }
 
     #[test]

@@ -300,9 +300,9 @@ impl Cache {
     }
 
     /// If the cache may be over its limit, returns how much weight to shed so that there is room for a while.
-    /// The directory `spared` takes at most half of the room, however large it is.
-    pub(crate) fn excess_weight(&mut self, spared: Option<Ino>) -> usize {
-        let spared = spared.map_or(0, |dir| self[dir].weight());
+    /// The directories that are `spared` take at most half of the room, however large they are.
+    pub(crate) fn excess_weight(&mut self, spared: &[Ino]) -> usize {
+        let spared: usize = spared.iter().map(|&dir| self[dir].weight()).sum();
         let limit = self.max_weight + spared.saturating_sub(self.max_weight / 2);
         if self.weight_at_most <= limit {
             return 0;

@@ -53,6 +53,7 @@ impl PendingCall {
             Call::Lookup { place }
             | Call::Make { place, .. }
             | Call::Create { place, .. }
+            | Call::CloneFile { place, .. }
             | Call::Link { place, .. }
             | Call::Unlink { place }
             | Call::RemoveExpired { place, .. }

@@ -156,6 +156,9 @@ fn an_unpack_changes_nothing_in_a_directory_once_that_has_lost_its_name() {
     for seed in 0..SEEDS {
         let (dir, aside) = (["t/a", "t/b"][seed as usize % 2], ["safe/it", "t/it"][seed as usize / 2 % 2]);
         let rescue = async move |fs: &Fs| {
+            while seed % 3 != 0 && fs.stat(&format!("{dir}/f")).await.is_ok_and(|it| it.attr.size > 0) {
+                fs.sleep(Duration::from_micros(200)).await;
+            }
             fs.rename(dir, aside).await.and(fs.syncfs().await)?;
             contents(fs, aside).await
         };
