@@ -33,6 +33,7 @@ mod workspaces;
 
 pub use command::{Args, is_running, run};
 pub use control::bulk::command as bulk_command;
+pub use control::bulk::paths;
 pub use control::bulk::quota as quota_command;
-pub use control::{has_daemon, loss as loss_command, paths};
+pub use control::{has_daemon, loss as loss_command};
 pub use loss::ledger::has_left_work;

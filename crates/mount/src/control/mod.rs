@@ -7,7 +7,6 @@ pub(crate) mod bulk;
 pub(crate) mod identity;
 mod listener;
 pub mod loss;
-pub mod paths;
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};

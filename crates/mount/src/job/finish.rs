@@ -15,7 +15,7 @@ use super::messages::Request;
 use super::processes;
 use super::supervisor::{FAILURE, say};
 use super::whereabouts::{self, Whereabouts};
-use crate::control::paths::either_form;
+use crate::control::bulk::paths::either_form;
 use crate::kernel::Peer;
 use crate::workspaces::{Record, Verdict, Worker};
 use crate::{control, link};

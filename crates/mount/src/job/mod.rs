@@ -56,7 +56,7 @@ use self::supervisor::say;
 use self::user::is_privileged;
 use self::whereabouts::Whereabouts;
 use self::workspace::{JobOptions, Plan};
-use crate::control::paths::either_form;
+use crate::control::bulk::paths::either_form;
 use crate::workspaces::Verdict;
 
 #[derive(clap::Args)]

@@ -30,7 +30,7 @@ use super::supervisor::{Supervisor, say};
 use super::user::User;
 use super::workplace::{Destination, Workplace, enter, parent_if_empty};
 use super::{listener, namespace};
-use crate::control::paths::either_form;
+use crate::control::bulk::paths::either_form;
 use crate::control::{self, Request};
 use crate::kernel::{
     MountEntry, MountNamespace, MountTable, Purpose, choose_transport_after, request_syncfs,

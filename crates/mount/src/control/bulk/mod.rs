@@ -6,8 +6,10 @@
 mod archive;
 pub mod command;
 mod compression;
+mod conversation;
 pub(crate) mod daemon;
 mod frames;
+pub mod paths;
 pub mod quota;
 mod sparse;
 pub(crate) mod versions;

@@ -8,9 +8,9 @@ use bytesize::ByteSize;
 use rustix::fs::OFlags;
 use tabwriter::TabWriter;
 
-use super::command::{Conversation, open};
+use super::conversation::{Conversation, open};
+use super::paths::{any_mount, either_form};
 use super::{News, Order, QuotaReport};
-use crate::control::paths::{any_mount, either_form};
 use crate::kernel::MountEntry;
 use crate::limits::LimitArgs;
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use deputy_cluster::{Cluster, ClusterId, ClusterOption};
 
-use crate::control::bulk::command::locate;
+use super::conversation::locate;
 use crate::control::identity::Identity;
 use crate::control::{self, Request};
 use crate::kernel::{MountEntry, MountTable, Purpose};
