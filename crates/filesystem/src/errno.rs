@@ -36,6 +36,6 @@ pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::CrossesEdge => Errno::XDEV,
         FsError::OverQuota => Errno::DQUOT,
         FsError::TextBusy => Errno::TXTBSY,
-        FsError::Lost | FsError::StalePage | FsError::Unreadable => Errno::IO,
+        FsError::Lost | FsError::AheadOfCopy { .. } | FsError::StalePage | FsError::Unreadable => Errno::IO,
     }
 }

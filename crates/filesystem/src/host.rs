@@ -10,16 +10,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize, WriterId};
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Settle, Ticket, Tid};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::errno::Result;
 
-pub trait Host: Runtime + ClientCore + Kernel + Callers {}
+pub trait Host: Runtime + ClientCore + Sides + Kernel + Callers {}
 
-impl<H: Runtime + ClientCore + Kernel + Callers> Host for H {}
+impl<H: Runtime + ClientCore + Sides + Kernel + Callers> Host for H {}
 
 /// Time and tasks.
 pub trait Runtime {
@@ -64,6 +64,27 @@ pub trait ClientCore {
     fn forget(&self, ino: Ino);
     fn purged(&self, purge: Purge);
     fn resized(&self, resize: Resize);
+}
+
+/// The worker's other client cores, and this kernel's stores through mappings.
+pub trait Sides {
+    /// For a call that the core has failed as `AheadOfCopy`. Fails if that work is lost, or the caller is being killed.
+    async fn save_other_sides(&self, crossing: Crossing) -> Result<()>;
+}
+
+/// A request that waits until its caller's earlier work on the other sides is saved.
+pub struct Crossing {
+    pub id: CallId,
+    pub thread: Tid,
+    pub writer: Option<WriterId>,
+    /// Whether another client core may have some of that work.
+    pub is_unsaved: bool,
+    /// Whether this kernel may have some, as stores through a mapping.
+    pub has_stores: bool,
+    /// The files whose locks it holds meanwhile, but for one that it has by a descriptor.
+    pub locked: Vec<NodeId>,
+    /// It is a truncation, so the kernel writes none of that file's pages back meanwhile.
+    pub is_truncation: bool,
 }
 
 /// What the daemon can do to the kernel, other than replying.

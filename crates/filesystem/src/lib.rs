@@ -16,8 +16,8 @@ mod requests;
 
 pub use errno::{Errno, Result};
 pub use host::{
-    AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Mounted, PageHold,
-    Pieces, Progress, Runtime,
+    AppendFlag, Cached, Callers, ClientCore, Crossing, FromEnd, Host, Job, Kernel, MappedBuffer, Mounted,
+    PageHold, Pieces, Progress, Runtime, Sides,
 };
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use requests::{

@@ -151,7 +151,14 @@ impl Service {
         let mount = slot.get_or_init(|| Mount::new(host));
 
         let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
-        let adapter = Adapter { fs: mount, departure, ledger, visits, has_xattrs: options.xattrs };
+        let adapter = Adapter {
+            fs: mount,
+            departure,
+            ledger,
+            visits,
+            has_xattrs: options.xattrs,
+            is_synchronous: synchronous,
+        };
         let purpose = match setting {
             Setting { is_claimed: true, .. } => Purpose::Claim,
             Setting { is_for_job: true, .. } => Purpose::Job,

@@ -6,6 +6,7 @@
 //! Its other changes are saved before they are answered.
 
 mod lineage;
+pub(crate) mod links;
 pub(crate) mod notes;
 pub(crate) mod writers;
 
@@ -15,10 +16,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::lineage::JobName;
 use self::lineage::{Job, lineage_of};
+pub(crate) use self::lineage::{JobName, Writer};
 use self::notes::{Notes, Stake};
-use self::writers::{Change, Writer, Writers};
+use self::writers::{Change, Writers};
 
 /// How long an answer holds for a thread's id. No machine goes through all its ids that soon.
 const MEMORY: Duration = Duration::from_millis(100);
@@ -113,8 +114,8 @@ impl Visits {
     ///
     /// It may block: whoever looks at a process just as that ends is left to free its memory, which can wait for a mount.
     pub(crate) fn look(&self, (thread, stake): Question) -> Visit {
-        let (jobs, session) = lineage_of(thread).ok().unzip();
-        let innermost = jobs.as_ref().and_then(|it| it.first()).map(|job| Writer::Job(job.name));
+        let lineage = lineage_of(thread).ok();
+        let (writer, jobs) = lineage.map(|(jobs, session)| (Writer::among(&jobs, session), jobs)).unzip();
         let is_ours = jobs.as_ref().is_some_and(|jobs| *jobs == self.own);
         let leave_notes = |jobs: &[Job], stake| {
             let mut visitors = jobs.iter().take_while(|job| !self.own.contains(job));
@@ -127,7 +128,7 @@ impl Visits {
                     .flatten()
                     .any(|&it| Some(it) == self.filtered || Some(&it) == self.own.first()),
             is_noted: stake.is_none_or(|stake| jobs.is_some_and(|jobs| leave_notes(&jobs, stake))),
-            writer: innermost.or(session.map(Writer::Session)),
+            writer,
         };
         let now = Instant::now();
         let last_expiry = now + if is_ours { LONGEST_MEMORY } else { MEMORY };

@@ -20,6 +20,10 @@ pub enum Bug {
     ReorderReplay,
     /// Prefix: a client sends a change without waiting for those on other shards that it must follow.
     OvertakeOtherShard,
+    /// Saved: a removal does not follow its writer's copy across the edge of a quota.
+    OvertakeCopy,
+    /// Saved: a new file is removed ahead of its copy, though it has replaced a saved one.
+    SpareEditedFile,
     /// Prefix: a client commits a transaction without waiting for its participants, and its coordinator asks none.
     CommitUnprepared,
     /// Prefix: a client that relocates a directory forgets that the files in it have become remote.
@@ -236,6 +240,8 @@ impl Bug {
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,
         Bug::OvertakeOtherShard,
+        Bug::OvertakeCopy,
+        Bug::SpareEditedFile,
         Bug::CommitUnprepared,
         Bug::ForgetFilesLeftBehind,
         Bug::ShowAbortedChanges,

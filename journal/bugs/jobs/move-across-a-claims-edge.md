@@ -20,5 +20,5 @@ A log on the other side makes that the cost of every removal. `rm -rv` of 2,000 
 The kernel has a file's lock throughout its `unlink`, and the other side's save made an `fsync` of each mapped file there, which takes that file's lock. So two removals of mapped files, one on each side, could wait until one was killed.
 That went for a job's two connections, and for the mounts of a worker. Such a save now uses `sync_file_range`, which takes no lock. The test is `workspaces::removals_of_mapped_files…`.
 
-Before Linux 6.16 that call [misses what a truncation keeps back](../kernel/fsync-of-a-directory-skips-mapped-stores.md#later), so the `fsync` stays there, and the wait with it.
-A cure would note which files' removals are waiting, and use `sync_file_range` for those: no truncation can have their locks.
+Before Linux 6.16 that call [misses what a truncation keeps back](../kernel/fsync-of-a-directory-skips-mapped-stores.md#later), so the `fsync` stays there.
+The mount now notes which files' removals are waiting, and uses `sync_file_range` for those: no truncation can have their locks. [A later rule](../../decisions/jobs/moves-across-edges.md) has replaced the one above.

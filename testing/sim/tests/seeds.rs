@@ -60,6 +60,11 @@ fn a_client_that_ignores_the_margin_of_a_quota_is_caught() {
 }
 
 #[test]
+fn a_removal_that_overtakes_work_under_another_quota_is_caught() {
+    assert_caught_from(FIRST_SEED_WITH_QUOTAS, Bug::OvertakeCopy, Promise::Prefix);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let fingerprints =
         |seeds: std::ops::Range<u64>| Vec::from_iter(seeds.map(|seed| run_seed(seed).fingerprint));

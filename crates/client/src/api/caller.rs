@@ -1,5 +1,6 @@
 //! Who makes a call, and with what authority.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -28,6 +29,25 @@ pub struct Caller {
     pub route: Route,
     /// Its `Unlink` fails as stale unless it finds this.
     pub only_unlinks: Option<Box<Imprint>>,
+    /// If it is not known, it may be any.
+    pub writer: Option<WriterId>,
+    pub other_sides: OtherSides,
+}
+
+/// Stands for the processes whose copies and removals are kept in order across an edge: those of one job, or of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriterId(pub NonZeroU64);
+
+/// What has become of a caller's earlier work that this client core does not have. Unless that is `Saved`, a call that removes, replaces
+/// or cuts something can fail as [`AheadOfCopy`](crate::FsError::AheadOfCopy).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OtherSides {
+    #[default]
+    Saved,
+    /// No other core has any, but the kernel may have stores through a mapping.
+    Idle,
+    /// Another core may have some.
+    Unsaved,
 }
 
 /// A file as its maker has left it.

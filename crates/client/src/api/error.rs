@@ -29,6 +29,10 @@ pub enum FsError {
     /// Nothing was done. Call again with the caller's [`Credentials`](crate::Credentials).
     #[error("that depends on the caller's groups or capabilities")]
     Unidentified,
+    /// Nothing was done. Have the caller's [`OtherSides`](crate::OtherSides) saved, and call again. If it `has_stores` through a mapping
+    /// across a quota's edge, have those written back too.
+    #[error("that could be saved without a copy across the edge of a job, or of a quota")]
+    AheadOfCopy { has_stores: bool },
     /// `EMLINK`
     #[error("too many links")]
     TooManyLinks,

@@ -154,10 +154,8 @@ operations! {
     EndClaim { dir: Ino } -> ();
     /// The same, unless another has taken its place.
     EndClaimOf { volume: deputy_proto::Volume } -> ();
-    /// The directory in `dir` that is the top of this client's claim, or above that.
-    WayToClaim { dir: Ino } -> Option<Ino>;
-    /// The inode at `place`, if this client has made it and that is not saved yet.
-    UnsavedAt { place: Place } -> Option<Ino>;
+    /// The directory in `dir` that is `top`, or above that. Without a `top`, it is the top of this client's claim.
+    WayToClaim { dir: Ino, top: Option<Ino> } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;
     /// Has the cluster remove a tree that no job has. Its time begins once that is saved.
     SetExpiry { dir: Ino, expiry: Box<deputy_proto::Expiry> } -> ();

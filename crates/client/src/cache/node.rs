@@ -11,7 +11,7 @@ use deputy_proto::{
 use super::contents::Contents;
 use super::dir::{Dir, NameRight};
 use crate::api::{Allocation, FsError, Piece, SetAttr, SetTime, Sought, Stat};
-use crate::stream::{Modification, OpenBatch, Slot, Within};
+use crate::stream::{Area, Modification, OpenBatch, Slot, Within};
 
 /// What a name points to. `None` if there is no such name.
 pub(crate) type Dentry = Option<Target>;
@@ -178,6 +178,11 @@ impl Node {
 
     pub(crate) fn charge(&self) -> &Charge {
         &self.charge
+    }
+
+    #[inline]
+    pub(crate) fn area(&self) -> Area {
+        self.charge.tops().last().copied()
     }
 
     /// Whether it counts towards any quota.

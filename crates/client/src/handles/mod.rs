@@ -21,7 +21,8 @@ pub(crate) use self::lock_line::{LockLine, Unlock};
 pub(crate) use self::mapped::MappedFile;
 use self::suspended::Suspended;
 use self::watches::Watches;
-use crate::api::{FsError, Handle};
+use crate::api::{FsError, Handle, WriterId};
+use crate::stream::Area;
 
 #[derive(Default)]
 pub(crate) struct Handles {
@@ -38,6 +39,8 @@ pub(crate) struct Handles {
     last: u64,
     /// How many of `descriptors` allow stores through a mapping.
     storing: usize,
+    /// The same by their openers, and by the areas of their files.
+    storing_by: BTreeSet<(Option<WriterId>, Area, Handle)>,
     /// These three may outlive their descriptors.
     custodies: Custodies,
     held_locks: HeldLocks,
@@ -51,6 +54,8 @@ pub(crate) struct Descriptor {
     pub(crate) opener: u32,
     /// Whether it allows stores through a mapping.
     pub(crate) may_store: bool,
+    /// If so, whose those are, and where.
+    stores: (Option<WriterId>, Area),
     /// Whether it allows mappings that only read.
     only_loads: bool,
     /// Another client had reserved the file when it was opened, and is not known to have let go.
@@ -98,8 +103,8 @@ pub(crate) enum Closed {
 
 impl Descriptor {
     fn new(ino: Ino) -> Descriptor {
-        let (is_dir, opener, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
-        Descriptor { ino, is_dir, opener, may_store, only_loads, is_barred, runs, has_lost }
+        let (is_dir, opener, may_store, stores, only_loads, is_barred, runs, has_lost) = Default::default();
+        Descriptor { ino, is_dir, opener, may_store, stores, only_loads, is_barred, runs, has_lost }
     }
 }
 
@@ -169,6 +174,28 @@ impl Handles {
         self.descriptors.entry(handle).and_modify(|it| it.opener = uid);
     }
 
+    /// For a descriptor that allows stores.
+    pub(crate) fn note_storer(&mut self, handle: Handle, writer: Option<WriterId>, area: Area) {
+        self.descriptors.entry(handle).and_modify(|it| it.stores = (writer, area));
+        self.storing_by.insert((writer, area, handle));
+    }
+
+    /// Those whose stores a page of `ino` may have.
+    pub(crate) fn writers_of_stores(&self, ino: Ino) -> impl Iterator<Item = Option<WriterId>> {
+        self.descriptors_of(ino).filter(|it| it.may_store).map(|it| it.stores.0)
+    }
+
+    /// Whether the kernel may have stores by `writer` in an area other than `spared`. An unknown writer may be any.
+    pub(crate) fn may_have_stores_by(&self, writer: Option<WriterId>, spared: Option<Area>) -> bool {
+        let counts = |&(_, area, _): &(_, Area, _)| Some(area) != spared;
+        let has_any = |writer| {
+            let own = (writer, None, Handle(0))..=(writer, Some(Ino(u64::MAX)), Handle(u64::MAX));
+            let mut own = self.storing_by.range(own);
+            own.next().into_iter().chain(own.next_back()).any(counts)
+        };
+        if writer.is_some() { has_any(writer) || has_any(None) } else { self.storing_by.iter().any(counts) }
+    }
+
     /// Root is left out, since a mount makes faults of its own when it reads a caller's memory.
     pub(crate) fn note_mapper(&mut self, ino: Ino, uid: u32) {
         self.files.entry(ino).and_modify(|file| file.mappers.extend((uid != 0).then_some(uid)));
@@ -200,8 +227,12 @@ impl Handles {
     /// Returns `None` unless it was a file's.
     #[inline]
     pub(crate) fn close(&mut self, handle: Handle) -> Option<(Ino, Closed)> {
-        let Descriptor { ino, may_store, .. } = self.descriptors.remove(&handle).filter(|it| !it.is_dir)?;
-        self.storing -= usize::from(may_store);
+        let Descriptor { ino, may_store, stores, .. } =
+            self.descriptors.remove(&handle).filter(|it| !it.is_dir)?;
+        if may_store {
+            self.storing -= 1;
+            self.storing_by.remove(&(stores.0, stores.1, handle));
+        }
         let file = self.files.get_mut(&ino).expect("every open file has an entry");
         file.modes.retain(|(open, _)| *open != handle);
         if !file.modes.is_empty() {

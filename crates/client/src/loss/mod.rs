@@ -1,21 +1,30 @@
 //! The losses that nobody has accepted. While there is one, every change and every sync fails.
 //!
 //! A client can tell neither its jobs apart, nor which change means "done". So it lets no change through, and no
-//! error is ever used up. Only what is lost from a mapping has known owners, and stops nobody else.
+//! error is ever used up. Only what is lost from a mapping has known owners, and stops others only beside that file.
 
 mod lost_work;
 
 use std::collections::BTreeSet;
 
+use deputy_proto::Ino;
 use deputy_proto::probe::{self, Bug};
+use rustc_hash::FxHashSet;
 
 pub(crate) use self::lost_work::LostWork;
 use crate::api::{Event, FsError, Loss, LossId, Losses};
 use crate::runtime::Runtime;
 
+/// With more, all are listed again.
+const MAX_SPARED_DIRS: usize = 1 << 16;
+
 #[derive(Default)]
 pub(crate) struct OpenLosses {
     losses: Losses,
+    /// The files that have lost stores through a mapping.
+    files: FxHashSet<Ino>,
+    /// Some directories that name none of those.
+    spared_dirs: FxHashSet<Ino>,
 }
 
 impl OpenLosses {
@@ -49,6 +58,26 @@ impl OpenLosses {
         rt.waiters_mut().wake_all();
     }
 
+    pub(crate) fn note_lost_stores(&mut self, file: Ino) {
+        self.files.insert(file);
+        self.spared_dirs.clear();
+    }
+
+    pub(crate) fn has_lost_stores(&self, file: Ino) -> bool {
+        self.files.contains(&file)
+    }
+
+    pub(crate) fn note_spared(&mut self, dir: Ino) {
+        if self.spared_dirs.len() >= MAX_SPARED_DIRS {
+            self.spared_dirs.clear();
+        }
+        self.spared_dirs.insert(dir);
+    }
+
+    pub(crate) fn is_known_to_spare(&self, dir: Ino) -> bool {
+        self.spared_dirs.contains(&dir)
+    }
+
     /// The error for a call that a loss fails.
     pub(crate) fn report(&mut self, rt: &mut Runtime) -> FsError {
         if probe::planted(Bug::ReportLossOnce) {
@@ -68,8 +97,11 @@ impl OpenLosses {
 
     fn clear(&mut self, rt: &mut Runtime) {
         if self.any() {
-            self.losses = Losses { latest: self.losses.latest, ..Losses::default() };
+            let losses = Losses { latest: self.losses.latest, ..Losses::default() };
+            *self = OpenLosses { losses, ..OpenLosses::default() };
             self.announce(rt);
+            // Some may be waiting for a listing that they no longer need.
+            rt.waiters_mut().wake_all();
         }
     }
 

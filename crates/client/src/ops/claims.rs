@@ -6,7 +6,7 @@
 use deputy_namespace::effects;
 use deputy_proto::{
     Change, Claim, Expiry, Ino, Kind, Lock, LockFamily, LockOwner, MAX_PREFETCH, MAX_XATTR_BYTES, Mode,
-    OpenMode, Place, ShardId, Span, Volume, Xattrs,
+    OpenMode, ShardId, Span, Volume, Xattrs,
 };
 
 use super::attempt::Attempt;
@@ -118,18 +118,9 @@ pub(super) fn climb(
     Ok((passed, dir))
 }
 
-pub(super) fn way_from(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Option<Ino>> {
-    let Some(own) = at.wb.cache.claims().own else { return Ok(None) };
-    Ok(lineage(at, own.top)?.windows(2).find(|pair| pair[1] == dir).map(|pair| pair[0]))
-}
-
-pub(super) fn unsaved_at(at: &mut Attempt<'_>, place: &Place) -> OpResult<Option<Ino>> {
-    let ino = at.cached_entry(place, Mode::Read)?.flatten().map(|target| target.ino);
-    let is_unsaved = |&ino: &Ino| {
-        let node = at.wb.cache.get_from(ino.origin(), ino);
-        node.is_some_and(|node| node.created_in() > at.wb.stream(node.home()).saved())
-    };
-    Ok(ino.filter(is_unsaved))
+pub(super) fn way_from(at: &mut Attempt<'_>, dir: Ino, top: Option<Ino>) -> OpResult<Option<Ino>> {
+    let Some(top) = top.or(at.wb.cache.claims().own.map(|own| own.top)) else { return Ok(None) };
+    Ok(lineage(at, top)?.windows(2).find(|pair| pair[1] == dir).map(|pair| pair[0]))
 }
 
 /// Cancels the expiry of each earlier job's tree in which `top` is being claimed or sealed, but not that of `top` itself.

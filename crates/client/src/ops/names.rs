@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
-use super::{claims, files, relocate, room, xattrs};
+use super::{claims, edges, files, lost_stores, relocate, room, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Standing, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
@@ -452,6 +452,9 @@ fn make_change_with(
 ) -> OpResult<()> {
     claims::refuse_crossing(at, &change)?;
     room::refuse_crossing(at, &change)?;
+    lost_stores::refuse_publication(at, &change)?;
+    let unlinked = change.unlinked();
+    let copies = unlinked.map(|ino| edges::before_discard(at, ino)).transpose()?;
     let mut shards = SmallVec::<[ShardId; 4]>::new();
     for home in effects(&change).map(|effect| at.wb.cache.home_of(effect.subject())) {
         if !shards.contains(&home) {
@@ -465,7 +468,8 @@ fn make_change_with(
         shards.iter().try_for_each(|&shard| at.wb.ensure_can_rewrite(shard))?;
     }
     shards.iter().try_for_each(|&shard| at.wb.ensure_credit(shard))?;
-    let (mut earlier, unlinked) = (at.wb.before_change(&change), change.unlinked());
+    let mut earlier = at.wb.before_change(&change);
+    earlier.extend(copies.into_iter().flatten());
     if let &[shard] = &shards[..] {
         at.wb.ensure_follows(shard, earlier)?;
         at.wb.change(at.call.id(), shard, change);
@@ -477,6 +481,7 @@ fn make_change_with(
     }
     sequel(at);
     if let Some(ino) = unlinked {
+        edges::note_discard(at, ino);
         at.wb.on_unlinked(ino);
     }
     shards.iter().for_each(|&shard| at.wb.flush_if_full(shard));

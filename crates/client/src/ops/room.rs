@@ -94,7 +94,10 @@ fn refuse_edge_of_count(at: &mut Attempt<'_>, from: Ino, to: Ino) -> OpResult<()
     let (left, common) = climb(at, from, |dir| dir == top || entered.contains(&dir))?;
     entered.truncate(entered.iter().position(|&dir| dir == common).unwrap_or(entered.len()));
     match entered.iter().chain(&left).any(|&dir| at.wb.cache[dir].xattrs().is_counting()) {
-        true => Err(FsError::CrossesEdge.into()),
+        true => {
+            at.wb.sessions.meet_edge_within_area();
+            Err(FsError::CrossesEdge.into())
+        }
         false => Ok(()),
     }
 }

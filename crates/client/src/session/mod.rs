@@ -89,6 +89,7 @@ pub(crate) struct Sessions {
     ended: Vec<(ShardId, Option<Seq>)>,
     /// False only if no stream has a hold, a transaction, or an unsaved change to a remote file. That spares most calls a search.
     are_entangled: bool,
+    edges: order::Edges,
     is_closing: bool,
     /// The inode numbers that it knows may be other files' now, so it opens no session again.
     is_disowned: bool,
@@ -182,6 +183,7 @@ impl Sessions {
             open_txns: Vec::new(),
             ended: Vec::new(),
             are_entangled: false,
+            edges: order::Edges::default(),
             is_closing: false,
             is_disowned: false,
             is_revoked: false,

@@ -3,8 +3,62 @@
 use deputy_proto::{Instant, Progress, Seq, ShardId};
 
 use super::Sessions;
+use crate::api::WriterId;
 use crate::runtime::{OpResult, Runtime, Wait};
-use crate::stream::{Hold, HoldKind, Obstacle, Within};
+use crate::stream::{Area, Hold, HoldKind, Obstacle, Within};
+
+/// The edges of quotas that this client has ever had to do with.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Edges {
+    #[default]
+    None,
+    BetweenAreas,
+    /// A tree whose count was cut short has an edge, though its inodes may have the same area as those outside.
+    Anywhere,
+}
+
+/// What `ops::edges` goes by.
+impl Sessions {
+    #[inline]
+    pub(crate) fn meet(&mut self, area: Area) {
+        if area.is_some() {
+            self.edges = self.edges.max(Edges::BetweenAreas);
+        }
+    }
+
+    pub(crate) fn meet_edge_within_area(&mut self) {
+        self.edges = Edges::Anywhere;
+    }
+
+    pub(crate) fn has_met_quota(&self) -> bool {
+        self.edges > Edges::None
+    }
+
+    pub(crate) fn tells_areas_apart(&self) -> bool {
+        self.edges < Edges::Anywhere
+    }
+
+    /// Notes whose the last work on `shard` was.
+    #[inline]
+    pub(crate) fn note_work_by(&mut self, writer: Option<WriterId>, shard: ShardId, area: Area) {
+        self.meet(area);
+        self[shard].note_work_by(writer, area);
+    }
+
+    /// The last unsaved batch of each stream with work by `writer` in an area other than `spared`.
+    pub(crate) fn unsaved_work_by(
+        &self,
+        writer: Option<WriterId>,
+        spared: Option<Area>,
+    ) -> Vec<(ShardId, Seq)> {
+        let last = |shard| Some((shard, self[shard].stream().unsaved_work_by(writer, spared)?));
+        self.shards().filter_map(last).collect()
+    }
+
+    pub(crate) fn has_unsaved_discard(&self) -> bool {
+        self.shards().any(|shard| self[shard].stream().has_unsaved_discard())
+    }
+}
 
 impl Sessions {
     /// The last unsaved batch of each stream that modifies a remote file `within` that directory.

@@ -140,6 +140,11 @@ impl Session {
         &mut self.stream
     }
 
+    #[inline]
+    pub(super) fn note_work_by(&mut self, writer: Option<crate::api::WriterId>, area: crate::stream::Area) {
+        self.stream.note_work_by(writer, area);
+    }
+
     pub(crate) fn needs_flush(&self) -> bool {
         self.id.is_some() && (self.flush_at.is_some() || self.stream.writes_linger_until().is_some())
     }

@@ -174,6 +174,10 @@ impl OpenBatch {
         std::mem::take(&mut self.modified)
     }
 
+    pub(super) fn pack(&self) -> &PackBytes {
+        &self.pack
+    }
+
     pub(crate) fn pack_mut(&mut self) -> &mut PackBytes {
         &mut self.pack
     }

@@ -128,8 +128,8 @@ impl Delivery {
         matches!(self.stage, Stage::Durable) && self.diverted.is_none()
     }
 
-    pub(super) fn read(&self, range: Range<u32>) -> impl Iterator<Item = Bytes> {
-        self.bytes.slices(range)
+    pub(super) fn pack(&self) -> &PackBytes {
+        &self.bytes
     }
 
     pub(super) fn diverted_records(&self) -> Option<&Bytes> {

@@ -317,7 +317,7 @@ os.unlink(source); input('\\n')";
     }
 }
 
-fn lose_during_move(commands: &str) {
+pub(crate) fn lose_during_move(commands: &str) {
     for (from, to) in [("..", "."), (".", "..")] {
         let cluster = cluster_with(&format!("mkdir job; cd job; echo saved >{from}/f"));
         let script =

@@ -28,6 +28,7 @@ mod delegation;
 mod disk_cache;
 mod doubts;
 mod dropped_pages;
+mod edges;
 mod exchanges;
 mod formats;
 mod growth;

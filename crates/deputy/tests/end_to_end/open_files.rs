@@ -753,6 +753,8 @@ fn a_users_lost_store_keeps_no_other_user_from_writing() {
     let publish = || errno(fs::write(mount.join("done"), "x"));
     assert_eq!(as_user(publish), Some(Errno::IO));
     bash(&mount, "echo x >roots; sync roots .");
+    crate::loss::assert_refused(&mount, "echo x >dir/DONE");
+    crate::loss::assert_refused(&mount, "mv dir published");
     bash(&mount, "setpriv --reuid 4321 sh -c 'echo x >others && sync others .'");
     let report = fail(&mut loss(&mount));
     assert!(report.contains("only the users who had those files open: 1234."), "{report}");

@@ -41,7 +41,7 @@ pub(crate) fn hears_all() -> bool {
 }
 
 /// The keeper and the daemon of the job in `mnt0/job`.
-fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
+pub(crate) fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
     processes_of_job_in(&cluster.mount(0).join("job"))
 }
 

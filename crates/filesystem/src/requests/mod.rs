@@ -6,6 +6,7 @@ mod bulk;
 mod cached_reads;
 mod claimed;
 mod copies;
+mod edges;
 mod exchanges;
 mod fifos;
 mod files;
@@ -38,7 +39,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Operation, Position, Standing};
+use deputy_client::{
+    Call, CallId, Caller, Credentials, Done, FsError, Operation, OtherSides, Position, Standing, WriterId,
+};
 use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Request, Tid};
 use deputy_proto::{Ino, Place};
 use futures_util::FutureExt;
@@ -112,7 +115,7 @@ pub struct Filesystem<H> {
 #[derive(Clone, Copy)]
 pub struct Origin {
     id: CallId,
-    /// These seven are the [`Caller`]'s.
+    /// These ten are the [`Caller`]'s.
     uid: u32,
     gid: u32,
     umask: u16,
@@ -121,6 +124,8 @@ pub struct Origin {
     drops_privileges: bool,
     leaves_whiteout: bool,
     synchronous: bool,
+    writer: Option<WriterId>,
+    other_sides: OtherSides,
     request: Request,
     /// The node that the request is about, if that may be a directory.
     node: Option<NodeId>,
@@ -153,9 +158,33 @@ impl Origin {
         Origin { synchronous, ..self }
     }
 
+    /// For a change.
+    pub fn by(self, writer: Option<WriterId>) -> Origin {
+        Origin { writer, ..self }
+    }
+
+    pub fn writer(self) -> Option<WriterId> {
+        self.writer
+    }
+
+    /// For a request that may remove, replace or shorten something.
+    pub fn beside(self, other_sides: OtherSides) -> Origin {
+        Origin { other_sides, ..self }
+    }
+
     fn caller(self, standing: Standing) -> Caller {
         let Origin {
-            uid, gid, umask, reads, watches, drops_privileges, leaves_whiteout, synchronous, ..
+            uid,
+            gid,
+            umask,
+            reads,
+            watches,
+            drops_privileges,
+            leaves_whiteout,
+            synchronous,
+            writer,
+            other_sides,
+            ..
         } = self;
         Caller {
             uid,
@@ -167,6 +196,8 @@ impl Origin {
             leaves_whiteout,
             synchronous,
             standing,
+            writer,
+            other_sides,
             ..Caller::default()
         }
     }
@@ -252,6 +283,8 @@ impl<H: Host> Filesystem<H> {
             drops_privileges,
             leaves_whiteout: false,
             synchronous: false,
+            writer: None,
+            other_sides: OtherSides::Saved,
             request,
             node,
             has_taken_effect,
@@ -302,13 +335,13 @@ impl<H: Host> Filesystem<H> {
         self.admit(origin, &call)?;
         if self.is_claimed() {
             // None of the rules below is needed where the kernel sees every change.
-            let outcome = self.await_core(origin, call).await;
+            let outcome = self.call_behind_copies(origin, call).await?;
             return self.result::<O>(outcome, is_lock);
         }
         let unreserved = self.second_passes.follow(request.began, request.thread, &call);
         let creating = if let Call::Create { place, .. } = &call { Some(place.clone()) } else { None };
         let makes_name = matches!(call, Call::Create { .. } | Call::Make { .. });
-        let outcome = self.await_core(origin, call).await;
+        let outcome = self.call_behind_copies(origin, call).await?;
         let error = outcome.as_ref().err().copied();
         if let Some(dir) = node.filter(|_| makes_name && error.is_none()) {
             self.streaks.extend(request, dir);

@@ -153,6 +153,14 @@ impl Responder {
             }
             (Ok(Request::Seclude), _) if is_owner => return seclude_for(stream),
             (Ok(Request::GuardJob { connections }), _) if is_owner => return guard(stream, connections),
+            (Ok(Request::HearOfLoss { dir }), _) => {
+                let process = Peer::of(stream)?
+                    .pid
+                    .context("the mount cannot see the command")?
+                    .as_raw_pid()
+                    .cast_unsigned();
+                self.site.visits.writers.hear_of_loss(dir, process).map(Value::from).map_err(Into::into)
+            }
             (Ok(Request::CountJob), _) if is_owner => return Ok(self.profile.jobs.count(stream)?),
             (request, _) => request
                 .context("the mount does not know this request")
@@ -172,6 +180,7 @@ impl Responder {
             | Request::WatchJob { .. }
             | Request::Seclude
             | Request::CountJob
+            | Request::HearOfLoss { .. }
             | Request::GuardJob { .. } => {
                 bail!("only root or the mount's owner may keep a job")
             }

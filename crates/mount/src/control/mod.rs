@@ -81,6 +81,11 @@ pub(crate) enum Request {
     },
     /// Answered with the [`Identity`](identity::Identity) of its cluster.
     ShowIdentity,
+    /// From a command that is about to report the loss of the job in that directory, or that there is no job. Answered with whether its
+    /// own job or session had unsaved work there.
+    HearOfLoss {
+        dir: u64,
+    },
 }
 
 /// Asks the mount that `path` is on.
@@ -159,8 +164,7 @@ pub fn has_daemon(path: &Path) -> bool {
 /// The mount with `device`, as one side of a move.
 pub(crate) fn side(device: DeviceNumber, worker: u64, dir: u64) -> Side {
     // It lasts as long as a sync.
-    let ask_to_save = |stream| exchange(stream, &Request::Save, None);
-    Side { worker, dir, socket: socket_of(device), ask_to_save }
+    Side::new(worker, dir, socket_of(device), |stream| exchange(stream, &Request::Save, None))
 }
 
 fn socket_of(device: DeviceNumber) -> PathBuf {

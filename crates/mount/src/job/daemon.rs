@@ -179,7 +179,7 @@ impl Daemon {
     fn leave(&self) -> bool {
         let [shared, claimed] =
             [&self.shared, &self.claimed].map(|&Service { departure, visits, .. }| {
-                move || visits.writers.settle(|| departure.leave()).is_ok()
+                move || visits.writers.conclude(|| departure.leave()).is_ok()
             });
         thread::scope(|scope| {
             // The job's cgroup may be at its limit of threads.
@@ -237,8 +237,9 @@ impl Daemon {
                         );
                     }
                     self.shared.mount.cover(Ino(dir));
-                    let Service { mount, visits, worker, hears_all, ref connection, .. } = self.claimed;
-                    if hears_all {
+                    for &Service { mount, visits, worker, ref connection, .. } in
+                        [&self.shared, &self.claimed].into_iter().filter(|it| it.hears_all)
+                    {
                         become_side(mount, &visits.writers, control::side(connection.device(), worker, dir))?;
                     }
                     put_in_place(&self.claimed, &self.link, &sender, move |root| {

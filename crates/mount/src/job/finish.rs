@@ -16,12 +16,13 @@ use super::processes;
 use super::supervisor::{FAILURE, say};
 use super::whereabouts::{self, Whereabouts};
 use crate::control::bulk::paths::either_form;
-use crate::kernel::Peer;
+use crate::kernel::{DeviceNumber, Peer};
 use crate::workspaces::{Record, Verdict, Worker};
 use crate::{control, link};
 
 pub(super) const KEEPER_HAS_DIED: &str = "the job's keeper has died, and its work is not known to be saved";
 pub(super) const NO_JOB: &str = "no job has been started there on this mount";
+const OWN_WORK_IS_LOST: &str = "a job there has ended, and what you wrote in it is not known to be saved";
 /// A keeper that is just ending takes a connection, and drops it.
 const ATTEMPTS: usize = 100;
 
@@ -66,14 +67,21 @@ fn finish(dir: &Path, has_failed: bool) -> Result<Verdict> {
         Ok(found) if found.1.exists() => found,
         other => whereabouts::of_removed(dir).map_or(other, Ok)?,
     };
+    let verdict = hear_verdict(device, &record, has_failed)?;
+    // That lets the caller remove things again. A mount that does not answer goes on refusing it.
+    let had_work = verdict.as_ref().is_none_or(|it| it.loss.is_some())
+        && control::ask_device(device, &control::Request::HearOfLoss { dir: record.dir }).unwrap_or(false);
+    let lost = || Verdict { loss: Some(OWN_WORK_IS_LOST.into()), ..Verdict::default() };
+    verdict.or(had_work.then(lost)).context(NO_JOB)
+}
+
+fn hear_verdict(device: DeviceNumber, record: &Record, has_failed: bool) -> Result<Option<Verdict>> {
     for _ in 0..ATTEMPTS {
         let Some(keeper) = record.connect()? else {
-            let verdict: Option<_> =
-                control::ask_device(device, &control::Request::FinishJob { dir: record.dir })?;
-            return verdict.context(NO_JOB);
+            return control::ask_device(device, &control::Request::FinishJob { dir: record.dir });
         };
         if let Ok(answer) = exchange(&keeper, has_failed) {
-            return answer.map_err(|refusal| anyhow!(refusal));
+            return answer.map(Some).map_err(|refusal| anyhow!(refusal));
         }
     }
     bail!("the job's keeper takes no command, and may have too many")

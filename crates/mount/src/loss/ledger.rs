@@ -24,6 +24,7 @@ use super::place::Place;
 use super::report::LossReport;
 use crate::kernel::{Tag, ensure_state_is_shared, is_dead_mount};
 use crate::view::View;
+use crate::visits::links::unless_gone;
 
 const DIR: &str = "/run/deputy-losses";
 
@@ -34,6 +35,9 @@ const LOSS: u32 = 4;
 /// A later mount in the same place sets this one. It has a byte to itself.
 const REPLACED: u32 = u32::from_ne_bytes([0, 1, 0, 0]);
 const REPLACED_OFFSET: u64 = 1;
+/// The upper half counts the requests that are under way, and may be about to set one of the bits.
+const ONE_REQUEST: u32 = 1 << 16;
+const _: () = assert!(REPLACED < ONE_REQUEST);
 const WORD_BYTES: usize = size_of::<u32>();
 
 pub(crate) struct Ledger {
@@ -43,6 +47,18 @@ pub(crate) struct Ledger {
     sticky: AtomicU32,
     own: OnceLock<Own>,
 }
+
+/// A request that may put something at stake. A mount that takes this one's place meanwhile starts with a loss.
+pub(crate) struct Stake<'a>(Option<&'a AtomicU32>);
+
+impl Drop for Stake<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|word| _ = word.fetch_sub(ONE_REQUEST, SeqCst));
+    }
+}
+
+/// Another mount has taken this one's place. Syncs by path reach that one, which would not hear of a loss here.
+pub(crate) struct Replaced;
 
 /// This mount's file. It is locked for as long as the process lives.
 struct Own {
@@ -112,7 +128,9 @@ impl Ledger {
                     file.write_all_at(&[1], REPLACED_OFFSET)?;
                 }
                 file.read_to_end(&mut bytes)?;
-                let left = decode(&bytes);
+                let mut left = decode(&bytes);
+                left.follows_crash |=
+                    !is_dead && bytes.first_chunk().is_some_and(|&it| u32::from_ne_bytes(it) >= ONE_REQUEST);
                 superseded.extend((is_dead || left.is_open()).then(|| entry.path()));
                 inherited.merge(left);
                 is_unaccounted_for &= !its_ending.as_ref().is_some_and(|it| name.ends_with(it));
@@ -129,10 +147,21 @@ impl Ledger {
         let bits = [(has_unsaved_changes, UNSAVED), (has_claims, CLAIMS), (has_loss, LOSS)];
         let word = bits.iter().fold(0, |word, &(is_set, bit)| if is_set { word | bit } else { word });
         own.word.fetch_or(word, SeqCst);
-        own.word.fetch_and(word | self.sticky.load(SeqCst) | REPLACED, SeqCst);
+        own.word.fetch_and(word | self.sticky.load(SeqCst) | !(UNSAVED | CLAIMS | LOSS), SeqCst);
     }
 
-    /// Whether another mount has taken this one's place. Syncs by path reach that one, which would not hear of a loss here.
+    /// Keep what it returns until the request has had its effect. The later mount sets its bit before it reads the word, so one of
+    /// the two sees the other.
+    pub(crate) fn begin_stake(&self) -> Result<Stake<'_>, Replaced> {
+        if self.is_replaced() {
+            return Err(Replaced);
+        }
+        let word = self.own.get().map(|own| own.word);
+        let (before, stake) = (word.map_or(0, |word| word.fetch_add(ONE_REQUEST, SeqCst)), Stake(word));
+        if before & REPLACED == 0 { Ok(stake) } else { Err(Replaced) }
+    }
+
+    /// See [`Replaced`].
     pub(crate) fn is_replaced(&self) -> bool {
         self.own.get().is_some_and(|own| own.word.load(SeqCst) & REPLACED != 0)
     }
@@ -162,7 +191,7 @@ impl Ledger {
     /// Returns whether the mount leaves no loss behind.
     pub(crate) fn close(&self) -> Result<bool> {
         let Some(own) = self.own.get() else { return Ok(true) };
-        let is_clean = own.word.load(SeqCst) & !REPLACED == 0;
+        let is_clean = own.word.load(SeqCst) & (UNSAVED | CLAIMS | LOSS) == 0;
         if is_clean {
             unless_gone(fs::remove_file(&own.path))
                 .with_context(|| format!("cannot remove {}", own.path.display()))?;
@@ -208,14 +237,6 @@ fn decode(bytes: &[u8]) -> LossReport {
         serde_json::from_slice(json).ok().filter(|_| word & LOSS != 0).unwrap_or_default();
     report.follows_crash |= word & (UNSAVED | CLAIMS) != 0 || word & LOSS != 0 && !report.is_open();
     report
-}
-
-/// Another mount in the same place may have removed the file.
-fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 #[cfg(test)]

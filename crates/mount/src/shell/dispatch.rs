@@ -28,7 +28,8 @@ use fuser::{
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 
-use super::edge::{self, Remover};
+use super::edge::{self, sibling_call};
+use super::edge_state::Storer;
 use super::host::{Mount, is_trial_of_old_overlay};
 use super::leaving::Departure;
 use super::replies::{
@@ -37,7 +38,7 @@ use super::replies::{
 };
 use super::tasks::{prepare, run};
 use crate::kernel::{Errand, LOCKS_XATTR, NO_INODE, SYNCFS_XATTR, set_time};
-use crate::loss::ledger::Ledger;
+use crate::loss::ledger::{Ledger, Replaced};
 use crate::task::Task;
 use crate::visits::notes::Stake;
 use crate::visits::{Visit, Visits};
@@ -82,6 +83,7 @@ pub(crate) struct Adapter {
     pub(crate) ledger: &'static Ledger,
     pub(crate) visits: &'static Visits,
     pub(crate) has_xattrs: bool,
+    pub(crate) is_synchronous: bool,
 }
 
 /// At `EINTR` from a `rename` or an `rmdir`, the kernel drops the dentry and detaches what is mounted below. It need not, since it
@@ -89,11 +91,6 @@ pub(crate) struct Adapter {
 fn keeping_dentries<T>(outcome: Result<T>) -> Result<T> {
     use deputy_filesystem::Errno;
     outcome.map_err(|errno| if errno == Errno::INTR { Errno::CANCELED } else { errno })
-}
-
-/// What a request is called in the other connection's client core.
-fn sibling_call(id: RequestId) -> CallId {
-    CallId(id.0 | 1 << 61)
 }
 
 fn handle(file: FileHandle) -> Handle {
@@ -179,20 +176,37 @@ impl Adapter {
         origin: Origin,
         work: W,
     ) -> impl Future<Output = F::Output> + use<F, W> {
-        let (visit, &Adapter { ledger, visits, .. }) = (self.visit(request, Some(Stake::Changes)), self);
+        let visit = self.visit(request, Some(Stake::Changes));
+        let &Adapter { ledger, visits, is_synchronous, .. } = self;
         async move {
-            let change = if counts { visits.begin_change(visit.await) } else { Ok(None) };
-            let must_save = counts && (change.is_err() || ledger.is_replaced());
-            Box::pin(work(origin.saving(must_save))).await
+            let visit = if counts { Some(visit.await) } else { None };
+            let change = visit.map(|it| visits.begin_change(it));
+            let stake = (counts && !is_synchronous).then(|| ledger.begin_stake());
+            let must_save = matches!(change, Some(Err(_))) || matches!(stake, Some(Err(Replaced)));
+            Box::pin(work(origin.saving(must_save).by(visit.and_then(|it| it.writer).map(Into::into)))).await
         }
     }
 
-    fn remover(&self, request: &Request) -> impl Future<Output = Remover> + use<> {
-        let (thread, writers) = (Tid(request.pid()), &self.visits.writers);
-        self.visit(request, Some(Stake::Changes)).map(move |it| Remover {
-            thread,
-            writer: it.writer,
-            writers,
+    /// Does the `work` of a request that opens a file. If that can be mapped for writing, its stores are at stake until it is released.
+    fn open_file<T, F: Future<Output = Result<Cacheable<T>>>>(
+        &self,
+        request: &Request,
+        flags: OpenFlags,
+        work: F,
+    ) -> impl Future<Output = Result<Cacheable<(T, Option<Storer>)>>> + use<T, F> {
+        use deputy_filesystem::Errno;
+        let may_store = flags.0 & libc::O_ACCMODE == libc::O_RDWR && self.fs.host().allows_stores();
+        let (visit, &Adapter { ledger, visits, .. }) = (self.visit(request, Some(Stake::Changes)), self);
+        self.if_heard(request, async move {
+            let (mut storer, mut _stake) = (None, None);
+            if may_store {
+                let writer = visit.await.writer;
+                _stake = Some(ledger.begin_stake().or(Err(Errno::STALE))?);
+                let _link = visits.writers.begin_stores(writer).or(Err(Errno::NFILE))?;
+                storer = Some(Storer { writer: writer.map(Into::into), _link });
+            }
+            let Cacheable { reply, receipt } = work.await?;
+            Ok(Cacheable { reply: (reply, storer), receipt })
         })
     }
 
@@ -206,7 +220,7 @@ impl Adapter {
         async move { if visit.await.is_heard { work.await } else { Err(deputy_filesystem::Errno::ACCESS) } }
     }
 
-    /// Refuses a lock whose loss would not fail its job.
+    /// Refuses a lock whose loss would not fail its job, or would not reach the mount that has replaced this one.
     fn set_lock<F: Future<Output = Result<LockRequest>>>(
         &self,
         request: &Request,
@@ -216,13 +230,14 @@ impl Adapter {
         wait: bool,
     ) -> impl Future<Output = Result<()>> + use<F> {
         use deputy_filesystem::Errno;
-        let (fs, asker) = (self.fs, (Ino(ino.0), Tid(request.pid())));
+        let (fs, ledger, asker) = (self.fs, self.ledger, (Ino(ino.0), Tid(request.pid())));
         let visit = self.visit(request, Some(Stake::Locks));
         async move {
             let lock = lock.await?;
             if lock.mode.is_some() && !visit.await.is_noted {
                 return Err(Errno::NOLCK);
             }
+            let _stake = lock.mode.map(|_| ledger.begin_stake()).transpose().or(Err(Errno::NOLCK))?;
             let is_refused = |outcome: &Result<()>| *outcome == Err(Errno::AGAIN);
             fs.host().past_read_ahead(asker, || fs.set_lock(origin, lock, wait), is_refused).await
         }
@@ -290,7 +305,10 @@ impl Adapter {
     /// A job's other connection, and the request as that is to see it.
     fn sibling(&self, request: &Request) -> Option<(&'static Mount, Origin)> {
         let &sibling = self.fs.host().sibling.get()?;
-        Some((sibling, sibling.origin(sibling_call(request.request_id()), [0, 0], Tid(request.pid()))))
+        Some((
+            sibling,
+            sibling.origin(sibling_call(CallId(request.request_id().0)), [0, 0], Tid(request.pid())),
+        ))
     }
 
     fn save_all(&self, request: &Request) -> impl Future<Output = Result<()>> + use<> {
@@ -339,13 +357,15 @@ impl Adapter {
         let origin = origin.with_umask(umask.bits()).dropping_privileges(drop_privileges);
         self.answer_cacheable(
             reply,
-            self.if_heard(
+            self.open_file(
                 request,
+                flags,
                 self.change(request, origin, move |origin| {
                     fs.create(origin, dentry, mode.bits(), Opening(flags.0))
                 }),
             ),
-            move |reply, (open, entry)| {
+            move |reply, ((open, entry), storer)| {
+                fs.host().edge.opened(open.handle, entry.node, storer);
                 fs.host().mappable_files.opened(opener, open.handle, entry.node, flags);
                 creates.made(create, opener, INodeNo(entry.node.0), FileHandle(open.handle.0));
                 send_created(reply, (open, entry));
@@ -412,7 +432,7 @@ impl Filesystem for Adapter {
         // fuser is about to start the thread that asks again.
         self.fs.host().placement.stop_following();
         self.fs.interrupt(CallId(id.0));
-        self.fs.host().sibling.get().inspect(|sibling| sibling.interrupt(sibling_call(id)));
+        self.fs.host().sibling.get().inspect(|sibling| sibling.interrupt(sibling_call(CallId(id.0))));
         Err(Errno::EAGAIN)
     }
 
@@ -482,11 +502,14 @@ impl Filesystem for Adapter {
         };
         // An empty change is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
         let drops_privileges = drop_privileges || changes == SetAttr::default();
+        let set_size = set.size.is_some();
         let change = SetAttrRequest { node: NodeId(ino.0), handle: file.map(handle), set, drops_privileges };
         let (fs, origin) = self.begin_outside_exec(request);
         self.answer_cacheable(
             reply,
-            self.change(request, origin, move |origin| fs.setattr(origin, change)),
+            self.change(request, origin, move |origin| {
+                fs.setattr(if set_size { edge::before_discard(fs, origin) } else { origin }, change)
+            }),
             send_attr,
         );
     }
@@ -625,23 +648,14 @@ impl Filesystem for Adapter {
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
-        let sibling = self.sibling(request);
-        let remover = self.remover(request);
-        let unlink = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling, remover.await).await?;
-            fs.unlink(origin, dentry).await
-        };
+        let unlink = move |origin| fs.unlink(edge::before_discard(fs, origin), dentry);
         self.answer_cacheable(reply, self.change(request, origin, unlink), |reply, ()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
-        let ((fs, origin), sibling) = (self.begin(request), self.sibling(request));
-        let remover = self.remover(request);
-        let rmdir = move |origin| async move {
-            edge::before_removal((fs, origin), &dentry, sibling, remover.await).await?;
-            fs.rmdir(origin, dentry).await
-        };
+        let (fs, origin) = self.begin(request);
+        let rmdir = move |origin| fs.rmdir(edge::before_discard(fs, origin), dentry);
         self.acknowledge(reply, self.change(request, origin, rmdir).map(keeping_dentries));
     }
 
@@ -664,11 +678,13 @@ impl Filesystem for Adapter {
         }
         let (fs, origin) = self.begin(request);
         let claimed = self.sibling(request).filter(|(it, _)| it.is_claimed());
+        let thread = Tid(request.pid());
         let rename = move |origin: Origin| async move {
+            let moved = &[&from, &to][..if exchanges { 2 } else { 1 }];
+            let origin = edge::before_rename(fs, origin, thread, moved).await?;
             if let Some(claimed) = claimed {
-                Box::pin(fs.save_claim_below(origin, &from, claimed)).await?;
-                if exchanges {
-                    Box::pin(fs.save_claim_below(origin, &to, claimed)).await?;
+                for dentry in moved {
+                    Box::pin(fs.save_claim_below(origin, dentry, claimed)).await?;
                 }
             }
             if exchanges {
@@ -716,13 +732,15 @@ impl Filesystem for Adapter {
         let ((fs, origin), opener) = (self.begin_outside_exec(request), Task(request.pid()));
         self.answer_cacheable(
             reply,
-            self.if_heard(
+            self.open_file(
                 request,
+                flags,
                 self.change_if(flags.0 & libc::O_ACCMODE != libc::O_RDONLY, request, origin, move |origin| {
                     fs.open(origin, Ino(ino.0), Opening(flags.0))
                 }),
             ),
-            move |reply, open| {
+            move |reply, (open, storer)| {
+                fs.host().edge.opened(open.handle, NodeId(ino.0), storer);
                 fs.host().mappable_files.opened(opener, open.handle, NodeId(ino.0), flags);
                 send_opened(reply, open);
             },
@@ -796,9 +814,15 @@ impl Filesystem for Adapter {
         if write.is_mapped_page && fs.host().writes_back_copies {
             fs.expect_write_back(origin, data.len() as u32);
         }
+        let (is_mapped_page, writers) = (write.is_mapped_page, &self.visits.writers);
+        let written = self.change_if(!is_mapped_page, request, origin, move |origin| fs.write(origin, write));
         self.answer_cacheable(
             reply,
-            self.change_if(!write.is_mapped_page, request, origin, move |origin| fs.write(origin, write)),
+            written.inspect(move |outcome| {
+                if is_mapped_page && outcome.reply.is_err() {
+                    writers.note_refused_stores();
+                }
+            }),
             |reply, len| reply.written(len as u32),
         );
     }
@@ -862,11 +886,13 @@ impl Filesystem for Adapter {
         };
         let ((fs, origin), call) =
             (self.begin(request), op::Allocate { handle: handle(file), offset, len, how });
-        self.answer_cacheable(
-            reply,
-            self.change(request, origin, move |origin| fs.allocate(origin, Ino(ino.0), call)),
-            |reply, ()| reply.ok(),
-        );
+        let id = sibling_call(CallId(request.request_id().0));
+        let allocate = move |origin| async move {
+            let _lock = how.zero.then(|| fs.host().edge.note_locks(id, vec![NodeId(ino.0)], false));
+            let origin = if how.zero { edge::before_discard(fs, origin) } else { origin };
+            fs.allocate(origin, Ino(ino.0), call).await
+        };
+        self.answer_cacheable(reply, self.change(request, origin, allocate), |reply, ()| reply.ok());
     }
 
     fn flush(
@@ -923,6 +949,7 @@ impl Filesystem for Adapter {
         let released = async move {
             fs.save_landed_at_release(origin, Ino(ino.0), handle(file)).await;
             fs.release(Ino(ino.0), handle(file), Opening(flags.0)).await;
+            fs.host().edge.released(handle(file));
             fs.host().page_holder.close(NodeId(ino.0)).await;
         };
         fs.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));

@@ -1,108 +1,170 @@
 //! Moves across the edge of a job's claim.
 //!
 //! `mv` copies there, and then removes. The two sides have a client core each, so the removal could be saved alone, and a loss
-//! would take the only copy. So **nobody removes something that is saved on one side until their earlier work on the others is saved.**
-//! In a job's mount namespace the other side is in the same process. Through a public mount it is not, and [`Writers`] finds it.
+//! would take the only copy. So **nobody discards something precious on one side until their earlier work on the others is saved.**
+//! The client core says which calls do. In a job's mount namespace the other side is in the same process. Through a public mount it
+//! is not, and [`Writers`] finds it.
 
-use std::io;
-use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
 use std::pin::pin;
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use deputy_client::CallId;
-use deputy_filesystem::{Errno, Origin, Result};
+use deputy_client::{CallId, OtherSides, WriterId};
+use deputy_filesystem::{Crossing, Errno, Origin, Result, Sides};
 use deputy_kernel_cache::{Dentry, Tid};
+use deputy_proto::Ino;
 use futures_executor::block_on;
 use futures_util::future::{Either, select};
 use tracing::warn;
 
-use super::host::{Mount, this_thread};
-use crate::link;
-use crate::visits::writers::{Link, Side, Writer, Writers};
+use super::host::{Linux, Mount, this_thread};
+use crate::visits::links::Link;
+use crate::visits::writers::{Side, Writers};
 
-/// How soon the links of saved changes go.
+/// How soon the links of saved changes go, on a mount that is idle.
 const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
+/// On a busy one they go after twice this time at most. So do the lost links of writers that have ended.
+const SWEEPING_INTERVAL: Duration = Duration::from_secs(4);
 
-/// A connection, and a request as that sees it.
-type Connection<'a> = (&'a Mount, Origin);
-
-#[derive(Clone, Copy)]
-pub(crate) struct Remover {
-    pub(crate) thread: Tid,
-    pub(crate) writer: Option<Writer>,
-    pub(crate) writers: &'static Writers,
+/// What a request is called in the other connection's client core.
+pub(super) fn sibling_call(id: CallId) -> CallId {
+    CallId(id.0 | 1 << 61)
 }
 
-impl Remover {
-    fn links(self) -> Result<Vec<Link>> {
-        self.writer.map_or(Ok(Vec::new()), |it| self.writers.elsewhere(it)).map_err(|_| Errno::IO)
-    }
+/// For a request that may discard something.
+pub(super) fn before_discard(mount: &Mount, origin: Origin) -> Origin {
+    origin.beside(other_sides(mount, &mount.host().edge.links(origin.writer())))
+}
 
-    /// Fails if a side has lost work, or the remover is being killed.
-    async fn save_at(self, mount: &Mount, links: Vec<Link>) -> Result<()> {
-        for link in links {
-            let ask = self.writers.side().expect("it has found a link").ask_to_save;
-            let saved = match link::connect_at_once(&link.path).and_then(|it| Ok((it.try_clone()?, it))) {
-                Ok((stream, own)) => self.wait_for(mount, &own, move || ask(stream)).await?,
-                Err(error) => Err(error.into()),
-            };
-            if let Err(error) = saved
-                && !link.is_settled()
-            {
-                warn!("a removal is refused, since its caller's work across a job's edge is lost: {error:#}");
-                return Err(Errno::IO);
-            }
+/// The same for a rename of whatever has the `moved` names. That of a directory is never saved without its caller's work in a job below.
+pub(super) async fn before_rename(
+    mount: &Mount,
+    origin: Origin,
+    thread: Tid,
+    moved: &[&Dentry],
+) -> Result<Origin> {
+    let links = mount.host().edge.links(origin.writer());
+    let origin = origin.beside(other_sides(mount, &links));
+    for link in links?.into_iter().filter(|_| !mount.is_claimed()) {
+        if Box::pin(is_below(mount, origin, &link, moved)).await? {
+            Box::pin(save_at(mount, link, thread)).await?;
+        }
+    }
+    Ok(origin)
+}
+
+fn other_sides(mount: &Mount, links: &Result<Vec<Link>>) -> OtherSides {
+    let are_idle = links.as_ref().is_ok_and(Vec::is_empty) && busy_sibling(mount).is_none();
+    if are_idle { OtherSides::Idle } else { OtherSides::Unsaved }
+}
+
+fn busy_sibling(mount: &Mount) -> Option<&'static Mount> {
+    mount.host().sibling.get().copied().filter(|it| has_unsaved_work(it))
+}
+
+/// Whether the side of `link` is a job whose directory has one of the `names`, or is below that.
+async fn is_below(mount: &Mount, origin: Origin, link: &Link, names: &[&Dentry]) -> Result<bool> {
+    for name in names.iter().filter(|_| link.dir != Side::MACHINE) {
+        if mount.leads_to(origin, name, Ino(link.dir)).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+impl Sides for Linux {
+    async fn save_other_sides(&self, crossing: Crossing) -> Result<()> {
+        let Crossing { id, thread, writer, is_unsaved, has_stores, locked, is_truncation } = crossing;
+        let (mount, edge) = (self.mount.wait(), &self.edge);
+        let _locks = edge.note_locks(id, locked, is_truncation);
+        if has_stores {
+            write_own_stores_back(mount, sibling_call(id), thread, writer).await?;
+        }
+        if is_unsaved {
+            save_beyond(mount, sibling_call(id), thread, edge.links(writer)?).await?;
         }
         Ok(())
     }
+}
 
-    async fn wait_for<T: Send + 'static>(
-        self,
-        mount: &Mount,
-        stream: &UnixStream,
-        exchange: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T> {
-        let host = mount.host();
-        match select(pin!(host.pool.unblock(exchange)), pin!(host.until_dying(self.thread))).await {
-            Either::Left((answer, _)) => Ok(answer),
-            Either::Right(_) => {
-                let _ = stream.shutdown(Shutdown::Both);
-                Err(Errno::INTR)
+/// For a command that removes or replaces things, on a thread of its own. `forced` is a tree that goes though jobs are in it.
+pub(crate) async fn before_command(
+    mount: &Mount,
+    process: Tid,
+    writer: Option<WriterId>,
+    forced: Option<&Dentry>,
+) -> Result<()> {
+    let (id, mut links) = (command_call(), Vec::new());
+    for link in mount.host().edge.links(writer)? {
+        // Such a job may be dead or paused, and its work goes in any case.
+        let goes = is_below(mount, mount.origin(id, [0, 0], process), &link, forced.as_slice()).await?;
+        links.extend((!goes).then_some(link));
+    }
+    write_own_stores_back(mount, id, process, writer).await?;
+    save_beyond(mount, id, process, links).await
+}
+
+/// They may be across a quota's edge, where the client core keeps the order once it has them.
+async fn write_own_stores_back(
+    mount: &Mount,
+    id: CallId,
+    thread: Tid,
+    writer: Option<WriterId>,
+) -> Result<()> {
+    let nodes = &mount.host().edge.files_of(writer) & &mount.host().files_with_stores();
+    mount.host().write_back_past_locks(nodes, mount.origin(id, [0, 0], thread), thread).await
+}
+
+/// Has a job's other connection save, as the call `id`, and then the sides that have the `links`.
+async fn save_beyond(mount: &Mount, id: CallId, thread: Tid, links: Vec<Link>) -> Result<()> {
+    if let Some(other) = busy_sibling(mount) {
+        other.host().save_all_past_locks(other.origin(id, [0, 0], thread), thread).await?;
+    }
+    for link in links {
+        save_at(mount, link, thread).await?;
+    }
+    Ok(())
+}
+
+async fn save_at(mount: &Mount, link: Link, thread: Tid) -> Result<()> {
+    let host = mount.host();
+    let ask = host.edge.writers.wait().side().expect("it has found a link").ask_to_save;
+    let refusal = match host.edge.peer(&link) {
+        Ok(peer) => {
+            let saves = Arc::clone(&peer.saves);
+            let save =
+                move || peer.connect().map_err(Into::into).and_then(ask).err().map(|it| format!("{it:#}"));
+            match select(pin!(saves.ask(&host.pool, save)), pin!(host.until_dying(thread))).await {
+                Either::Left((refusal, _)) => refusal,
+                Either::Right(_) => return Err(Errno::INTR),
             }
         }
-    }
-}
-
-pub(super) async fn before_removal(
-    (mount, origin): Connection<'_>,
-    name: &Dentry,
-    sibling: Option<Connection<'_>>,
-    remover: Remover,
-) -> Result<()> {
-    let (sibling, links) = (sibling.filter(|(it, _)| has_unsaved_work(it)), remover.links()?);
-    if sibling.is_none() && links.is_empty() || Box::pin(mount.is_unsaved(origin, name)).await? {
+        Err(error) => Some(error.to_string()),
+    };
+    let Some(refusal) = refusal else { return Ok(()) };
+    let dir = link.dir;
+    if host.pool.unblock(move || link.is_settled_for(thread.0)).await.is_ok_and(|it| it) {
         return Ok(());
     }
-    if let Some((other, its_origin)) = sibling {
-        Box::pin(other.host().save_all_past_locks(its_origin, remover.thread)).await?;
-    }
-    Box::pin(remover.save_at(mount, links)).await
+    let cure = match dir {
+        Side::MACHINE => "the machine's mount has accepted that",
+        _ => "its session or job has ended, or has run `deputy job finish` for that directory",
+    };
+    warn!(
+        dir,
+        "a removal is refused, since its caller's work across a job's edge is lost, until {cure}: {refusal}"
+    );
+    Err(Errno::IO)
 }
 
-/// For `deputy remove`, on a thread of its own.
-pub(crate) async fn before_removal_of_tree(mount: &Mount, remover: Remover) -> Result<()> {
-    if let Some(other) = mount.host().sibling.get().filter(|it| has_unsaved_work(it)) {
-        save_for_command(other, remover.thread).await?;
-    }
-    remover.save_at(mount, remover.links()?).await
+fn command_call() -> CallId {
+    CallId(1 << 60 | u64::from(this_thread().0))
 }
 
 /// For any command, on a thread of its own.
 pub(crate) async fn save_for_command(mount: &Mount, process: Tid) -> Result<()> {
-    let id = CallId(1 << 60 | u64::from(this_thread().0));
-    mount.host().save_all_past_locks(mount.origin(id, [0, 0], process), process).await
+    mount.host().save_all_past_locks(mount.origin(command_call(), [0, 0], process), process).await
 }
 
 /// For a removal on another side, on a thread of its own.
@@ -116,21 +178,36 @@ pub(crate) fn save_for_other_side(mount: &Mount) -> Result<()> {
 /// Call before the first change.
 pub(crate) fn become_side(mount: &'static Mount, writers: &'static Writers, side: Side) -> io::Result<()> {
     writers.become_side(side)?;
-    let settle = move || {
-        loop {
-            writers.await_any();
-            thread::sleep(SETTLING_INTERVAL);
-            // A mount that is never idle would keep the link of every session that has ever written.
-            let _ = writers.settle(|| match has_unsaved_work(mount) && !writers.are_many() {
-                true => Err(Errno::AGAIN),
-                false => save_for_other_side(mount),
-            });
+    mount.host().edge.writers.get_or_init(|| writers);
+    thread::Builder::new().name("writers".into()).spawn(move || tend_links(mount, writers)).map(drop)
+}
+
+/// A link that outlasts its writer's unsaved work would have that writer wait for strangers, and share their losses.
+fn tend_links(mount: &Mount, writers: &Writers) {
+    let (mut swept_at, mut swept) = (Instant::now(), writers.now());
+    loop {
+        writers.await_any(SWEEPING_INTERVAL);
+        thread::sleep(SETTLING_INTERVAL);
+        let is_due = swept_at.elapsed() >= SWEEPING_INTERVAL;
+        let is_pressed = writers.are_many() || is_due && writers.is_any_idle_since(swept);
+        // Stores through mappings keep their writers' links by themselves.
+        let _ = writers.settle(|| match has_unsaved_changes(mount) {
+            true if is_pressed => block_on(mount.syncfs(mount.origin(command_call(), [0, 0], this_thread()))),
+            true => Err(Errno::AGAIN),
+            false => Ok(()),
+        });
+        if is_due {
+            writers.sweep().unwrap_or_else(|error| warn!(%error, "cannot look for the links of lost jobs"));
+            (swept_at, swept) = (Instant::now(), writers.now());
         }
-    };
-    thread::Builder::new().name("writers".into()).spawn(settle).map(drop)
+    }
+}
+
+fn has_unsaved_changes(mount: &Mount) -> bool {
+    let stakes = mount.host().driver.stakes();
+    stakes.has_unsaved_changes || stakes.has_loss
 }
 
 fn has_unsaved_work(mount: &Mount) -> bool {
-    let stakes = mount.host().driver.stakes();
-    stakes.has_unsaved_changes || stakes.has_loss || !mount.host().files_with_stores().is_empty()
+    has_unsaved_changes(mount) || !mount.host().files_with_stores().is_empty()
 }

@@ -26,6 +26,7 @@ use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
 
+use super::edge_state::Edge;
 use super::file_clock::{Bearing, FileClock};
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
@@ -56,6 +57,7 @@ pub(crate) struct Linux {
     pub(crate) driver: Driver,
     pub(crate) placement: Placement,
     reader: OnceLock<Reader>,
+    pub(super) edge: Edge,
     pub(super) mappable_files: MappableFiles,
     pub(super) read_ahead: ReadAhead,
     pub(super) page_holder: PageHolder,
@@ -71,7 +73,7 @@ pub(crate) struct Linux {
     top_name: Option<Name>,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
-    mount: &'static OnceLock<Mount>,
+    pub(super) mount: &'static OnceLock<Mount>,
     pub(super) pool: Arc<Pool>,
     /// Each reading of the kernel's table holds up all locks on the machine, and waits for every other reading.
     leased_files: Arc<SharedWork<FxHashSet<Ino>>>,
@@ -111,6 +113,7 @@ impl Linux {
         Ok(Linux {
             driver,
             placement: Placement::new()?,
+            edge: Edge::default(),
             mappable_files: MappableFiles::default(),
             read_ahead: ReadAhead::default(),
             page_holder: PageHolder::start(move |node, asked| {
@@ -205,12 +208,30 @@ impl Linux {
         self.save_what_is_sent(origin).await
     }
 
-    /// The same, but it waits for no file's lock, unless the kernel writes back copies. A removal has its file's while it waits for
-    /// another connection's save, so two could wait for each other.
+    /// The same, but it waits for no call that waits at an edge. That has its files' locks, and may wait for this save in turn.
     pub(super) async fn save_all_past_locks(&self, origin: Origin, thread: Tid) -> Result<()> {
-        let call = if self.writes_back_copies { File::sync_all } else { sync_pages };
-        self.write_pages_back(self.files_with_stores(), call, Unopened::Drop, thread).await?;
+        self.write_back_past_locks(self.files_with_stores(), origin, thread).await?;
         self.save_what_is_sent(origin).await
+    }
+
+    /// Brings the stores of `nodes` to the client core. Only an old kernel needs their locks for that, and only beside a truncation.
+    pub(super) async fn write_back_past_locks(
+        &self,
+        nodes: FxHashSet<NodeId>,
+        origin: Origin,
+        thread: Tid,
+    ) -> Result<()> {
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        let [free, locked] = self.edge.part_by_locks(nodes);
+        let call = if self.writes_back_copies { File::sync_all } else { sync_pages };
+        self.write_pages_back(free, call, Unopened::Drop, thread).await?;
+        self.write_pages_back(locked, sync_pages, Unopened::Drop, thread).await?;
+        if self.writes_back_copies {
+            self.await_unread_requests().await;
+        }
+        self.mount.wait().follow_write_backs(origin).await
     }
 
     async fn save_what_is_sent(&self, origin: Origin) -> Result<()> {

@@ -4,6 +4,7 @@ mod callers;
 mod creates;
 mod dispatch;
 mod edge;
+mod edge_state;
 mod file_clock;
 mod host;
 mod leaving;
@@ -19,6 +20,6 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
-pub(crate) use edge::{Remover, become_side, before_removal_of_tree, save_for_command, save_for_other_side};
+pub(crate) use edge::{become_side, before_command, save_for_command, save_for_other_side};
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

@@ -1,9 +1,12 @@
-//! The jobs that a thread belongs to.
+//! The jobs that a thread belongs to, and the writer.
 
 use std::ffi::CString;
 use std::hash::{BuildHasher, RandomState};
+use std::num::NonZeroU64;
+use std::ops::ControlFlow::{Break, Continue};
 use std::{fmt, fs, io};
 
+use deputy_client::WriterId;
 use serde::{Deserialize, Serialize};
 
 /// For the [notes](super::notes), and the marks of jobs whose steps a user supervises. Only root can look into it.
@@ -12,6 +15,8 @@ const PREFIX: &str = "deputy:";
 /// An ancestor may end while it is looked for. Its children have another parent by then.
 const ATTEMPTS: usize = 8;
 const MAX_ANCESTORS: usize = 256;
+/// They may give their command a session of its own, which counts as their caller's. So `cp` and `sudo rm` have one writer.
+const USER_SWITCHERS: [&str; 4] = ["sudo", "su", "runuser", "doas"];
 
 /// The name of the processes that supervise a job and its steps. Unlike an id it is the same in every namespace, and is not used again.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,6 +64,74 @@ impl fmt::Display for JobName {
     }
 }
 
+/// The processes whose changes and removals are kept in order: those of a job, or else of a session.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Writer {
+    Job(JobName),
+    Session(u32),
+}
+
+impl Writer {
+    const JOB: u64 = 1 << 32;
+    const SESSION: u64 = 2 << 32;
+
+    pub(super) fn of(thread: u32) -> io::Result<Writer> {
+        lineage_of(thread).map(|(jobs, session)| Writer::among(&jobs, session))
+    }
+
+    /// For a thread's [lineage](lineage_of).
+    pub(super) fn among(jobs: &[Job], session: u32) -> Writer {
+        jobs.first().map_or(Writer::Session(session), |job| Writer::Job(job.name))
+    }
+
+    pub(super) fn parse(text: &str) -> Option<Writer> {
+        JobName::parse(text).map(Writer::Job).or_else(|| text.parse().ok().map(Writer::Session))
+    }
+
+    /// A process in one of its jobs counts too, and so does one that can't be looked at.
+    pub(super) fn has(self, process: u32) -> bool {
+        let has = lineage_of(process).map(|(jobs, session)| match self {
+            Writer::Session(own) => own == session,
+            Writer::Job(own) => jobs.iter().any(|job| job.name == own),
+        });
+        has.unwrap_or_else(|_| fs::exists(format!("/proc/{process}")).unwrap_or(true))
+    }
+
+    /// All processes. A session's leader comes first, which spares most looks at the others.
+    pub(super) fn candidates(self) -> io::Result<Vec<u32>> {
+        let entries = fs::read_dir("/proc")?.collect::<io::Result<Vec<_>>>()?;
+        let mut all = Vec::from_iter(entries.iter().filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        all.sort_by_key(|&it| self != Writer::Session(it));
+        Ok(all)
+    }
+}
+
+impl fmt::Display for Writer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Writer::Job(name) => name.fmt(f),
+            Writer::Session(id) => id.fmt(f),
+        }
+    }
+}
+
+impl From<Writer> for WriterId {
+    fn from(writer: Writer) -> WriterId {
+        let number = match writer {
+            Writer::Job(name) => Writer::JOB | u64::from(name.0),
+            Writer::Session(id) => Writer::SESSION | u64::from(id),
+        };
+        WriterId(NonZeroU64::new(number).expect("it has its kind's bit"))
+    }
+}
+
+impl From<WriterId> for Writer {
+    fn from(WriterId(number): WriterId) -> Writer {
+        let id = number.get() as u32;
+        if number.get() & Writer::JOB == 0 { Writer::Session(id) } else { Writer::Job(JobName(id)) }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Job {
     pub(super) name: JobName,
@@ -84,21 +157,32 @@ impl Job {
 
 /// Its jobs, from the innermost, and its session.
 pub(super) fn lineage_of(thread: u32) -> io::Result<(Vec<Job>, u32)> {
-    (1..ATTEMPTS).fold(climb(thread), |jobs, _| jobs.or_else(|_| climb(thread)))
+    let all = climb(thread)?;
+    // The first process above a session is the parent of its leader.
+    let follow = |session, it: &Status| {
+        if it.session == session || it.switches_users { Continue(it.session) } else { Break(session) }
+    };
+    let (Continue(session) | Break(session)) = all.iter().try_fold(all[0].session, follow);
+    Ok((all.iter().filter_map(|it| it.job).collect(), session))
 }
 
-fn climb(mut thread: u32) -> io::Result<(Vec<Job>, u32)> {
-    let (mut jobs, mut own_session) = (Vec::new(), None);
-    for _ in 0..MAX_ANCESTORS {
-        let Status { job, parent, session, .. } = Status::of(thread)?;
-        let session = *own_session.get_or_insert(session);
-        jobs.extend(job);
-        if parent == 0 {
-            return Ok((jobs, session));
+/// Its process, and then each that is above that.
+pub(super) fn ancestry(thread: u32) -> io::Result<Vec<u32>> {
+    Ok(climb(thread)?.iter().map(|it| it.process).collect())
+}
+
+fn climb(thread: u32) -> io::Result<Vec<Status>> {
+    let attempt = || {
+        let mut all = vec![Status::of(thread)?];
+        while let Some(parent) = all.last().map(|it| it.parent).filter(|&it| it != 0) {
+            if all.len() == MAX_ANCESTORS {
+                return Err(io::Error::other("the process has too many ancestors"));
+            }
+            all.push(Status::of(parent)?);
         }
-        thread = parent;
-    }
-    Err(io::Error::other("the process has too many ancestors"))
+        Ok(all)
+    };
+    (1..ATTEMPTS).fold(attempt(), |all, _| all.or_else(|_| attempt()))
 }
 
 struct Status {
@@ -106,6 +190,8 @@ struct Status {
     job: Option<Job>,
     /// The one that it calls itself, rightly or not.
     name: Option<JobName>,
+    switches_users: bool,
+    process: u32,
     parent: u32,
     session: u32,
     filters: Option<u32>,
@@ -134,6 +220,8 @@ impl Status {
                 is_certain,
             }),
             name,
+            switches_users: USER_SWITCHERS.contains(&field("Name:\t")?),
+            process: supervisor,
             parent: field("PPid:\t")?.parse().ok()?,
             // A kernel without PID namespaces does not show it, and all are then taken for one.
             session: field("NSsid:\t").and_then(|id| id.parse().ok()).unwrap_or(0),

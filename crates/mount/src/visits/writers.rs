@@ -1,70 +1,58 @@
 //! Which of a worker's mounts have unsaved changes by whom.
 //!
-//! The machine's mount and the jobs' directories on it are the *sides* between which `mv` copies. Before a side takes a change, it
-//! links its control socket into a directory that is named for the [`Writer`]. The link goes once that writer's changes are saved.
+//! The machine's mount and the jobs' connections are the *sides* between which `mv` copies. Before a side takes a change, it makes a
+//! [`Link`] for the [`Writer`]. The link goes once that writer's changes are saved, and it has no file open that it may have mapped.
 //! So one listing tells another side whom to ask for a save, and the link of a side that has died tells it that work is lost.
 
 use std::fs::{self, DirBuilder};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::{fmt, process};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
-use super::lineage::JobName;
-use crate::workspaces::Record;
+use super::lineage::Writer;
+use super::links::{self, Link};
 
 const DIR: &str = "/run/deputy-mounts/writers";
-/// A further writer's changes are saved at once.
+/// A further writer's changes are saved at once. Those with open files don't count, since the limits on descriptors bound them.
 const MAX_WRITERS: usize = 4096;
 /// Another side may remove an empty directory at any time.
 const ATTEMPTS: usize = 8;
 
-/// The processes whose changes and removals are kept in order: those of a job, or else of a session.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Writer {
-    Job(JobName),
-    Session(u32),
-}
-
-impl Writer {
-    fn parse(text: &str) -> Option<Writer> {
-        JobName::parse(text).map(Writer::Job).or_else(|| text.parse().ok().map(Writer::Session))
-    }
-}
-
-impl fmt::Display for Writer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Writer::Job(name) => name.fmt(f),
-            Writer::Session(id) => id.fmt(f),
-        }
-    }
-}
-
 pub(crate) struct Side {
-    /// A [`Worker`](crate::workspaces::Worker)'s key.
-    pub(crate) worker: u64,
     /// The inode number of a job's directory, or [`Side::MACHINE`].
     pub(crate) dir: u64,
-    pub(crate) socket: PathBuf,
     /// Has the side at the other end save its work.
     pub(crate) ask_to_save: fn(UnixStream) -> anyhow::Result<()>,
+    socket: PathBuf,
+    /// Where all the links of its worker are.
+    root: PathBuf,
+    /// That of each of its links. No other side has ever had it.
+    name: String,
 }
 
 impl Side {
-    pub(crate) const MACHINE: u64 = 0;
+    pub(crate) const MACHINE: u64 = links::MACHINE;
 
-    fn root(&self) -> PathBuf {
-        format!("{DIR}/{:016x}", self.worker).into()
+    /// `worker` is a [`Worker`](crate::workspaces::Worker)'s key.
+    pub(crate) fn new(
+        worker: u64,
+        dir: u64,
+        socket: PathBuf,
+        ask_to_save: fn(UnixStream) -> anyhow::Result<()>,
+    ) -> Side {
+        let name = format!("{dir}.{:016x}", RandomState::new().hash_one(()));
+        Side { dir, ask_to_save, socket, root: format!("{DIR}/{worker:016x}").into(), name }
     }
 
     fn link(&self, writer: Writer) -> PathBuf {
-        self.root().join(format!("{writer}/{}.{}", self.dir, process::id()))
+        self.root.join(format!("{writer}/{}", self.name))
     }
 
     fn make_link(&self, writer: Writer) -> io::Result<()> {
@@ -75,38 +63,6 @@ impl Side {
         };
         (1..ATTEMPTS).fold(make(), |made, _| made.or_else(|_| make()))
     }
-
-    fn links_of(&self, writer: Writer) -> io::Result<Vec<Link>> {
-        let entries = match fs::read_dir(self.root().join(writer.to_string())) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?.collect::<io::Result<Vec<_>>>()?,
-        };
-        let link = |entry: fs::DirEntry| {
-            let dir = entry.file_name().to_str()?.split_once('.')?.0.parse().ok()?;
-            Some(Link { worker: self.worker, dir, path: entry.path() })
-        };
-        Ok(entries.into_iter().filter_map(link).collect())
-    }
-}
-
-/// One as another side finds it.
-pub(crate) struct Link {
-    worker: u64,
-    dir: u64,
-    pub(crate) path: PathBuf,
-}
-
-impl Link {
-    /// For one whose side does not answer: whether that has saved the changes, or is a job whose loss has been reported.
-    pub(crate) fn is_settled(&self) -> bool {
-        !self.path.exists() || self.dir != Side::MACHINE && !Record::of(self.worker, self.dir).exists()
-    }
-}
-
-/// Its directories go too if they are empty.
-fn remove(link: &Path) {
-    let _ = fs::remove_file(link);
-    let _ = link.ancestors().skip(1).take(2).try_for_each(fs::remove_dir);
 }
 
 /// Those of one mount.
@@ -120,8 +76,12 @@ pub(crate) struct Writers {
 #[derive(Default)]
 struct State {
     linked: FxHashMap<Writer, Changes>,
+    /// How many of those have no change under way.
+    idle: usize,
     /// How many changes have ended.
     ended: u64,
+    /// A write-back has come too late for the mount's last save.
+    has_refused_stores: bool,
 }
 
 #[derive(Default)]
@@ -131,35 +91,31 @@ struct Changes {
     last_ended: u64,
 }
 
-/// A change that is under way.
+/// A change that is under way. So is an open file that may get stores through a mapping.
 pub(crate) struct Change<'a>(&'a Writers, Writer);
 
 impl Drop for Change<'_> {
     fn drop(&mut self) {
-        let State { linked, ended } = &mut *self.0.state.lock();
+        let State { linked, idle, ended, .. } = &mut *self.0.state.lock();
         *ended += 1;
         let changes = linked.get_mut(&self.1).expect("its link stays");
         *changes = Changes { under_way: changes.under_way - 1, last_ended: *ended };
+        *idle += usize::from(changes.under_way == 0);
     }
 }
 
+/// A point in the order in which one mount's changes end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Moment(u64);
+
 impl Writers {
-    /// Call before the first change. It takes over the links of earlier mounts in its place, as it does their loss.
+    /// Call before the first change. A machine's mount takes over the links of earlier mounts in its place, as it does their loss.
     pub(crate) fn become_side(&self, side: Side) -> io::Result<()> {
         let side = self.side.get_or_init(|| side);
-        let entries = fs::read_dir(side.root()).into_iter().flatten().flatten();
-        for writer in entries.filter_map(|it| Writer::parse(it.file_name().to_str()?)) {
-            for link in side.links_of(writer)? {
-                if link.path == side.link(writer) {
-                    // An earlier process had this id.
-                    remove(&link.path);
-                    self.begin_change(writer)?;
-                } else if link.dir == side.dir {
-                    self.begin_change(writer)?;
-                    remove(&link.path);
-                } else if link.is_settled() && !crate::link::has_listener(&link.path) {
-                    remove(&link.path);
-                }
+        if side.dir == Side::MACHINE {
+            for link in Link::all(&side.root, None)?.into_iter().filter(|it| it.dir == side.dir) {
+                self.link(link.writer, usize::MAX)?;
+                links::remove(&link.path);
             }
         }
         Ok(())
@@ -171,41 +127,86 @@ impl Writers {
 
     /// If it fails, the change must be saved before it is answered.
     pub(crate) fn begin_change(&self, writer: Writer) -> io::Result<Option<Change<'_>>> {
+        self.link(writer, MAX_WRITERS)
+    }
+
+    /// For a file that is opened so that it can be mapped for writing. If it fails, so must that.
+    pub(crate) fn begin_stores(&self, writer: Option<Writer>) -> io::Result<Option<Change<'_>>> {
+        match writer {
+            Some(writer) => self.link(writer, usize::MAX),
+            None if self.side().is_none() => Ok(None),
+            None => Err(io::Error::other("its job and its session can't be found out")),
+        }
+    }
+
+    fn link(&self, writer: Writer, most_idle: usize) -> io::Result<Option<Change<'_>>> {
         let Some(side) = self.side() else { return Ok(None) };
-        let linked = &mut self.state.lock().linked;
-        if !linked.contains_key(&writer) {
-            if linked.len() >= MAX_WRITERS {
-                return Err(ErrorKind::QuotaExceeded.into());
-            }
-            side.make_link(writer)?;
-            self.has_some.notify_one();
+        let State { linked, idle, .. } = &mut *self.state.lock();
+        match linked.get(&writer) {
+            Some(changes) => *idle -= usize::from(changes.under_way == 0),
+            None if *idle >= most_idle => return Err(ErrorKind::QuotaExceeded.into()),
+            None => side.make_link(writer).map(|()| _ = self.has_some.notify_one())?,
         }
         linked.entry(writer).or_default().under_way += 1;
         Ok(Some(Change(self, writer)))
     }
 
-    /// The other sides that may have unsaved changes by `writer`.
-    pub(crate) fn elsewhere(&self, writer: Writer) -> io::Result<Vec<Link>> {
+    /// The other sides that may have unsaved changes by `writer`. One that is not known may be any.
+    pub(crate) fn elsewhere(&self, writer: Option<Writer>) -> io::Result<Vec<Link>> {
         let Some(side) = self.side() else { return Ok(Vec::new()) };
-        Ok(side.links_of(writer)?.into_iter().filter(|it| it.dir != side.dir).collect())
+        Ok(Link::all(&side.root, writer)?.into_iter().filter(|it| it.dir != side.dir).collect())
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        Moment(self.state.lock().ended)
     }
 
     /// `save` must succeed only if all changes that have ended before its call are saved.
     pub(crate) fn settle<E>(&self, save: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
-        let ended = self.state.lock().ended;
+        let Moment(ended) = self.now();
         save()?;
-        let linked = &mut self.state.lock().linked;
-        let saved = linked.extract_if(|_, it| it.under_way == 0 && it.last_ended <= ended);
-        saved.for_each(|(writer, _)| remove(&self.side.wait().link(writer)));
+        let State { linked, idle, .. } = &mut *self.state.lock();
+        for (writer, _) in linked.extract_if(|_, it| it.under_way == 0 && it.last_ended <= ended) {
+            *idle -= 1;
+            links::remove(&self.side.wait().link(writer));
+        }
         Ok(())
     }
 
-    /// Waits until there is one.
-    pub(crate) fn await_any(&self) {
-        self.has_some.wait_while(&mut self.state.lock(), |it| it.linked.is_empty());
+    /// The same for the end of a job's connection. Once `leave` has succeeded, no file that is still open takes another store.
+    pub(crate) fn conclude<E>(&self, leave: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
+        leave()?;
+        let state = self.state.lock();
+        let settled = state.linked.iter().filter(|(_, it)| it.under_way == 0 || !state.has_refused_stores);
+        settled.for_each(|(&writer, _)| links::remove(&self.side.wait().link(writer)));
+        Ok(())
+    }
+
+    pub(crate) fn note_refused_stores(&self) {
+        self.state.lock().has_refused_stores = true;
+    }
+
+    /// Waits until there is one, but for no longer than `patience`.
+    pub(crate) fn await_any(&self, patience: Duration) {
+        self.has_some.wait_while_for(&mut self.state.lock(), |it| it.linked.is_empty(), patience);
     }
 
     pub(crate) fn are_many(&self) -> bool {
-        self.state.lock().linked.len() >= MAX_WRITERS / 4
+        self.state.lock().idle >= MAX_WRITERS / 4
+    }
+
+    /// Whether one that has a link has changed nothing since `then`.
+    pub(crate) fn is_any_idle_since(&self, then: Moment) -> bool {
+        self.state.lock().linked.values().any(|it| it.under_way == 0 && it.last_ended <= then.0)
+    }
+
+    /// For the machine's mount: see [`links::hear`].
+    pub(crate) fn hear_of_loss(&self, dir: u64, process: u32) -> io::Result<bool> {
+        self.side().map_or(Ok(false), |side| links::hear(&side.root, dir, process))
+    }
+
+    /// It is left to the machine's mount, which sees all of the worker's processes.
+    pub(crate) fn sweep(&self) -> io::Result<()> {
+        self.side().filter(|it| it.dir == Side::MACHINE).map_or(Ok(()), |side| links::sweep(&side.root))
     }
 }

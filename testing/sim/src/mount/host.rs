@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
 use deputy_filesystem::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Mounted, Pieces,
-    Progress, Result, Runtime,
+    AppendFlag, Cached, Callers, ClientCore, Crossing, Errno, FromEnd, Job, Kernel, MappedBuffer, Mounted,
+    Pieces, Progress, Result, Runtime, Sides,
 };
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -271,6 +271,12 @@ impl Kernel for Daemon {
     /// The model's locks are always taken in turn.
     async fn pass_lock_in_turn(&self, node: NodeId, locker: Arc<OnceLock<Tid>>) -> Result<()> {
         self.pass_lock(node, locker).await
+    }
+}
+
+impl Sides for Daemon {
+    async fn save_other_sides(&self, _: Crossing) -> Result<()> {
+        unreachable!("a simulated mount gives no request other sides")
     }
 }
 

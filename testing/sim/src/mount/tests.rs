@@ -973,6 +973,7 @@ fn root_commander(thread: &Thread) -> deputy_filesystem::Commander {
         credentials,
         process: thread.id,
         is_synchronous: false,
+        writer: None,
     }
 }
 

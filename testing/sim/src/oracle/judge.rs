@@ -352,6 +352,26 @@ impl Oracle {
         states.any(|file| file.is_none_or(|file| Some(file.data.len() as u64) != expected))
     }
 
+    /// Whether it is a change that could publish a file whose stores are lost: one in a directory that names the file, and is not
+    /// everybody's unless root makes it, or root's renaming of a directory.
+    fn follows_lost_stores(&self, Pending { client, op, stamp, moment, .. }: &Pending) -> bool {
+        let is_sync = matches!(op.call, Call::Fsync { .. } | Call::SyncAll | Call::AcceptLoss { .. });
+        if !is_refused_after_loss(&op.call) || is_sync || super::losses::is_write_back(&op.call) {
+            return false;
+        }
+        let is_root = op.caller.uid == 0;
+        let follows = |tree: &super::tree::Tree, file| {
+            let moves_dir = matches!(op.call, Call::Rename { .. })
+                && op.places().iter().any(|it| tree.entry(it).is_some_and(|it| it.kind == Kind::Dir));
+            let is_in =
+                |dir| op.inos().iter().any(|&ino| ino == dir || tree.dirs_naming(ino).any(|it| it == dir));
+            let is_guarded = |dir| is_root || tree.get(dir).is_some_and(|it| it.perm & 0o002 == 0);
+            is_root && moves_dir || tree.dirs_naming(file).any(|dir| is_guarded(dir) && is_in(dir))
+        };
+        let mut files = self.accounts[client].losses.files_with_lost_stores(*stamp);
+        files.any(|file| self.history.since(*moment).any(|tree| follows(tree, file)))
+    }
+
     fn judge_failure(&mut self, now: Time, pending: &Pending, error: FsError) {
         let Pending { client, op, .. } = pending;
         self.account(*client);
@@ -369,6 +389,7 @@ impl Oracle {
             (FsError::Lost, call) => {
                 is_refused_after_loss(call)
                     && account.losses.may_refuse(op, &account.authors(op), pending.stamp)
+                    || self.follows_lost_stores(pending)
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
                             account.losses.has_hit(open.ino, open.asked)
@@ -389,6 +410,7 @@ impl Oracle {
             }
             (FsError::NotAtEnd, &Call::Write { position, .. }) => self.may_miss_end(pending, position),
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
+            (FsError::AheadOfCopy { .. }, _) => op.caller.other_sides != deputy_client::OtherSides::Saved,
             (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::NoSpace, Call::SetAttr { .. } | Call::Rename { .. })
                 if pending.began < self.overfull_until =>

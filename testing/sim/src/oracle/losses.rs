@@ -57,6 +57,8 @@ pub(crate) struct Losses {
     ever_locked: BTreeSet<Ino>,
     /// When each file last lost changes or locks, for all that the client can tell.
     hit: BTreeMap<Ino, Stamp>,
+    /// Those whose write-backs were under way when it last declared a loss.
+    with_lost_stores: BTreeMap<Ino, Stamp>,
 
     /// What the client itself has said, when it last added a loss, and when it last went back to having none.
     declared: deputy_client::Losses,
@@ -217,6 +219,7 @@ impl Losses {
         }
         if is_new {
             self.added = stamp;
+            self.with_lost_stores.extend(written_back.iter().map(|&ino| (ino, stamp)));
             self.hit.extend(written_back.into_iter().map(|ino| (ino, stamp)));
         }
         self.declared = losses;
@@ -238,6 +241,12 @@ impl Losses {
             true => self.declared.is_open() || self.cleared > began,
             false => self.cleared_for_all > began || authors.iter().any(has_met),
         }
+    }
+
+    /// The files whose stores it may have lost, by a loss that was open at some time since `then`.
+    pub(crate) fn files_with_lost_stores(&self, then: Stamp) -> impl Iterator<Item = Ino> {
+        let is_open = move |at: Stamp| at > self.cleared || self.cleared > then;
+        self.with_lost_stores.iter().filter(move |&(_, &at)| is_open(at)).map(|(&ino, _)| ino)
     }
 
     fn known(&mut self) -> impl Iterator<Item = &mut Owed> {

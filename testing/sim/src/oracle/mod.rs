@@ -519,7 +519,8 @@ impl Oracle {
             returned,
         });
         pending.recorded = Some((batch, change.print.subject));
-        self.order.record(&change, pending.stamp, stamp, &before);
+        let area = self.quotas.area_of(&before, &change);
+        self.order.record(&change, (pending.stamp, stamp), [&before, &self.history.saved], area);
         self.hold_to_quotas(&before, &change);
         self.system_calls.note_change(call, self.history.moment());
         self.sizes.record(&before, &change, &self.history);

@@ -2,10 +2,12 @@
 //!
 //! A change of names is made in their directories. A modification of an inode is made in every directory that names
 //! it, and in the inode itself. A change follows the earlier ones that were made in any of its directories, and the
-//! renaming of a directory follows those that were made below it too.
+//! renaming of a directory follows those that were made below it too. The removal or replacement of something saved follows
+//! what its writer has made or modified under another quota.
 //!
 //! When in doubt, a client orders more: the renaming of a directory after everything, and the modification of an inode
-//! that has crossed shards after and before everything. Only such a change may be lost with another stream's.
+//! that has crossed shards after and before everything, and whatever may discard something after all
+//! that is under another quota. Only such a change may be lost with another stream's.
 
 use std::collections::BTreeSet;
 
@@ -16,6 +18,9 @@ use super::broken;
 use super::history::{Change, Stamp, stream_of};
 use super::tree::Tree;
 use crate::network::ClientId;
+
+/// The innermost quota that a change is made under, if any.
+pub(super) type Area = Option<Ino>;
 
 struct Made {
     change: Change,
@@ -28,6 +33,7 @@ struct Made {
     may_follow: Vec<CallId>,
     /// Whether it modifies an inode that may be named on another shard, in a directory that its client doesn't know.
     is_remote: bool,
+    area: Option<Area>,
 }
 
 #[derive(Default)]
@@ -41,8 +47,14 @@ pub(super) struct Order {
 }
 
 impl Order {
-    /// The call behind `change` began at `began`, and has just changed the tree `before`.
-    pub(super) fn record(&mut self, change: &Change, began: Stamp, at: Stamp, before: &Tree) {
+    /// The call behind `change` began at `began`, and has just changed the tree `before`. Its `area` may not be known.
+    pub(super) fn record(
+        &mut self,
+        change: &Change,
+        (began, at): (Stamp, Stamp),
+        [before, saved]: [&Tree; 2],
+        area: Option<Area>,
+    ) {
         let dirs = match change.print.subject.filter(|_| change.print.dirs.is_empty()) {
             Some(modified) => before.dirs_naming(modified).chain([modified]).collect(),
             None => BTreeSet::from_iter(change.print.dirs.iter().copied()),
@@ -59,13 +71,26 @@ impl Order {
         );
         let is_dir = |ino| before.get(ino).is_some_and(|node| node.kind == Kind::Dir);
         let is_remote = modified.is_some_and(|ino| is_dir(ino) || self.crossed.contains(&ino));
+        let discards_saved = change.print.unlinked.is_some_and(|ino| saved.get(ino).is_some());
+        let may_discard = change.print.unlinked.is_some()
+            || matches!(change.op.call, Call::SetAttr { .. } | Call::Allocate { .. } | Call::Create { .. });
+        let may_be_copy = |earlier: &Made| {
+            !matches!(earlier.change.op.call, Call::Unlink { .. } | Call::Rmdir { .. })
+                && earlier.change.op.caller.writer == change.op.caller.writer
+                && area.zip(earlier.area).is_some_and(|(own, its)| own != its)
+        };
         let is_followed = |earlier: &&Made| {
             let bears_on_it =
                 |&dir: &Ino| dirs.contains(&dir) || renamed.iter().any(|&top| before.is_within(dir, top));
-            earlier.at < began && earlier.dirs.iter().any(bears_on_it)
+            earlier.at < began
+                && (earlier.dirs.iter().any(bears_on_it) || discards_saved && may_be_copy(earlier))
         };
-        let is_in_doubt =
-            |earlier: &&Made| is_remote || earlier.is_remote || renamed.iter().any(|&top| is_dir(top));
+        let is_in_doubt = |earlier: &&Made| {
+            is_remote
+                || earlier.is_remote
+                || renamed.iter().any(|&top| is_dir(top))
+                || may_discard && (area.is_none() || area != earlier.area)
+        };
         // Within a stream, the history checks the order of all changes.
         let elsewhere = self.open.iter().filter(|it| {
             it.change.client == change.client && stream_of(it.change.batch) != stream_of(change.batch)
@@ -73,7 +98,7 @@ impl Order {
         let follows = elsewhere.clone().filter(is_followed).map(|earlier| earlier.change.clone()).collect();
         let may_follow =
             elsewhere.filter(|it| is_followed(it) || is_in_doubt(it)).map(|it| it.change.call).collect();
-        self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote });
+        self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote, area });
     }
 
     /// `dir` goes to another shard, and what it names stays.

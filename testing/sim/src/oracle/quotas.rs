@@ -6,6 +6,7 @@ use deputy_client::{Call, Done, FsError};
 use deputy_proto::{Amount, Ino, Kind, Quota, Timestamp};
 
 use super::history::Change;
+use super::order::Area;
 use super::tree::{Node, Op};
 use super::{Oracle, Pending, Tree, broken};
 use crate::network::ClientId;
@@ -71,6 +72,20 @@ fn exceeds(more: Amount, room: Amount) -> bool {
 impl Quotas {
     pub(crate) fn all(&self) -> impl Iterator<Item = (Ino, Quota)> {
         self.by_top.iter().map(|(&top, it)| (top, it.quota))
+    }
+
+    /// For a `change` of `tree`. `None` if no directory is known to have named its inode.
+    pub(super) fn area_of(&self, tree: &Tree, change: &Change) -> Option<Area> {
+        let dir = match (change.print.dirs.first(), change.print.subject) {
+            _ if self.by_top.is_empty() => return Some(None),
+            (Some(&dir), _) => dir,
+            (None, Some(Ino::ROOT)) => return Some(None),
+            (None, subject) => match tree.get(subject?)? {
+                dir if dir.kind == Kind::Dir => dir.parent,
+                _ => *self.found_in.get(&subject?)?,
+            },
+        };
+        Some(self.over(tree, dir).first().copied())
     }
 
     /// Those that limit a file, or the entries of a directory.

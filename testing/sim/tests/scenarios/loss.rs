@@ -199,7 +199,7 @@ fn a_refused_write_back_stops_only_the_users_who_have_its_file_open() {
     let outcomes = after_a_refused_store(|world, a| {
         run_as(world, (a, 1001), async |fs| open_old_in(&fs, OpenMode::MAP_READ).await).unwrap();
     });
-    assert_eq!(outcomes, [[false; 3], [false; 3], [true; 3], [true, true, false]]);
+    assert_eq!(outcomes, [[false; 3], [false; 3], [true; 3], [false, true, false]]);
 }
 
 #[test]
@@ -207,7 +207,7 @@ fn a_refused_write_back_does_not_stop_root_for_reading_its_file() {
     let outcomes = after_a_refused_store(|world, a| {
         run_as(world, (a, 0), async |fs| open_old_in(&fs, OpenMode::MAP_READ).await).unwrap();
     });
-    assert_eq!(outcomes, [[false; 3], [true; 3], [true; 3], [true, true, false]]);
+    assert_eq!(outcomes, [[false; 3], [true; 3], [true; 3], [false, true, false]]);
 }
 
 #[test]

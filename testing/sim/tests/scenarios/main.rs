@@ -12,6 +12,7 @@ mod clones;
 mod custody;
 mod dir_times;
 mod early_grants;
+mod edges;
 mod eviction;
 mod expiry;
 mod fights;

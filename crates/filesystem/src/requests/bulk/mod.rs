@@ -42,6 +42,7 @@ pub struct Commander {
     pub process: Tid,
     /// Each change is saved before the next is made.
     pub is_synchronous: bool,
+    pub writer: Option<deputy_client::WriterId>,
 }
 
 /// Is given what has gone wrong, and the path to there from the top of the command's tree.
@@ -232,7 +233,7 @@ impl<'a, H: Host> Bulk<'a, H> {
     }
 
     async fn call_as<O: Operation>(&self, caller: Caller, operation: O) -> Result<O::Output> {
-        let caller = Caller { synchronous: self.who.is_synchronous, ..caller };
+        let caller = Caller { synchronous: self.who.is_synchronous, writer: self.who.writer, ..caller };
         if let Some(&errno) = self.progress.stop.get() {
             return Err(errno);
         }

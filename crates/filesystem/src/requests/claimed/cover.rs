@@ -53,18 +53,13 @@ impl<H: Host> Filesystem<H> {
         (claimed, its_origin): (&Self, Origin),
     ) -> Result<()> {
         let place = self.place(from);
-        if let Some(way) = claimed.call(its_origin, op::WayToClaim { dir: place.dir }).await?
+        if let Some(way) = claimed.call(its_origin, op::WayToClaim { dir: place.dir, top: None }).await?
             && let LookupResult::Found(found) = self.call(origin, op::Lookup { place }).await?
             && found.stat.ino == way
         {
             claimed.syncfs(its_origin).await?;
         }
         Ok(())
-    }
-
-    /// Whether the inode with this name is new, and not saved yet.
-    pub async fn is_unsaved(&self, origin: Origin, dentry: &Dentry) -> Result<bool> {
-        Ok(self.call(origin, op::UnsavedAt { place: self.place(dentry) }).await?.is_some())
     }
 
     pub(super) async fn look_up_unless_covered(&self, origin: Origin, place: Place) -> Result<LookupResult> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{Credentials, Limits};
 use deputy_filesystem::{Bulk, Cloned, Commander, Errno, Item, NamedAccount, Removal};
-use deputy_kernel_cache::Tid;
+use deputy_kernel_cache::{Dentry, NodeId, Tid};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, MAX_NESTED_QUOTAS, Name, Place};
 use futures_executor::block_on;
@@ -33,7 +33,7 @@ use crate::control;
 use crate::control::identity::Identity;
 use crate::kernel::{DeviceNumber, MountEntry, MountTable};
 use crate::loss::ledger::Ledger;
-use crate::shell::{Linux, Mount, Remover, before_removal_of_tree, save_for_command};
+use crate::shell::{Linux, Mount, before_command, save_for_command};
 use crate::task::Task;
 use crate::visits::Visits;
 use crate::visits::notes::Stake;
@@ -154,6 +154,8 @@ impl Site {
         let visit = (!only_lists).then(|| self.visits.look((process.0, Some(Stake::Changes))));
         let change = visit.map(|it| self.visits.begin_change(it));
         who.is_synchronous = change.as_ref().is_some_and(|it| it.is_err() || self.ledger.is_replaced());
+        let writer = visit.and_then(|it| it.writer).map(Into::into);
+        who.writer = writer;
 
         let report = |path: &[u8], errno: Errno| {
             _ = tell(News::Failed { path: path.to_vec(), errno: errno.raw_os_error() })
@@ -201,10 +203,9 @@ impl Site {
             match order {
                 Order::Remove { name, force, opens_dirs } => {
                     ensure!(!force || peer.uid.is_root(), "only root may end a claim");
-                    // The job whose claim is to end may be dead or paused.
-                    let writer = visit.and_then(|it| it.writer).filter(|_| !force);
-                    let remover = Remover { thread: process, writer, writers: &self.visits.writers };
-                    block_on(before_removal_of_tree(self.mount, remover))?;
+                    let Place { dir, name: entry } = place(&name)?;
+                    let forced = force.then(|| Dentry { parent: NodeId::of(dir), name: entry });
+                    block_on(before_command(self.mount, process, writer, forced.as_ref()))?;
                     block_on(bulk.remove(place(&name)?, Removal { ends_claims: force, opens_dirs }))
                 }
                 Order::Clone { name, purpose } => {
@@ -246,7 +247,10 @@ impl Site {
                     }
                 }
                 Order::Warm => warm(bulk, dir.ino, &self.mount.host().driver.packs()),
-                Order::Unpack { .. } => unpack(bulk, dir.ino, stream, peer.pid)?,
+                Order::Unpack { .. } => {
+                    block_on(before_command(self.mount, process, writer, None))?;
+                    unpack(bulk, dir.ino, stream, peer.pid)?;
+                }
                 Order::Quota { limits, lists_all } => {
                     let is_owner = peer.uid.is_root() || peer.uid == geteuid();
                     let dir = if lists_all && is_owner { Ino::ROOT } else { dir.ino };
@@ -315,6 +319,7 @@ fn identify(UCred { pid, uid, gid }: UCred, umask: u16) -> Result<Commander> {
         credentials: Arc::new(credentials),
         process,
         is_synchronous: false,
+        writer: None,
     })
 }
 

@@ -1,0 +1,263 @@
+//! Moves across the edge of a job or of a quota lose no synced file, wherever a daemon dies.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use deputy_local::Node;
+use rustix::fs::{FlockOperation, Mode, OFlags, flock, openat};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::claims::lose_during_move;
+use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
+use crate::jobs::Job;
+use crate::loss::{cluster_with, without_store};
+use crate::workspaces::{hears_all, on_the_worker, processes_of_job, processes_of_job_in, worker};
+
+/// Makes and maps a copy of each file in the directory that comes last. Then it fills each copy in turn, and removes its original.
+const MOVE_THROUGH_MAPPINGS: &str = "
+import mmap, os, sys
+*files, target = sys.argv[1:]
+def mapped(name):
+    copy = os.open(target + '/' + os.path.basename(name), os.O_RDWR | os.O_CREAT)
+    os.ftruncate(copy, os.stat(name).st_size); os.fsync(copy)
+    return mmap.mmap(copy, 0)
+copies = {name: mapped(name) for name in files}
+for name, copy in copies.items():
+    copy[:] = open(name, 'rb').read(); os.unlink(name)
+input('\\n')";
+
+fn kill_job_daemon(cluster: &TestCluster) {
+    kill_process(processes_of_job(cluster)[1], Signal::KILL).unwrap();
+}
+
+fn start(cluster: &TestCluster, script: &str) -> Job {
+    Job::start(worker(cluster, script).env("MOVE", MOVE_THROUGH_MAPPINGS))
+}
+
+#[test]
+fn an_edited_file_outlives_a_loss_during_its_move_across_the_edge_of_a_claim() {
+    lose_during_move("sed -i s/x/y/ $from/f; mv $from/f $to");
+}
+
+#[test]
+fn a_file_that_is_emptied_after_a_copy_across_the_edge_of_a_claim_outlives_a_loss() {
+    lose_during_move("cp $from/f $to; : >$from/f");
+}
+
+#[test]
+fn a_file_that_is_punched_out_after_a_copy_across_the_edge_of_a_claim_outlives_a_loss() {
+    lose_during_move("cp $from/f $to; fallocate --punch-hole --length 6 $from/f");
+}
+
+#[test]
+fn a_file_that_is_replaced_after_a_copy_across_the_edge_of_a_claim_outlives_a_loss() {
+    lose_during_move("cp $from/f $to; touch $from/g; mv $from/g $from/f");
+}
+
+#[test]
+fn a_file_that_is_moved_through_a_mapping_across_the_edge_of_a_quota_outlives_its_mount() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir in quota; echo saved >in/f");
+    let mut mover =
+        start(&cluster, r#"deputy quota mnt0/quota --bytes 1G >&2; python3 -c "$MOVE" mnt0/in/f mnt0/quota"#);
+    mover.line();
+    assert_eq!(bash(&cluster.mount(1), "ls in"), "");
+    cluster.kill(&[Node::Mount(0)]);
+    assert_eq!(bash(&cluster.mount(1), "cat quota/f"), "saved\n");
+}
+
+#[test]
+fn files_that_are_moved_into_a_job_through_mappings_outlive_its_daemon() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir in job; echo saved | tee in/f >in/g");
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let mut mover = start(&cluster, r#"python3 -c "$MOVE" mnt0/in/{f,g} mnt0/job"#);
+    mover.line();
+    kill_job_daemon(&cluster);
+    assert_eq!(bash(&cluster.mount(1), "ls in; cat job/f job/g"), "saved\nsaved\n");
+    assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
+}
+
+#[test]
+fn a_file_that_is_open_when_its_job_ends_well_refuses_no_later_removal() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("touch f");
+    on_the_worker(
+        &cluster,
+        "deputy job start mnt0/job; exec 3<>mnt0/job/open; deputy job finish mnt0/job 3>&-; rm mnt0/f",
+    );
+}
+
+/// `beside` stands for a `mv` that is still running.
+#[test]
+fn a_copy_that_was_lost_with_a_job_refuses_each_removal_by_its_writer_until_that_has_heard() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir job; echo saved | tee f g >h");
+    let mut job = start(&cluster, "cat mnt0/f; setsid --wait deputy run mnt0/job -- sh -c 'echo; read line'");
+    assert_eq!([job.line(), job.line()], ["saved", ""]);
+    let script = "cp mnt0/f mnt0/job; coproc beside { read; status rm mnt0/f; }; exec 4<&${beside[0]}; echo; read
+        echo $(status rm mnt0/f) $(status setsid --wait rm mnt0/g) $(status deputy job finish mnt0/job) $(status rm mnt0/h)
+        echo >&${beside[1]}; cat <&4";
+    let mut sidecar = without_store(&cluster, || {
+        let mut sidecar = start(&cluster, script);
+        sidecar.line();
+        kill_job_daemon(&cluster);
+        assert_eq!(job.end().0, Some(125));
+        sidecar
+    });
+    sidecar.go_on();
+    assert_eq!([sidecar.line(), sidecar.line()], ["1 0 125 0", "1"]);
+    assert_eq!(bash(&cluster.mount(1), "cat f"), "saved\n");
+}
+
+#[test]
+fn a_removal_through_su_has_the_writer_of_its_caller() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("chmod 777 .; mkdir job; echo saved >f");
+    let script = "deputy job start mnt0/job; cp mnt0/f mnt0/job; su nobody -s /bin/sh -c 'rm -f mnt0/f'";
+    on_the_worker(&cluster, script);
+    kill_job_daemon(&cluster);
+    assert_eq!(bash(&cluster.mount(1), "cat job/f"), "saved\n");
+    on_the_worker(&cluster, "status deputy job finish mnt0/job");
+}
+
+#[test]
+fn a_forced_removal_passes_over_only_the_jobs_in_its_own_tree() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir job; echo saved >f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
+    let script = "cd mnt0; cp f job; echo; read; echo $(status deputy remove --force f) $(status deputy remove --force job)";
+    let mut mover = without_store(&cluster, || {
+        let mut mover = start(&cluster, script);
+        mover.line();
+        kill_job_daemon(&cluster);
+        mover
+    });
+    mover.go_on();
+    assert_eq!(mover.line(), "1 0");
+    assert_eq!(bash(&cluster.mount(1), "cat *"), "saved\n");
+    on_the_worker(&cluster, "status deputy job finish mnt0/job");
+}
+
+#[test]
+fn a_jobs_removal_outside_its_directory_is_refused_if_its_copy_through_an_inherited_descriptor_is_lost() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir job; echo saved >f");
+    let script = "data=$(<../f); echo; read; echo $data >&3; echo; read; rm ../f; echo $?";
+    let mut job = start(&cluster, &format!("deputy run mnt0/job -- bash -c '{script}' 3>mnt0/copy"));
+    job.line();
+    without_store(&cluster, || {
+        job.go_on();
+        job.line();
+        cluster.kill(&[Node::Mount(0)]);
+    });
+    job.go_on();
+    assert_eq!(job.line(), "1");
+    assert_eq!(bash(&cluster.mount(1), "cat f"), "saved\n");
+}
+
+#[test]
+fn a_users_job_that_renames_a_directory_above_its_own_saves_its_work_first_and_for_no_other_rename() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir -p stage/new/job stage/other; chown -R 4321 stage");
+    let script =
+        "echo result >f; mv ../../other ../../moved; echo; read; mv ../../new ../../done; echo; read";
+    let mut job =
+        start(&cluster, &format!("as 4321 deputy run mnt0/stage/new/job -- bash -ec 'echo; read; {script}'"));
+    job.line();
+    let daemon = processes_of_job_in(&cluster.mount(0).join("stage/new/job"))[1];
+    without_store(&cluster, || {
+        job.go_on();
+        job.line();
+    });
+    job.go_on();
+    job.line();
+    kill_process(daemon, Signal::KILL).unwrap();
+    assert_eq!(bash(&cluster.mount(1), "cat stage/done/job/f"), "result\n");
+}
+
+#[test]
+fn many_removals_that_wait_for_one_job_take_few_threads_and_descriptors() {
+    const REMOVALS: usize = 200;
+    const PROGRAM: &str = "
+import os, sys, threading, time
+with open('mnt0/job/out', 'w') as out: out.write('unsaved')
+threads = [threading.Thread(target=os.unlink, args=[f'mnt0/{n}/f']) for n in range(int(sys.argv[1]))]
+for it in threads: it.start()
+time.sleep(1); assert all(it.is_alive() for it in threads); print(flush=True)
+for it in threads: it.join()
+print(flush=True)";
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with(&format!("for n in {{0..{}}}; do mkdir $n; : >$n/f; done", REMOVALS - 1));
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    let daemons = [
+        Pid::from_raw(cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap()).unwrap(),
+        processes_of_job(&cluster)[1],
+    ];
+    let descriptors =
+        || daemons.map(|it| fs::read_dir(format!("/proc/{}/fd", it.as_raw_pid())).unwrap().count());
+    let mut remover = without_store(&cluster, || {
+        let mut remover = Job::start(
+            worker(&cluster, &format!(r#"python3 -c "$PROGRAM" {REMOVALS}"#)).env("PROGRAM", PROGRAM),
+        );
+        remover.line();
+        assert!(descriptors().iter().all(|&it| it < REMOVALS), "{:?}", descriptors());
+        remover
+    });
+    remover.line();
+    assert_eq!(on_the_worker(&cluster, "deputy job finish mnt0/job; find mnt1 -name f"), "");
+}
+
+#[test]
+fn a_mount_that_has_been_replaced_takes_no_lock_and_opens_no_file_that_could_be_mapped_for_writing() {
+    let cluster = cluster_with("touch f");
+    let (mount, successor) = (cluster.mount(0), Node::Mount(2));
+    let old = File::open(&mount).unwrap();
+    succeed(Command::new("umount").arg("--lazy").arg(&mount));
+    let mut command = cluster.command("mount");
+    command.arg(&mount);
+    cluster.start(successor, command);
+    eventually("it is mounted", || cluster.log(successor).contains("mounted path="));
+    syncfs(&mount).unwrap();
+    let open = |name, flags| openat(&old, name, flags | OFlags::CLOEXEC, Mode::RWXU);
+    assert_eq!(flock(open("f", OFlags::WRONLY).unwrap(), FlockOperation::LockExclusive), Err(Errno::NOLCK));
+    // Otherwise the mount allows no such mapping.
+    if hears_all() {
+        for (name, flags) in [("f", OFlags::RDWR), ("new", OFlags::RDWR | OFlags::CREATE)] {
+            assert_eq!(open(name, flags).err(), Some(Errno::STALE));
+        }
+    }
+    cluster.kill(&[Node::Mount(0)]);
+}
+
+#[test]
+fn a_nameless_file_that_is_linked_under_a_quota_can_be_read_at_once() {
+    const PROGRAM: &str = "
+import os
+for n, size in enumerate([100, 100_000] * 5):
+    data, file = os.urandom(size), os.open('.', os.O_TMPFILE | os.O_WRONLY, 0o644)
+    os.write(file, data); os.link(str(file), str(n), src_dir_fd=os.open('/proc/self/fd', os.O_RDONLY))
+    assert open(str(n), 'rb').read() == data";
+    let cluster = cluster_with("mkdir quota");
+    let script = r#"deputy quota mnt0/quota --bytes 1G; cd mnt0/quota; python3 -c "$PROGRAM""#;
+    succeed(worker(&cluster, script).env("PROGRAM", PROGRAM));
+}
