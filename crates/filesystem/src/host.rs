@@ -10,7 +10,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize, WriterId};
+use deputy_client::{
+    Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge, Resize, Sender, WriterId,
+};
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Settle, Ticket, Tid};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 use rustc_hash::FxHashSet;
@@ -300,6 +302,9 @@ pub trait Callers {
     /// Whether it is seen to wait in a call that writes to a file.
     async fn is_writing(&self, thread: Tid) -> bool;
 
+    /// Whether it is seen to wait in `removexattr` or its like.
+    async fn is_removing_xattr(&self, thread: Tid) -> bool;
+
     /// Whether it is seen to wait in `ftruncate`.
     async fn is_truncating(&self, thread: Tid) -> bool;
 
@@ -321,6 +326,9 @@ pub trait Callers {
 
     /// What it has besides the `uid` that its request names.
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials;
+
+    /// For whom it changes an inode's attributes. This takes much longer.
+    fn sender(&self, thread: Tid) -> Sender;
 
     /// Whether it is the daemon's own, in [`Kernel::own_stat`] or [`Kernel::own_setattr`].
     fn is_own(&self, thread: Tid) -> bool;

@@ -90,4 +90,4 @@ Outside a claim the same call still comes in parts.
 
 The count of pieces took a request to have 256 pages. From Linux 6.13 on, `fs.fuse.max_pages_limit` can lower that. A direct append of few pieces, which had been joined in a claim, would then have come in parts. So the mount reads that setting as it starts, and with a lower one takes no call to have few pieces.
 
-That was found by reading, and was not run with a lower limit, which is a setting of the whole machine. Outside a claim, only a call of over 112 pieces is joined, whatever the limit.
+That was found by reading, and was not run with a lower limit, which is a setting of the whole machine. Outside a claim [the same now holds](../kernel/append-under-a-lower-page-limit.md).

@@ -51,6 +51,13 @@ pub struct SetAttr {
     pub mtime: Option<SetTime>,
 }
 
+impl SetAttr {
+    /// Whether it changes a file's contents or owners, with which its capabilities go, and perhaps setuid and setgid.
+    pub fn ends_privileges(&self) -> bool {
+        self.size.is_some() || self.uid.is_some() || self.gid.is_some()
+    }
+}
+
 /// Sets or removes one extended attribute.
 #[derive(Clone, Debug)]
 pub struct XattrChange {

@@ -90,6 +90,24 @@ pub struct Credentials {
     pub passed: Option<Gate>,
     /// What the kernel has gone by, at each inode to which this call needs access.
     pub checked: Vec<Gate>,
+    /// It may have an overlay's mounter's capabilities, which are not known. So at the gates that are `checked`, the kernel's verdict stands.
+    pub has_unknown_mounter: bool,
+    /// While this is not known, a call that depends on it fails as [`Unidentified`](crate::FsError::Unidentified).
+    pub sender: Option<Sender>,
+}
+
+/// For whom a change of attributes is made. That decides which privileges the inode loses.
+///
+/// An overlay decides that by its own caller, and passes the change on with its mounter's credentials. FUSE drops the decision,
+/// and makes a new one by those.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// No overlay is in between.
+    Caller,
+    /// An overlay is giving an inode its first attributes, as in a copy-up. That loses nothing.
+    OverlayItself,
+    /// An overlay acts for this caller, or may do so.
+    OverlayFor(Box<Caller>),
 }
 
 /// All that decides who has access to an inode.
@@ -132,6 +150,8 @@ impl Default for Credentials {
             protects_links: false,
             passed: None,
             checked: Vec::new(),
+            has_unknown_mounter: false,
+            sender: Some(Sender::Caller),
         }
     }
 }

@@ -16,7 +16,7 @@ mod write_wait;
 pub use args::{
     Allocation, CallId, Handle, Limits, NewInode, Position, SetAttr, SetTime, Sought, Victim, XattrChange,
 };
-pub use caller::{Caller, Capability, Credentials, Gate, Imprint, OtherSides, Standing, WriterId};
+pub use caller::{Caller, Capability, Credentials, Gate, Imprint, OtherSides, Sender, Standing, WriterId};
 pub use config::{Config, Now};
 pub use error::FsError;
 pub use event::{Counters, Event, Purge, Resize};

@@ -343,9 +343,13 @@ impl Node {
 /// once [`Node::require_file`] and [`file_range`] have allowed it.
 impl Node {
     pub(crate) fn set_attr(&mut self, set: &SetAttr, time: Timestamp) {
-        if set.size.is_some() || set.uid.is_some() || set.gid.is_some() {
+        if set.ends_privileges() {
             self.drop_capabilities();
         }
+        self.set_attr_keeping_capabilities(set, time);
+    }
+
+    pub(crate) fn set_attr_keeping_capabilities(&mut self, set: &SetAttr, time: Timestamp) {
         if let Some(size) = set.size {
             let old_size = std::mem::replace(&mut self.attr.size, size);
             self.contents_mut().expect("it is a file").clear(size..old_size);

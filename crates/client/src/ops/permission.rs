@@ -6,7 +6,9 @@
 
 use deputy_proto::{Attr, Expiry, Kind, OpenMode, Quota, Xattrs};
 
-use crate::api::{Caller, Capability, Credentials, FsError, Gate, SetAttr, SetTime, Standing, XattrChange};
+use crate::api::{
+    Caller, Capability, Credentials, FsError, Gate, Sender, SetAttr, SetTime, Standing, XattrChange,
+};
 use crate::cache::Node;
 
 const READ: u16 = 4;
@@ -75,7 +77,14 @@ impl<'a> Access<'a> {
     pub(super) fn remove(self, victim: &Node) -> Permitted {
         self.change_entries()?;
         let victim = Access::to(self.caller, victim);
-        require(!self.has(STICKY) || self.owns() || victim.owns() || victim.can(Capability::Fowner)?)
+        let is_whiteout = victim.attr.kind == Kind::CharDevice && victim.attr.size == 0;
+        require(
+            !self.has(STICKY)
+                || self.owns()
+                || victim.owns()
+                || victim.can(Capability::Fowner)?
+                || is_whiteout && self.is_open_to_mounter()?,
+        )
     }
 
     /// That changes a directory's `..`.
@@ -123,7 +132,12 @@ impl<'a> Access<'a> {
         } else if name == Xattrs::CAPABILITIES && value.is_some() {
             require(self.can(Capability::Setfcap)?)?;
         }
-        let is_outsider = self.has(SET_GID) && !self.may_set_gid(self.attr.gid)?;
+        let is_outsider = name == Xattrs::ACCESS_ACL
+            && self.has(SET_GID)
+            && !match self.sender()? {
+                Sender::OverlayFor(caller) => Access { caller, ..self }.may_set_gid(self.attr.gid)?,
+                Sender::Caller | Sender::OverlayItself => self.may_set_gid(self.attr.gid)?,
+            };
         Ok(XattrChange { drops_setgid: *drops_setgid || is_outsider, ..change.clone() })
     }
 
@@ -158,7 +172,7 @@ impl<'a> Access<'a> {
                 let is_outsider = perm & SET_GID != 0 && !self.may_set_gid(set.gid.unwrap_or(gid))?;
                 Some(if is_outsider { perm & !SET_GID } else { perm })
             }
-            None => match self.unprivileged_perm()? {
+            None => match self.perm_left_by(set)? {
                 // `chown(-1, -1)` arrives so, but also the kernel's notice of a write, which drops them by itself.
                 Some(_) if *set == SetAttr::default() && !self.acts_as_owner()? => {
                     require(is_being_written)?;
@@ -172,6 +186,37 @@ impl<'a> Access<'a> {
             },
         };
         Ok(SetAttr { perm, ..*set })
+    }
+
+    /// The mode after a change of other attributes, if that takes privileges away.
+    fn perm_left_by(self, set: &SetAttr) -> Permitted<Option<u16>> {
+        let may_take_some = *set == SetAttr::default() || set.ends_privileges();
+        if !may_take_some || self.attr.kind == Kind::Dir || self.attr.perm & (SET_UID | SET_GID) == 0 {
+            return Ok(None);
+        }
+        match self.sender()? {
+            Sender::Caller => self.unprivileged_perm(),
+            Sender::OverlayItself => Ok(None),
+            Sender::OverlayFor(program) => {
+                let drops_privileges = self.caller.drops_privileges || program.drops_privileges;
+                let caller = &Caller { drops_privileges, ..Caller::clone(program) };
+                Access { caller, ..self }.unprivileged_perm()
+            }
+        }
+    }
+
+    /// Whether the file has capabilities that outlast a change which would otherwise end them.
+    pub(super) fn keeps_capabilities(self, set: &SetAttr) -> Permitted<bool> {
+        let would_lose_some = set.ends_privileges() && self.xattrs.get(Xattrs::CAPABILITIES).is_some();
+        Ok(would_lose_some && *self.sender()? == Sender::OverlayItself)
+    }
+
+    fn sender(self) -> Permitted<&'a Sender> {
+        match &self.caller.standing {
+            Standing::Exempt => Ok(&Sender::Caller),
+            Standing::Unknown => Err(FsError::Unidentified),
+            Standing::Known(credentials) => credentials.sender.as_ref().ok_or(FsError::Unidentified),
+        }
     }
 
     /// The mode of a file that the caller changes, if that takes privileges from it.
@@ -234,7 +279,12 @@ impl<'a> Access<'a> {
             || self.is_granted(wanted)?
             || only_looks && self.can(Capability::DacReadSearch)?
             || can_be_forced && self.can(Capability::DacOverride)?
-            || self.ask(|it| it.passed == Some(self.gate()))?)
+            || self.ask(|it| it.passed == Some(self.gate()))?
+            || self.is_open_to_mounter()?)
+    }
+
+    fn is_open_to_mounter(self) -> Permitted<bool> {
+        self.ask(|it| it.has_unknown_mounter && self.is_as_checked(it))
     }
 
     fn gate(self) -> Gate {

@@ -56,6 +56,7 @@ mod operator;
 mod order;
 mod ordinary_user;
 mod others_work;
+mod overlays;
 mod overrides;
 mod package;
 mod page_cache;

@@ -136,7 +136,7 @@ impl<H: Host> Filesystem<H> {
                 false => Box::pin(self.answer_own(origin, node, true)).await,
             };
         }
-        // The kernel's notice of a write need not drop them: the write does if it must.
+        // The kernel's notice of a write need not drop them: the write does if it must, unless it comes through an overlay.
         let is_notice = set == SetAttr::default() && self.host.is_writing(origin.request.thread).await;
         let drops_privileges = drops_privileges && !is_notice;
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));

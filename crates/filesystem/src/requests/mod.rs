@@ -417,9 +417,18 @@ impl<H: Host> Filesystem<H> {
                     _ => None,
                 };
                 let checked = self.inspect_cache(|cache| cache.gates_checked(thread, &call));
-                let credentials =
-                    Arc::new(Credentials { passed, checked, ..self.host.credentials(thread, origin.uid) });
-                self.host.call(origin.id, origin.caller(Standing::Known(credentials)), call).await
+                let known = self.host.credentials(thread, origin.uid);
+                let known = Arc::new(Credentials { passed, checked, sender: None, ..known });
+                let caller = |known| origin.caller(Standing::Known(known));
+                match self.host.call(origin.id, caller(known.clone()), call.clone()).await {
+                    // Only an inode that has privileges to lose takes that.
+                    Err(FsError::Unidentified) => {
+                        let sender = Some(self.host.sender(thread));
+                        let known = Arc::new(Credentials { sender, ..Arc::unwrap_or_clone(known) });
+                        self.host.call(origin.id, caller(known), call).await
+                    }
+                    outcome => outcome,
+                }
             }
             outcome => outcome,
         }

@@ -1,12 +1,12 @@
 //! Extended attributes. The kernel would cache none but ACLs.
 
 use bytes::Bytes;
-use deputy_client::{Gate, Stat, XattrChange, op};
+use deputy_client::{Gate, Sender, Stat, XattrChange, op};
 use deputy_kernel_cache::{NodeId, Reply};
 use deputy_proto::{Acl, Xattrs};
 
 use super::{Filesystem, Origin};
-use crate::errno::Result;
+use crate::errno::{Errno, Result};
 use crate::host::Host;
 use crate::reply::{Cacheable, Receipt};
 
@@ -115,16 +115,39 @@ impl<H: Host> Filesystem<H> {
 
     /// `setxattr` or `removexattr`.
     pub async fn change_xattr(&self, origin: Origin, node: NodeId, change: XattrChange) -> Result<()> {
-        let ino = self.ino(node);
-        if change.name == Xattrs::CAPABILITIES {
-            Box::pin(self.follow_stores(origin, ino)).await?;
+        if change.name != Xattrs::CAPABILITIES {
+            return self.apply_xattr(origin, node, change).await;
         }
+        Box::pin(self.follow_stores(origin, self.ino(node))).await?;
+        let (removes, thread) = (change.value.is_none(), origin.request.thread);
+        match Box::pin(self.apply_xattr(origin, node, change)).await {
+            // The kernel removes capabilities before a write, which must not fail if another mount has just done so.
+            Err(Errno::NODATA) if removes && !self.host.is_removing_xattr(thread).await => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn apply_xattr(&self, origin: Origin, node: NodeId, change: XattrChange) -> Result<()> {
+        let (ino, sets_mode) = (self.ino(node), change.name == Xattrs::ACCESS_ACL);
         if self.is_claimed() {
             return Box::pin(self.claimed_change_xattr(origin, ino, change)).await;
         }
         let outcome = self.call(origin.about(node), op::ChangeXattr { ino, change }).await;
         self.changed(origin, ino);
+        if sets_mode && outcome.is_ok() {
+            Box::pin(self.give_mode_to_overlay(Origin { has_taken_effect: true, ..origin }, node)).await;
+        }
         outcome
+    }
+
+    /// An overlay copies the mode that the kernel has when an ACL has been set. It checks its callers by that, and never asks again.
+    async fn give_mode_to_overlay(&self, origin: Origin, node: NodeId) {
+        let ino = self.ino(node);
+        if self.host.sender(origin.request.thread) != Sender::Caller
+            && let Ok(stat) = self.call(origin, op::GetAttr { ino }).await
+        {
+            self.give_mode(ino, stat.attr).await;
+        }
     }
 
     async fn xattrs(&self, origin: Origin, node: NodeId) -> Result<Xattrs> {

@@ -8,15 +8,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::Credentials;
+use deputy_client::{Credentials, Sender};
 use deputy_filesystem::{AppendFlag, Callers, Errno, FromEnd, MappedBuffer, Pieces, Result, Runtime};
 use deputy_kernel_cache::Tid;
 
 use super::host::Linux;
 use super::read_call::ReadCall;
 use super::system_call::{
-    Batch, Flock, Source, Vector, append_flag, has_few_pieces, has_pass_to_spare, is_exchange, is_ftruncate,
-    is_write, paths_to_change,
+    Batch, Flock, Source, append_flag, has_few_pieces, has_pass_to_spare, is_exchange, is_ftruncate,
+    is_write, is_xattr_removal, paths_to_change,
 };
 use crate::kernel::Errand;
 use crate::task::{Activity, Sleep, Task};
@@ -181,10 +181,10 @@ impl Callers for Linux {
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
+        let Some(source) = Source::if_split(&self.system_call(thread).await, self.pages_of_a_request) else {
             return Pieces::NotSought;
         };
-        let read = move |task: Task| vector.join(task, task.longest_file()?.saturating_sub(offset));
+        let read = move |task: Task| source.read(task, task.longest_file()?.saturating_sub(offset));
         self.read_memory(thread, PATIENCE_WITH_BATCH, read).await.unwrap_or(Pieces::Unreadable)
     }
 
@@ -212,6 +212,10 @@ impl Callers for Linux {
 
     async fn is_writing(&self, thread: Tid) -> bool {
         is_write(&self.system_call(thread).await)
+    }
+
+    async fn is_removing_xattr(&self, thread: Tid) -> bool {
+        is_xattr_removal(&self.system_call(thread).await)
     }
 
     async fn is_truncating(&self, thread: Tid) -> bool {
@@ -246,6 +250,10 @@ impl Callers for Linux {
 
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
         Task::from(thread).credentials_of_request(uid)
+    }
+
+    fn sender(&self, thread: Tid) -> Sender {
+        Task::from(thread).sender()
     }
 
     fn is_own(&self, thread: Tid) -> bool {

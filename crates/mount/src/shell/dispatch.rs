@@ -568,12 +568,10 @@ impl Filesystem for Adapter {
 
     fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = Bytes::copy_from_slice(name.as_bytes());
-        // The kernel removes capabilities before a write, which must not fail if another mount has just done so.
-        let must_exist = (name != Xattrs::CAPABILITIES).then_some(true);
         self.change_xattr(
             request,
             ino,
-            XattrChange { name, value: None, must_exist, drops_setgid: false },
+            XattrChange { name, value: None, must_exist: Some(true), drops_setgid: false },
             reply,
         );
     }

@@ -54,6 +54,16 @@ const FALLOCATE: &[libc::c_long] = &[
     324,
 ];
 
+const XATTR_REMOVALS: &[libc::c_long] = &[
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
+    libc::SYS_fremovexattr,
+    // `removexattrat`
+    466,
+];
+/// The same, for 32-bit programs.
+const XATTR_REMOVALS_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[235, 236, 237] } else { &[] };
+
 /// The calls that lock a directory to change a name, and which of their arguments are such paths. They walk no others, as `link` does.
 const NAME_CHANGES: &[(libc::c_long, &[usize])] = &[
     #[cfg(target_arch = "x86_64")]
@@ -121,6 +131,18 @@ pub(super) fn number(call: &str) -> Option<libc::c_long> {
 
 pub(super) fn is_ftruncate(call: &str) -> bool {
     number(call).is_some_and(|number| FTRUNCATE.contains(&number))
+}
+
+/// A 32-bit program's `lchown` has the number of `lremovexattr`, and is told from that by its place in the program.
+pub(super) fn is_xattr_removal(call: &str) -> bool {
+    let place = call
+        .split_whitespace()
+        .next_back()
+        .and_then(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok());
+    let may_be_lchown = |number| number == libc::SYS_lremovexattr && place <= Some(u32::MAX.into());
+    number(call).is_some_and(|it| {
+        XATTR_REMOVALS.contains(&it) && !may_be_lchown(it) || XATTR_REMOVALS_32.contains(&it)
+    })
 }
 
 pub(super) fn is_write(call: &str) -> bool {
@@ -272,12 +294,7 @@ impl Vector {
     /// The longest append that is promised to be whole.
     const MAX_BYTES: u64 = 128 << 10;
 
-    /// Only if the kernel may split it.
-    pub(super) fn of(call: &str) -> Option<Vector> {
-        Vector::any_of(call).filter(|it| it.len > Vector::MAX_UNSPLIT_LEN)
-    }
-
-    fn any_of(call: &str) -> Option<Vector> {
+    fn of(call: &str) -> Option<Vector> {
         let (number, address, len) =
             (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
         let has_32_bits = LIST_WRITES_32.contains(&number);
@@ -290,7 +307,7 @@ impl Vector {
     }
 
     /// The kernel writes no more than there is `room` for.
-    pub(super) fn join(&self, caller: Task, room: u64) -> Option<Pieces> {
+    fn join(&self, caller: Task, room: u64) -> Option<Pieces> {
         let mut list = vec![0; self.len as usize * if self.has_32_bits { 8 } else { 16 }];
         caller.read_as_itself(self.address, &mut list)?;
         let words = match self.has_32_bits {
@@ -318,11 +335,16 @@ pub(super) enum Source {
 }
 
 impl Source {
+    /// Only if the kernel may split the call into requests, which have room for so many `pages`.
+    pub(super) fn if_split(call: &str, pages: usize) -> Option<Source> {
+        Source::of(call, 0).filter(|_| !has_few_pieces(call, pages))
+    }
+
     /// Only if they may be more than `sent`, and are promised to be whole in an append.
     pub(super) fn of(call: &str, sent: u64) -> Option<Source> {
         let number = number(call)?;
         if ![libc::SYS_write, libc::SYS_pwrite64].contains(&number) && !BUFFER_WRITES_32.contains(&number) {
-            return Vector::any_of(call).map(Source::Vector);
+            return Vector::of(call).map(Source::Vector);
         }
         let (address, len) = (argument(call, 1)?, argument(call, 2)?);
         (sent < len && len <= Vector::MAX_BYTES).then_some(Source::Buffer { address, len })
@@ -364,6 +386,17 @@ mod tests {
     fn no_call_has_few_pieces_if_requests_are_smaller_than_usual() {
         let call = format!("{} 0x3 0x1 0x40 0x0 0x0 0x10 0x7f 0x7f\n", libc::SYS_pwritev2);
         assert_eq!([USUAL_PAGES, 32].map(|pages| has_few_pieces(&call, pages)), [true, false]);
+    }
+
+    #[test]
+    fn an_append_is_joined_if_it_may_not_fit_into_a_request() {
+        let is_joined = |number, len: u64| {
+            let call = format!("{number} 0x3 0x1 {len:#x} 0x0 0x0 0x0 0x7f 0x7f\n");
+            [USUAL_PAGES, 16].map(|pages| Source::if_split(&call, pages).is_some())
+        };
+        assert_eq!(is_joined(libc::SYS_write, 128 << 10), [false, true]);
+        assert_eq!(is_joined(libc::SYS_writev, 112), [false, true]);
+        assert_eq!(is_joined(libc::SYS_writev, 113), [true, true]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, SetAttr};
+use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, Resize, Sender, SetAttr};
 use deputy_filesystem::{
     AppendFlag, Cached, Callers, ClientCore, Crossing, Errno, FromEnd, Job, Kernel, MappedBuffer, Mounted,
     Pieces, Progress, Result, Runtime, Sides,
@@ -363,6 +363,10 @@ impl Callers for Daemon {
         false
     }
 
+    async fn is_removing_xattr(&self, _: Tid) -> bool {
+        true
+    }
+
     /// The model undoes no write that fails.
     async fn is_truncating(&self, _: Tid) -> bool {
         true
@@ -394,6 +398,10 @@ impl Callers for Daemon {
     /// The model kernel refuses nothing either.
     fn credentials(&self, _: Tid, _: u32) -> Credentials {
         Credentials::root()
+    }
+
+    fn sender(&self, _: Tid) -> Sender {
+        Sender::Caller
     }
 
     fn is_own(&self, thread: Tid) -> bool {

@@ -2,7 +2,7 @@
 
 use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Ino, Kind, Xattrs};
 
 use super::nodes::Timeout;
 use crate::errno::{Errno, Result};
@@ -66,7 +66,12 @@ impl<H: Host> Filesystem<H> {
         }
         let change = async {
             let before = self.call(origin, op::GetAttr { ino }).await?;
-            self.call(self.for_change_of(origin, &before), op::SetAttr { ino, handle, set }).await
+            let mut checked = self.for_change_of(origin, &before);
+            if set.ends_privileges() {
+                let xattrs = self.call(origin, op::GetXattrs { ino }).await?;
+                checked.is_exempt &= xattrs.get(Xattrs::CAPABILITIES).is_none();
+            }
+            self.call(checked, op::SetAttr { ino, handle, set }).await
         };
         let stat = self.changing_by_setattr(ino, change).await?;
         if set.size.is_some() {

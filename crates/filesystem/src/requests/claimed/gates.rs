@@ -5,7 +5,7 @@
 
 use deputy_client::{Call, Stat, XattrChange, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::{Ino, Xattrs};
+use deputy_proto::{Attr, Ino, Xattrs};
 
 use super::nodes::Timeout;
 use crate::errno::Result;
@@ -72,7 +72,7 @@ impl<H: Host> Filesystem<H> {
     /// For a request that has the inode's lock, and so keeps away the writes at which the kernel discards replies. Returns whether
     /// the kernel has any mode that has come since `before`.
     async fn give_mode_under_lock(&self, origin: Origin, before: &Stat) -> bool {
-        let (ino, node) = (before.ino, NodeId::of(before.ino));
+        let ino = before.ino;
         let Ok(Stat { attr, .. }) = self.call(origin, op::GetAttr { ino }).await else { return false };
         if attr.perm == before.attr.perm {
             return true;
@@ -81,6 +81,12 @@ impl<H: Host> Filesystem<H> {
             it.counted_unlinks = it.unlinks;
             it.timeout = Timeout::None;
         });
+        self.give_mode(ino, attr).await
+    }
+
+    /// For a request that has the inode's lock. Returns whether the kernel has the mode of `attr`.
+    pub(in crate::requests) async fn give_mode(&self, ino: Ino, attr: Attr) -> bool {
+        let node = NodeId::of(ino);
         // A reply that is on its way would bring the old mode back.
         self.host.invalidate_attributes(node).await;
         for _ in 0..MAX_STATS {
