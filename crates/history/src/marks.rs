@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use crate::host::{Host, Objects};
 use crate::record::{MAX_SPENT_AT_ONCE, Record};
 use crate::stamps::{Needs, Stamps};
-use crate::twins::{self, Standing};
+use crate::twins::Standing;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What was saved in about this long before every server crashed leaves no trace in the store.
@@ -67,7 +67,7 @@ impl News {
     pub fn tell<M: Machine>(self, replica: &mut Replica<M>) {
         replica.set_copy(self.standing == Standing::Copy);
         if self.standing == Standing::Moved {
-            replica.set_moved(twins::PATIENCE);
+            replica.set_moved();
         }
         if self.is_whole {
             replica.on_reading(self.began, self.mark)

@@ -110,7 +110,7 @@ impl Twins {
     pub fn standing(&self) -> Standing {
         match self.is_established() {
             true if self.is_mute.load(Relaxed) && !lacks(Guard::TwinsAnswer) => Standing::Unsure,
-            true if self.has_moved.load(Relaxed) => Standing::Moved,
+            true if self.has_moved.load(Relaxed) && !lacks(Guard::PeersTwins) => Standing::Moved,
             true => Standing::Alone,
             false if self.twin() == Some(Twin::Runs) && !lacks(Guard::PeersTwins) => Standing::Copy,
             false => Standing::Unsure,

@@ -169,7 +169,7 @@ pub enum Guard {
     TwinsLease,
     /// A server that can't answer renews no store lease.
     TwinsAnswer,
-    /// No shard starts cold beside a server whose twin has answered.
+    /// No shard starts cold beside a server whose twin has answered, or may yet.
     PeersTwins,
 }
 

@@ -39,8 +39,6 @@ struct Peer {
     asked_at: Option<u64>,
     /// It dates from our present incarnation, though perhaps not from the peer's.
     report: Option<Report>,
-    /// The tick at which its present incarnation first reported.
-    met_at: u64,
     /// The tick at which its present incarnation last took part in Raft.
     active_at: Option<u64>,
     /// The tick at which any message last came from it.
@@ -119,9 +117,6 @@ impl Peers {
                 }
                 let content =
                     Some(Content::Report { members: report.members.clone(), commit: report.commit });
-                if is_stranger {
-                    peer.met_at = self.tick;
-                }
                 (peer.nonce, peer.incarnation, peer.report) = (nonce + 1, Some(sender), Some(*report));
                 replaced
                     .into_iter()
@@ -220,14 +215,6 @@ impl Peers {
 
     pub(crate) fn reports(&self) -> impl Iterator<Item = (ServerId, &Report)> {
         self.by_id.iter().filter_map(|(server, peer)| Some((*server, peer.report.as_ref()?)))
-    }
-
-    /// Those that have reported for less than so many `ticks`, and may yet find that they are copies.
-    pub(crate) fn unproven(&self, ticks: u64) -> impl Iterator<Item = ServerId> {
-        let new = self
-            .reports()
-            .filter(move |(server, it)| !it.is_alone && self.tick - self.by_id[server].met_at < ticks);
-        new.map(|(server, _)| server)
     }
 
     /// The leader of the latest term that anybody has reported one for, unless that is this server.

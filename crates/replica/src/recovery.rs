@@ -377,7 +377,7 @@ mod tests {
 
     fn reports(others: &[Report]) -> Reports<'_> {
         let others = (1..).map(ServerId).zip(others).collect();
-        Reports { server: ServerId(0), own: report(1, Position::default()), others, unproven: Vec::new() }
+        Reports { server: ServerId(0), own: report(1, Position::default()), others, has_moved: false }
     }
 
     #[test]

@@ -25,5 +25,16 @@ That was found by reading, and the episode `ClonesOfHungServers` then failed in 
 A server that has outwaited a twin now starts cold only beside members that have made sure of having none, or have reported for 15 s. Both objections to the dropped option fall away: servers that have restarted in place wait for nobody, and a member without the store holds the others up for 15 s at most.
 After a reboot of all, it costs nothing unless one starts over 40 s after the rest.
 
-**What is left.** A clone that can't ask its original, since it lacks the store, says nothing in those 15 s. The episode `LateCloneWithoutStore` shows that: 16 of 20 seeds fail, and its test is expected to. To wait longer would let any member without the store hold up a cold start after a reboot.
-And a store that takes no empty object has no beacons of a server that has rebooted meanwhile, so its clone asks nobody.
+**A sixth case: a clone that lacks the store** can't ask its original, and said nothing in those 15 s. The episode `LateCloneWithoutStore` failed in 16 of 20 seeds.
+No wait of a fixed length can be right, so the timer is gone. A server that has outwaited a twin starts cold only beside members that have made sure of having none, or that running servers have vouched for. The test is `so_do_clones_beside_one_that_lacks_the_store`.
+
+A copy is never sure, so among clones this rule covers the third case's too. The simulator's guard `PeersTwins` therefore removes both, and `start_up_rule::tests::nobody_starts_cold_beside_a_copy…` tests each alone.
+
+It costs this: after a reboot, a member that can't reach the store holds up the shard's cold start until it can, or until an override. A member that is down has always done so.
+
+**What is left.** A store that takes no empty object has no beacons of a server that has rebooted meanwhile, so its clone asks nobody. These cures were weighed, and none was built:
+
+| Cure | Why not |
+|---|---|
+| Keep the old boot's beacon until a new one is written | The clone would ask and wait, but the original can't answer. It would have to stop at each question, and its own next boot asks one |
+| Renew no lease without beacons | A cluster whose store is full could not start after a power cut, and it must serve before anything can be removed |

@@ -73,10 +73,7 @@ fn clones_wait_for_a_late_one_whose_original_still_serves() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: clones serve beside their originals")]
 fn so_do_clones_beside_one_that_lacks_the_store() {
-    let failures = Vec::from_iter((0..20).filter_map(|seed| story(seed, &[Episode::LateCloneWithoutStore])));
-    let have_both_served = failures.iter().any(|it| it.starts_with("Fresh:"));
-    assert!(!have_both_served, "known issue: clones serve beside their originals");
-    assert_eq!(failures, [""; 0]);
+    let failures = (0..20).filter_map(|seed| story(seed, &[Episode::LateCloneWithoutStore]));
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
 }

@@ -35,7 +35,7 @@ pub enum Episode {
     ClonesOfHungServers,
     /// As `Clones`, but the only clone whose original can answer is started last, and much later.
     LateClone,
-    /// The same, and it can't ask, since it lacks the store. That is a known issue.
+    /// The same, and it can't ask, since it lacks the store.
     LateCloneWithoutStore,
 }
 
