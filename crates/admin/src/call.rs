@@ -86,7 +86,7 @@ pub enum LeaderCall {
     Upgrade(u16),
     /// `bool`: whether that has been applied. Puts in the log that what the override of this era has left is repaired.
     Repaired { era: u64 },
-    /// `Vec<JobTop>`: all that the shard has.
+    /// `Vec<JobTop>`: all that the shard has, once the directories that are on their way to it have come.
     JobTops,
     /// `Option<JobTop>`
     JobTop(Ino),

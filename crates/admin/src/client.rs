@@ -20,6 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Admin {
     pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
+    pub(crate) recall_timeout: Duration,
     /// The most that it has heard of.
     shards: u16,
     contacts: BTreeMap<ServerId, Contact>,
@@ -37,6 +38,7 @@ impl Admin {
         Ok(Admin {
             credentials: Credentials::load(&cluster.admin_credentials(), cluster.identity())?,
             timeout: DEFAULT_TIMEOUT,
+            recall_timeout: cluster.recall_timeout,
             shards: cluster.shards,
             contacts: cluster.servers.iter().map(contact).collect(),
             leaders: BTreeMap::new(),
@@ -93,9 +95,20 @@ impl Admin {
         self.contacts.values().map(|contact| (contact.server, contact.address.clone())).collect()
     }
 
-    /// Asks the servers which there are now.
-    pub fn shards(&mut self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
-        self.cluster_status();
+    /// All that there are now. The first shard adds the others, so this fails unless its leader answers.
+    pub fn shards(&mut self) -> Result<impl ExactSizeIterator<Item = ShardId> + use<>, AdminError> {
+        let deadline = Instant::now() + self.timeout * LEADER_TIMEOUT_FACTOR;
+        while self.cluster_status().leader(ShardId(0)).is_none() {
+            if Instant::now() >= deadline {
+                return Err(AdminError::NoLeader(ShardId(0)));
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(self.shards_heard_of())
+    }
+
+    /// There may be more.
+    pub(crate) fn shards_heard_of(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
         (0..self.shards).map(ShardId)
     }
 
@@ -156,7 +169,10 @@ impl Admin {
         shard: ShardId,
         request: LeaderCall,
     ) -> Result<T, AdminError> {
-        if shard.0 >= self.shards && !self.shards().any(|it| it == shard) {
+        if shard.0 >= self.shards {
+            self.cluster_status();
+        }
+        if shard.0 >= self.shards && !self.shards()?.any(|it| it == shard) {
             return Err(AdminError::NoSuchShard(shard));
         }
         let call = Call::Leader(shard, request);

@@ -263,9 +263,23 @@ impl Change {
         }
         // A change that began at the same moment, and has lost, may have saved the same file.
         if !std::mem::replace(&mut self.is_confirmed, true) {
-            self.cluster.save(&self.path)?;
+            self.save()?;
         }
         Ok(statuses)
+    }
+
+    /// Changes only which servers the description lists, since the operator may have edited it meanwhile.
+    fn save(&self) -> anyhow::Result<()> {
+        let mut saved = Cluster::load(&self.path)?;
+        let as_edited = |ours: &Server| {
+            saved.server(ours.id).filter(|it| it.address == ours.address).unwrap_or(ours).clone()
+        };
+        let servers = Vec::from_iter(self.cluster.servers.iter().map(as_edited));
+        if servers != saved.servers {
+            saved.servers = servers;
+            saved.save(&self.path)?;
+        }
+        Ok(())
     }
 
     /// Takes this change's newcomer out of the description, unless `winner` has it too. Its id may now be another server's.
@@ -305,7 +319,7 @@ impl Change {
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
     fn spread(&mut self, roster: Roster) -> anyhow::Result<()> {
         let statuses = self.statuses()?;
-        self.cluster.save(&self.path)?;
+        self.save()?;
         self.roster = roster;
         (self.has_announced, self.is_confirmed) = (true, false);
         let call = Call::Adopt(self.roster.clone());

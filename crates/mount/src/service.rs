@@ -12,7 +12,7 @@ use deputy_cluster::Cluster;
 use deputy_driver::{Driver, MemoryLimit, Notice};
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{DiskCacheSettings, Packs};
-use deputy_proto::{Ino, cut_label};
+use deputy_proto::{CertificateName, Ino, cut_label};
 use deputy_store::Store;
 use tracing::{error, warn};
 
@@ -226,8 +226,11 @@ pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restricti
     format!("cluster={},subdir=/{subdir}{given}", cluster.id)
 }
 
+/// Brackets at its end always have the certificate, since a claim keeps only this.
 fn full_label(label: &str, credentials: &Credentials) -> String {
-    cut_label(label) + &credentials.name().map(|name| name.suffix()).unwrap_or_default()
+    let label = cut_label(label);
+    let number = label.ends_with(')').then(|| CertificateName::of_unnamed(credentials.principal()));
+    label + &credentials.name().or(number.as_ref()).map(|name| name.suffix()).unwrap_or_default()
 }
 
 fn configure(options: &Options, cluster: &Cluster, label: String, synchronous: bool) -> Config {

@@ -44,6 +44,11 @@ impl CertificateName {
         })
     }
 
+    /// What stands for a certificate with no name.
+    pub fn of_unnamed(principal: Principal) -> CertificateName {
+        CertificateName(format!("{:0PRINCIPAL_DIGITS$x}", principal.0))
+    }
+
     /// Its principal, if it stands for a certificate with no name.
     pub fn as_number(&self) -> Option<Principal> {
         u128::from_str_radix(&self.0, 16).ok().filter(|_| self.0.len() == PRINCIPAL_DIGITS).map(Principal)
@@ -58,7 +63,7 @@ impl CertificateName {
     pub fn split_label(label: &str, owner: Principal) -> (&str, CertificateName) {
         let claimed = label.strip_suffix(')').and_then(|it| it.rsplit_once(" ("));
         let claimed = claimed.and_then(|(label, name)| Some((label, name.parse::<CertificateName>().ok()?)));
-        let unnamed = || (label, CertificateName(format!("{:0PRINCIPAL_DIGITS$x}", owner.0)));
+        let unnamed = || (label, CertificateName::of_unnamed(owner));
         claimed.filter(|(_, name)| name.principal() == owner).unwrap_or_else(unnamed)
     }
 }

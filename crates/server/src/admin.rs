@@ -23,6 +23,8 @@ use crate::{audit, jobs, status, vouching};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const VOUCHING_TIME: Duration = Duration::from_secs(5);
+/// Less than an operator's command waits for an answer.
+const ARRIVAL_TIME: Duration = Duration::from_secs(1);
 /// What a busy mount puts in one.
 const PACK_BYTES: u32 = 8 << 20;
 
@@ -194,9 +196,12 @@ impl Operator<'_> {
                 self.answer(self.add_shards(shard, first, placements))
             }
             LeaderCall::TreeSizes => self.answer_from_copy(shard, Namespace::tree_sizes),
-            LeaderCall::JobTops => self.answer_from_copy(shard, |tree| {
-                Vec::from_iter(tree.all_xattrs().filter_map(|(dir, xattrs)| jobs::top(tree, dir, xattrs)))
-            }),
+            LeaderCall::JobTops => match self.await_arrivals(shard) {
+                Ok(()) => self.answer_from_copy(shard, |tree| {
+                    Vec::from_iter(tree.all_xattrs().filter_map(|(dir, xattrs)| jobs::top(tree, dir, xattrs)))
+                }),
+                declined => self.answer(declined),
+            },
             LeaderCall::JobTop(dir) => self.answer(self.shared.on_leader(shard, move |replica| {
                 let tree = replica.machine().namespace();
                 match find(replica.machine(), dir) {
@@ -288,6 +293,22 @@ impl Operator<'_> {
             repairs.into_iter().for_each(|repair| replica.machine_mut().repair(repair));
             Ok(())
         })
+    }
+
+    /// Waits for the directories that are on their way to `shard` now. The shards that had them may have let them go already.
+    fn await_arrivals(&self, shard: ShardId) -> Result<(), Declined> {
+        let mut awaited = self.shared.on_leader(shard, |replica| Ok(replica.machine().arrivals()))?;
+        let began = Instant::now();
+        while let Some(dir) = awaited.first() {
+            if began.elapsed() > ARRIVAL_TIME {
+                return Err(Declined::Busy(format!("inode {dir} is on its way to this shard")));
+            }
+            thread::sleep(ARRIVAL_TIME / 200);
+            awaited = self.shared.on_leader(shard, move |replica| {
+                Ok(awaited.into_iter().filter(|&dir| replica.machine().is_arriving(dir)).collect())
+            })?;
+        }
+        Ok(())
     }
 
     /// `search` may read all of the shard.

@@ -633,6 +633,11 @@ impl Shard {
         self.state.txns().may_bring(ino)
     }
 
+    /// The directories that [may be on their way](Self::is_arriving) from other shards.
+    pub fn arrivals(&self) -> Vec<Ino> {
+        self.state.txns().arrivals(self.state.tree().shard())
+    }
+
     pub fn leftovers(&self) -> Leftovers {
         Leftovers::of(&self.state)
     }

@@ -1,6 +1,6 @@
-# `deputy jobs` leaves out a job whose directory is moving
+# `deputy jobs` left out a job whose directory was moving
 
-**Open. Found by** [the outside check](../../measurements/new-promises-under-faults.md), in 3 of 30 listings that began just after a job's first file. It needs no fault.
+**Found by** [the outside check](../../measurements/new-promises-under-faults.md), in 3 of 30 listings that began just after a job's first file. It needs no fault.
 
 **How it shows.** A running job is missing from one listing, and is in the next. By reading, `deputy evict --worker --end-claims` can leave its claim for the same reason, and a job can be listed twice.
 
@@ -11,9 +11,15 @@
 | Shard 0 of 4 | 0 of 80 |
 | Shard 15 of 16 | 18 of 80 |
 
-| Option | Verdict |
-|---|---|
-| Ask every shard twice, and join the answers. A directory moves only once | It doubles a search of all extended attributes. And the move is a transaction, which one shard applies after the other, so by reading a gap would stay |
-| Have each shard also name the claimed directories that it has lately sent away, and follow those | That would be exact. It needs a new answer from the servers. Not built |
+**Fix.** Every shard is asked twice, and the answers are joined. A directory moves only once, so if its first shard had let it go before the first pass, the other had it prepared by then.
+A shard answers only once the directories that are prepared for it have come, which closes the gap between the two halves of the move.
 
-**Test.** `a_job_is_listed_while_its_directory_moves_to_another_shard` is expected to fail.
+The search for a job's path had the same fault: a rename above it made the job pass for one that had ended. `Admin::paths_of_jobs` now searches again while the claim is there. That was found by reading, and has no test.
+
+| Other way | Why not |
+|---|---|
+| Have each shard also name the claimed directories that it has lately sent away | It needs a new answer from the servers, and a bound for "lately" |
+
+**Cost.** Each shard searches its extended attributes twice. That was not timed.
+
+**Test.** `claims::a_job_is_listed_while_its_directory_moves_to_another_shard`.

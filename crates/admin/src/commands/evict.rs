@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         doomed.push((shard, id));
     }
     if let Some(label) = &args.label {
-        for shard in admin.shards() {
+        for shard in admin.shards()? {
             let labelled =
                 admin.sessions(shard)?.into_iter().filter(|session| session.label == cut_label(label));
             doomed.extend(labelled.map(|session| (shard, session.id)));
@@ -64,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         jobs.retain(|it| Worker::of_job(&it.top).is_called(name));
         let mut hosts =
             BTreeSet::from_iter(jobs.iter().filter_map(|it| Worker::of_job(&it.top).host.map(str::to_owned)));
-        for shard in admin.shards() {
+        for shard in admin.shards()? {
             for session in admin.sessions(shard)?.iter().filter(|it| Worker::of_session(it).is_called(name)) {
                 hosts.extend(Worker::of_session(session).host.map(str::to_owned));
                 doomed.push((shard, session.id));
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         thread::sleep(POLL_INTERVAL);
     }
     if args.end_claims {
-        let paths = admin.paths_of(&Vec::from_iter(jobs.iter().map(|it| (it.shard, it.top.volume.top))))?;
+        let paths = admin.paths_of_jobs(&jobs)?;
         for some in jobs.chunk_by(|one, next| one.shard == next.shard) {
             let volumes = some.iter().map(|it| it.top.volume).collect();
             admin.call_leader::<()>(some[0].shard, LeaderCall::EndClaims(volumes))?;

@@ -59,10 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             && args.worker.as_ref().is_none_or(|name| Worker::of_job(&job.top).is_called(name))
     };
     let jobs = Vec::from_iter(all.iter().filter(is_wanted));
-    let paths = admin.paths_of(&Vec::from_iter(jobs.iter().map(|it| (it.shard, it.top.volume.top))))?;
+    let paths = admin.paths_of_jobs(jobs.iter().copied())?;
     let mut sizes = BTreeMap::<Volume, Amount>::new();
     for some in jobs.chunks(VOLUMES_PER_CALL) {
-        for shard in admin.shards() {
+        for shard in admin.shards()? {
             let call = LeaderCall::VolumeSizes(some.iter().map(|it| it.top.volume).collect());
             for (volume, part) in admin.call_leader::<BTreeMap<Volume, Amount>>(shard, call)? {
                 let size = sizes.entry(volume).or_default();

@@ -40,7 +40,8 @@ pub fn run(Args { cluster, name, force }: Args) -> Result<()> {
         check(&cluster, &mut admin, &name).context("nothing is revoked; --force would go on")?;
     }
     eprintln!("Waiting for leases to run out, which takes less than {:?}", cluster.recall_timeout);
-    let (mut pending, mut failure) = (Vec::from_iter(admin.shards()), None);
+    admin.cluster_status();
+    let (mut pending, mut failure) = (Vec::from_iter(admin.shards_heard_of()), None);
     let mut shards = pending.len();
     while !pending.is_empty() {
         // A shard that is down must not keep the others open.
@@ -50,7 +51,8 @@ pub fn run(Args { cluster, name, force }: Args) -> Result<()> {
         thread::sleep(POLL_INTERVAL);
         if pending.is_empty() {
             // Any that is added after this inherits the revocation.
-            pending.extend(admin.shards().skip(shards));
+            failure = admin.shards().err().or(failure);
+            pending.extend(admin.shards_heard_of().skip(shards));
             shards += pending.len();
         }
     }
@@ -68,7 +70,7 @@ pub fn run(Args { cluster, name, force }: Args) -> Result<()> {
 
 fn check(cluster: &Cluster, admin: &mut Admin, name: &CertificateName) -> Result<()> {
     let (mut machines, text) = (BTreeSet::new(), name.to_string());
-    for shard in admin.shards() {
+    for shard in admin.shards()? {
         let sessions = admin.sessions(shard)?.into_iter().filter(|session| session.certificate == text);
         machines.extend(sessions.map(|it| it.label.split(':').next().unwrap_or_default().to_owned()));
     }

@@ -76,7 +76,7 @@ pub fn release_packs(option: &ClusterOption) -> anyhow::Result<()> {
     let mut admin = Admin::new(&option.load()?)?;
     // An override may have given up the holds of clones, and their copies on other shards are still there.
     admin.restore_all_holds(HOLDING_TIME).context("cannot make sure that clones keep their bytes")?;
-    for shard in admin.shards() {
+    for shard in admin.shards()? {
         while !admin.call_leader::<bool>(shard, LeaderCall::ReleasePacks)? {
             sleep(POLL_INTERVAL);
         }

@@ -57,7 +57,6 @@ fn a_claim_outlasts_its_daemon_and_keeps_the_next_job_out_until_that_forces_it()
 /// A job's first entry moves its directory, mostly to a shard that is asked earlier. Since a listing is always under way,
 /// about one move in four comes between the two shards' answers.
 #[test]
-#[should_panic(expected = "known issue: a running job is not listed")]
 fn a_job_is_listed_while_its_directory_moves_to_another_shard() {
     let cluster = TestCluster::up("--mounts 2 --shards 8");
     bash(&cluster.mount(1), "mkdir {0..63}; sync -f .");
@@ -72,8 +71,7 @@ fn a_job_is_listed_while_its_directory_moves_to_another_shard() {
         thread::scope(|scope| {
             let moving = scope.spawn(|| (job.go_on(), job.line()));
             while !moving.is_finished() {
-                let is_missing = admin.jobs().is_ok_and(|jobs| jobs.is_empty());
-                assert!(!is_missing, "known issue: a running job is not listed");
+                assert_eq!(admin.jobs().unwrap().len(), 1);
             }
         });
         job.go_on();

@@ -53,6 +53,7 @@ mod moves;
 mod nameless_files;
 mod open_files;
 mod operator;
+mod operators_answers;
 mod order;
 mod ordinary_user;
 mod others_work;

@@ -41,6 +41,12 @@ impl Txns {
         self.prepared.involving(ino).any(|(_, it)| it.footprint.brings(ino))
     }
 
+    /// The inodes of other shards for which [`Self::may_bring`] holds.
+    pub(crate) fn arrivals(&self, home: ShardId) -> Vec<Ino> {
+        let involved = self.prepared.iter().flat_map(|it| it.footprint.iter().map(|(ino, _)| ino));
+        involved.filter(|&ino| ino.origin() != home && self.may_bring(ino)).collect()
+    }
+
     /// The batches in doubt that involve `ino`. While there are any, no right on it is granted.
     fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = &Prepared> {
         self.prepared.involving(ino).filter(|(txn, _)| self.in_doubt.contains(txn)).map(|(_, it)| it)
