@@ -8,15 +8,13 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_proto::{PackId, PackStamp, ShardId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use rustix::fs::{
-    AtFlags, CWD, Dir, FileType, FsWord, Mode, OFlags, fstatfs, fstatvfs, mkdirat, openat, renameat, statat,
-    unlinkat,
-};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
 use crate::backend::{
@@ -24,14 +22,15 @@ use crate::backend::{
 };
 use crate::key::{Key, TRIES, tries_dir};
 use crate::listing::{Listing, TempFile};
+use crate::permits::Permit;
 
 const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// A pack has the bytes of files of any owner and mode, so only the user who runs the cluster may read it.
 const PRIVATE_DIR: u32 = 0o700;
 const PRIVATE_FILE: u32 = 0o600;
 const NEW_FILE: OFlags = OFlags::WRONLY.union(OFlags::CREATE).union(OFlags::EXCL).union(OFlags::CLOEXEC);
-const OVERLAYFS: FsWord = 0x794c_7630;
-const FUSE: FsWord = 0x6573_5546;
+/// An overlay keeps what it covers mounted, and so has another device. But a device's number comes again after an unmount.
+const PERMIT_LIFE: Duration = Duration::from_secs(1);
 const TOKEN_PREFIX: &str = "token-";
 /// An older token has been left by a mount that ended.
 const TOKEN_LIFE_SECONDS: i64 = 120;
@@ -41,13 +40,15 @@ pub(crate) struct Directory {
     path: PathBuf,
     /// A mount's writes are proved by its tokens, but nobody checks a server's. So that uses no overlay but one that is [allowed](Self::allow_file_system).
     is_servers: bool,
+    /// Where a permit was last found, and when.
+    allowed: Mutex<Option<(Location, Instant)>>,
     /// Shards whose directories this process knows to be durable.
     synced: Mutex<FxHashSet<ShardId>>,
 }
 
 impl Directory {
     pub(crate) fn new(path: PathBuf, is_servers: bool) -> Directory {
-        Directory { path, is_servers, synced: Mutex::default() }
+        Directory { path, is_servers, allowed: Mutex::default(), synced: Mutex::default() }
     }
 
     pub(crate) fn create(&self) -> io::Result<()> {
@@ -61,7 +62,28 @@ impl Directory {
     /// Lets servers use the store on the file system that it is on now.
     pub(crate) fn allow_file_system(&self) -> io::Result<()> {
         let root = self.open()?;
-        lacking_permit(&root)?.map_or(Ok(()), |name| publish(&root, &name, &[]))
+        self.lacking_permit(&root)?.map_or(Ok(()), |name| publish(&root, &name, &[]))
+    }
+
+    /// The name of the file that would allow the file system of `root`, if that needs one and has none.
+    fn lacking_permit(&self, root: &File) -> io::Result<Option<String>> {
+        if !Permit::is_needed_for(root)? {
+            return Ok(None);
+        }
+        let location = location_of(root)?;
+        if self.allowed.lock().is_some_and(|(at, found)| at == location && found.elapsed() < PERMIT_LIFE) {
+            return Ok(None);
+        }
+        let permit = Permit::of(root)?;
+        if unless_missing(statat(root, &permit.name, AtFlags::empty()))?.is_none() {
+            if !permit.is_inherited(&names(root)?) {
+                return Ok(Some(permit.name));
+            }
+            // The old one holds until this succeeds.
+            _ = openat(root, &permit.name, NEW_FILE, Mode::from_raw_mode(PRIVATE_FILE));
+        }
+        *self.allowed.lock() = Some((location, Instant::now()));
+        Ok(None)
     }
 
     /// Fails unless the store is there.
@@ -73,7 +95,7 @@ impl Directory {
             io::Error::other(missing_marker(self.path.file_name().unwrap_or_default().display()))
         })?;
         if self.is_servers
-            && let Some(name) = lacking_permit(&root)?
+            && let Some(name) = self.lacking_permit(&root)?
         {
             let permit = self.path.join(name);
             return Err(io::Error::other(format!(
@@ -235,19 +257,6 @@ impl Directory {
 
 fn token_name(token: u64) -> String {
     format!("{TOKEN_PREFIX}{token:016x}")
-}
-
-/// The name of the file that would allow the file system of `root`, if that needs one and has none.
-///
-/// An overlay shows the permits from below it, so each is named for its file system.
-fn lacking_permit(root: &File) -> io::Result<Option<String>> {
-    let kind = match fstatfs(root)?.f_type {
-        OVERLAYFS => "overlayfs",
-        FUSE => "fuse",
-        _ => return Ok(None),
-    };
-    let name = format!("allow-{kind}-{:x}", fstatvfs(root)?.f_fsid);
-    Ok(unless_missing(statat(root, &name, AtFlags::empty()))?.is_none().then_some(name))
 }
 
 fn location_of(root: &File) -> io::Result<Location> {

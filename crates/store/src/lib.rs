@@ -22,6 +22,7 @@ mod listing_lag;
 mod marks;
 mod notary;
 pub mod parts;
+mod permits;
 mod read_back;
 mod requests;
 mod resolver;

@@ -63,3 +63,21 @@ Each operation checks that where it checks the marker, so an overlay that comes 
 **What is left,** by reading but for `a_server_whose_store_is_allowed_on_fuse…`, which is expected to fail. FUSE has no id, nor has an overlay one of its own before Linux 6.6, so there a permit holds for others of its kind, or on the same upper disk. `deputy up` below an overlay on the whole cluster saves into that, with the servers' disks.
 
 **Tests.** In `moved_store`: `an_only_server_below_an_overlay…`, `servers_that_are_all_below_one_overlay…`, `a_cluster_that_is_copied_whole…` and `a_sole_replica_on_overlayfs…`.
+
+## Permits name their mounts
+
+**Found by** a reader of this journal: the table of mounts tells more than `statfs` does.
+
+**Fix.** A permit's name also has a hash (`store/src/permits.rs`). For an overlay that is of its upper layer's path. For FUSE it is of the kind, such as `fuse.s3fs`, and the store's path from that file system's root. An old permit holds until the first server has written a new one beside it.
+
+| Other way | Why not |
+|---|---|
+| Refuse FUSE altogether | Stores on s3fs and ceph-fuse work today |
+| Hash the mount's source too | Each machine may name one export in its own way, and overlays of FUSE all give their program's name |
+| The device's number | It changes with each mount, so every reboot would need an operator |
+
+**Cost.** On those file systems a server reads its table of mounts once a second. A store that is moved within FUSE, or an overlay whose upper layer is, needs a new permit.
+
+**What is left.** An overlay of FUSE over one of its own kind, with the same root. Nothing that outlasts a reboot tells that from the file system itself, mounted again. `a_cover_of_the_same_kind_of_fuse…` is expected to fail.
+
+**Test.** `moved_store::a_server_whose_store_is_allowed_on_fuse…`, with both forms of the permit. No test has two overlays on a kernel before 6.6.

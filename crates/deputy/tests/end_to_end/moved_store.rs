@@ -172,21 +172,45 @@ fn a_sole_replica_on_overlayfs_that_restarts_while_the_other_servers_are_down_ta
     });
 }
 
-/// A copy on another mount of FUSE stands for an overlay of that kind.
-#[test]
-#[should_panic(expected = "known issue: one permit holds for all of FUSE")]
-fn a_server_whose_store_is_allowed_on_fuse_refuses_another_mount_of_fuse_that_covers_it() {
+/// Whether a server refuses its store on the first mount of `outer`, once `cover` has made a copy of it, and that is mounted there.
+/// The copy stands for an overlay of FUSE. With `is_old`, the store begins with the permit of format 10.
+fn is_cover_of_fuse_refused(is_old: bool, cover: impl FnOnce(&TestCluster) -> PathBuf) -> bool {
     let outer = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let store = outer.mount(0).join("store");
-    let options = "--mounts 0 --shards 1 --servers 1 --replicas 1";
+    let options = "--mounts 0 --shards 1 --servers 1 --replicas 1 --no-start";
     let cluster = TestCluster::up(&format!("{options} --store {}", store.display()));
+    if is_old {
+        bash(&store, "cd *; permit=$(ls allow-fuse-*); mv $permit ${permit%-*}");
+    }
+    cluster.revive();
     cluster.kill(&[Server(0)]);
-    bash(&outer.mount(1), &format!("cp -a store copy; mount --bind copy {}", store.display()));
+    bash(&store, &format!("mount --bind {} {}", cover(&outer).display(), store.display()));
     let _cover = Cover(store);
     succeed(cluster.up_command().arg("--no-wait"));
     let is_refused = || cluster.status()["problems"].to_string().contains("is on overlayfs or FUSE");
     eventually("it serves, or refuses to", || cluster.status()["available"] == true || is_refused());
-    assert!(is_refused(), "known issue: one permit holds for all of FUSE");
+    is_refused()
+}
+
+#[test]
+fn a_server_whose_store_is_allowed_on_fuse_refuses_another_mount_of_fuse_that_covers_it() {
+    for is_old in [false, true] {
+        assert!(is_cover_of_fuse_refused(is_old, |outer| {
+            bash(&outer.mount(1), "cp -a store copy");
+            outer.mount(1).join("copy")
+        }));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one permit holds for a kind of FUSE")]
+fn a_cover_of_the_same_kind_of_fuse_is_refused_though_it_has_the_store_at_the_same_path() {
+    let other = TestCluster::up(&format!("--mounts 1 --shards 1 {NO_TIMEOUTS}"));
+    let is_refused = is_cover_of_fuse_refused(false, |outer| {
+        bash(&outer.mount(1), &format!("cp -a store {}", other.mount(0).display()));
+        other.mount(0).join("store")
+    });
+    assert!(is_refused, "known issue: one permit holds for a kind of FUSE");
 }
 
 #[test]
