@@ -83,7 +83,7 @@ impl Admin {
 
     /// A seal counts only if it was whole both before and after.
     fn look_at_seals(&mut self) -> Result<BTreeSet<Misfit>, AdminError> {
-        let (shards, mut stamped) = (Vec::from_iter(self.shards()), Vec::new());
+        let (shards, mut stamped) = (Vec::from_iter(self.shards()?), Vec::new());
         let seals = self.whole_seals(&shards)?;
         let parts = self.parts_below(seals.iter().map(|seal| seal.top))?;
         for some in Vec::from_iter(seals.iter().copied()).chunks(TOPS_PER_CALL) {
