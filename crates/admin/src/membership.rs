@@ -172,14 +172,18 @@ impl Change {
             );
         }
         let silent: Vec<_> = servers.iter().copied().filter(is_silent).collect();
-        let wanted: Vec<_> = statuses.shards().zip(rebalance(&current, &servers, replicas)).collect();
+        let mut placements = rebalance(&current, &servers, replicas);
+        avoid(&mut placements, &servers, |shard, server| {
+            !current[usize::from(shard.0)].contains(&server) && statuses.stands_aside(shard, server)
+        });
+        let wanted: Vec<_> = statuses.shards().zip(placements).collect();
         self.placed = wanted.len() as u16;
         loop {
             let statuses = self.statuses()?;
             let mut moving = Vec::new();
             for (shard, placement) in &wanted {
                 if !self.advance(&statuses, *shard, placement, &silent)? {
-                    moving.push(placement);
+                    moving.push((*shard, placement));
                 }
             }
             if moving.is_empty() {
@@ -188,9 +192,16 @@ impl Change {
             let mut progress = format!("Moving {} of {} shards", moving.len(), wanted.len());
             for (server, answer) in &statuses.servers {
                 if let Err(error) = answer
-                    && moving.iter().any(|placement| placement.contains(server))
+                    && moving.iter().any(|(_, placement)| placement.contains(server))
                 {
                     progress += &format!("\n    held up by {error}");
+                }
+            }
+            for (shard, placement) in moving {
+                for server in placement.iter().filter(|&&server| statuses.stands_aside(shard, server)) {
+                    progress += &format!(
+                        "\n    held up by server {server}, whose copy of shard {shard} an override has passed over; it needs an empty disk"
+                    );
                 }
             }
             self.say(progress);
@@ -338,6 +349,24 @@ impl Change {
     }
 }
 
+/// Gives each place of a server that `is_barred` from that shard to the least used of the `servers` that is not, if there is one.
+fn avoid(
+    placements: &mut [Vec<ServerId>],
+    servers: &[ServerId],
+    is_barred: impl Fn(ShardId, ServerId) -> bool,
+) {
+    for index in 0..placements.len() {
+        let is_barred = |server| is_barred(ShardId(index as u16), server);
+        while let Some(place) = placements[index].iter().position(|&it| is_barred(it)) {
+            let able = servers.iter().filter(|&&it| !is_barred(it) && !placements[index].contains(&it));
+            match able.min_by_key(|server| placements.iter().filter(|it| it.contains(server)).count()) {
+                Some(&server) => placements[index][place] = server,
+                None => break,
+            }
+        }
+    }
+}
+
 /// Rosters are read from, and written to, a majority of the first shard's voters, so each change sees the last.
 /// A majority of all servers would count newcomers that have yet to start.
 ///
@@ -365,4 +394,21 @@ fn is_quorum(statuses: &ClusterStatus, answered: &[ServerId]) -> bool {
     let views = statuses.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
     let voters = views.max_by_key(|view| view.rank()).map_or(&[][..], |view| &view.voters);
     2 * voters.iter().filter(|voter| answered.contains(voter)).count() > voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_cannot_join_a_shard_gives_its_place_to_the_least_used_one_that_can() {
+        let placed = |servers: u32| {
+            let mut placements = [[0, 1, 2], [2, 3, 0]].map(|it| it.map(ServerId).to_vec());
+            let is_barred = |shard, server| (shard, server) == (ShardId(0), ServerId(2));
+            avoid(&mut placements, &Vec::from_iter((0..servers).map(ServerId)), is_barred);
+            placements.map(|it| Vec::from_iter(it.iter().map(|server| server.0)))
+        };
+        assert_eq!(placed(5), [[0, 1, 4], [2, 3, 0]]);
+        assert_eq!(placed(3)[0], [0, 1, 2]);
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use deputy_history::Twin;
 use deputy_net::{Roster, Traffic};
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::{Role, place_more};
+use deputy_replica::{Role, Waiting, place_more};
 use deputy_shard::AuditId;
 use serde::{Deserialize, Serialize};
 
@@ -135,6 +135,17 @@ impl ClusterStatus {
             }
         }
         placements
+    }
+
+    /// Whether `server` can't join `shard`, since it keeps a copy that an override has passed over.
+    pub(crate) fn stands_aside(&self, shard: ShardId, server: ServerId) -> bool {
+        let status =
+            self.answers().find(|it| it.id == server).and_then(|it| it.shards.get(usize::from(shard.0)));
+        status.map(|it| &it.replica).is_some_and(|it| {
+            // Without an override, a spare that has entries is about to discard them.
+            it.role == Role::Spare && it.last_index > 0 && it.known.overrides > 0
+                || it.waiting == Some(Waiting::Diverged)
+        })
     }
 
     /// Of each server that answers.
