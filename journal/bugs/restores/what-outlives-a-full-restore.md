@@ -15,5 +15,6 @@ A server that had been added in the lost time won an election, and stopped two g
 **Cost.** After the first cold start a batch's number takes nine bytes where it took up to three: in messages, the log, and each extent of a checkpoint. A starting server that lacks the store [waits for a peer](lost-disk-joins-without-the-store.md).
 
 **What is left.** A mount that is away until the new history has skipped the last era that it knows goes on, though it may hold inode numbers of an earlier lost one.
+Two cures were weighed, and neither was built. A name could carry a hash of the one before it, but an override that gives up two eras would then stop mounts that it has not harmed. A mount could greet with every name that it knows, which is exact and needs a new kind of hello.
 
 **Tests.** `backups::a_mount_that_outlives_a_restore_…` and `backups::a_server_that_outlives_a_restore_…`, which follow the guide's steps, and `shard: era_names::tests`.
