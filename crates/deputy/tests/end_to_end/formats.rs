@@ -190,6 +190,22 @@ fn a_format_10_cluster_goes_on_with_new_numbers_and_checkpoints() {
     goes_on_with_new_numbers_and_checkpoints(recorded("10.tar.xz"));
 }
 
+/// The recorded sessions of dead clients are in its way, and each refusal names some.
+fn finish_upgrade(cluster: &TestCluster) {
+    eventually("the upgrade is finished", || {
+        let output = cluster.command("upgrade --finish").output().unwrap();
+        if !output.status.success() {
+            let said = String::from_utf8(output.stderr).unwrap();
+            let labels = said.split_once("or evict them: ").unwrap_or_else(|| panic!("{said}")).1;
+            for label in labels.trim_end().split(", ") {
+                // Its session may have ended by itself since.
+                cluster.command("evict").args(["--label", label]).output().unwrap();
+            }
+        }
+        output.status.success()
+    });
+}
+
 fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     let environment = "DEPUTY_CHECKPOINT_BYTES=2000";
     cluster.set_environment_of_servers(environment);
@@ -200,13 +216,13 @@ fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     let respite = NoRemovals::begin(&cluster);
     let old = numbers(&cluster.mount(0));
     drop(respite);
-    succeed(&mut cluster.command("upgrade --finish"));
     bash(&cluster.mount(0), "mkdir new; cp -r in-logs/tree* new; touch new/{1..2000}; sync -f .");
     assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
-    eventually("a checkpoint is in the newest format", || {
+    eventually("a checkpoint is in the format that an old cluster starts in", || {
         let header = fs::read(cluster.layout.disk(0).join("checkpoints/0")).unwrap();
-        header[8..10] == Format::NEWEST.number().to_le_bytes()
+        header[8..10] == Format::OLDEST_WRITTEN.number().to_le_bytes()
     });
+    finish_upgrade(&cluster);
     restart(&cluster);
     assert_is_whole(&cluster, &cluster.mount(1), &[r"\./new"]);
     bash(&cluster.mount(1), "for tree in in-logs/tree*; do diff -r $tree new/${tree#*/}; done");

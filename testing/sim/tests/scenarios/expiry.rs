@@ -77,36 +77,39 @@ fn the_loss_of_a_new_expiry_is_reported() {
 #[test]
 fn a_removal_that_has_waited_for_a_file_spares_it_if_its_tree_was_rescued_meanwhile() {
     for is_rescued in [false, true] {
-        let (mut world, reader, rescuer) = cluster();
-        let out = must(&mut world, rescuer, async |fs| {
+        let (mut world, holder, rescuer) = cluster();
+        let (out, first) = must(&mut world, rescuer, async |fs| {
             let out = fs.mkdir("d/out").await?;
-            fs.rename("d/old", "d/out/old").await.and(Ok(out))
+            fs.rename("d/old", "d/out/old").await.and(Ok((out, fs.touch("d/out/first").await?)))
         });
         let (top, server) = (keep(&mut world, rescuer, "d", Duration::ZERO), world.add_client());
         let aside = strike(&mut world, server, top);
         let (name, path) = (aside.name.to_string(), format!("{}/out/old", aside.name));
-        let ino = must(&mut world, reader, async move |fs| fs.stat(&path).await).ino;
-        // The reader keeps only its right on the file.
-        must(&mut world, rescuer, async move |fs| {
-            for ino in [out, top, Ino::ROOT] {
-                fs.call(op::SetAttr { ino, handle: None, set: Default::default() }).await?;
-            }
-            fs.syncfs().await
-        });
-        world.pause(reader);
+        let ino = must(&mut world, holder, async move |fs| fs.stat(&path).await).ino;
+        // The holder is left with only a right on the file.
+        for (client, ino) in [(holder, ino), (rescuer, top), (rescuer, Ino::ROOT)] {
+            let set = op::SetAttr { ino, handle: None, set: Default::default() };
+            must(&mut world, client, async move |fs| fs.call(set).await.and(fs.syncfs().await));
+        }
         let route = Route::default().down(aside, top).down(place(top, "out"), out);
         let caller = Caller { route, ..Caller::default() };
-        let call =
-            op::RemoveExpired { top, place: place(out, "old"), target: Target { ino, kind: Kind::File } };
-        let removal = world.spawn_for(server, caller, async move |fs| fs.call(call).await.map(drop));
+        let remove = |world: &mut World, name, ino| {
+            let call =
+                op::RemoveExpired { top, place: place(out, name), target: Target { ino, kind: Kind::File } };
+            world.spawn_for(server, caller.clone(), async move |fs| fs.call(call).await.map(drop))
+        };
+        let removal = remove(&mut world, "first", first);
+        world.join(removal).unwrap();
+        world.pause(holder);
+        let removal = remove(&mut world, "old", ino);
         world.run_for(millis(100));
+        assert!(!removal.is_done());
         if is_rescued {
             must(&mut world, rescuer, async move |fs| {
                 fs.rename(&name, "rescued").await.and(fs.syncfs().await)
             });
         }
-        assert!(!removal.is_done());
-        world.resume(reader);
+        world.resume(holder);
         assert_eq!(world.join(removal), if is_rescued { Err(FsError::Stale) } else { Ok(()) });
         world.audit();
     }
