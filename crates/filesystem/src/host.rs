@@ -51,6 +51,7 @@ pub enum Job {
     Witness(NodeId, Arc<OnceLock<Tid>>),
     EndUnlink(Ino),
     GiveGate(Ino),
+    EmptyKernel,
     EndAppend(Ino),
     EndDrop(Ino, Range<u64>),
     WatchRecipients,

@@ -2,7 +2,7 @@
 
 use deputy_client::Handle;
 use deputy_kernel_cache::{NodeId, Sending};
-use deputy_proto::{Attr, Birth, Ino};
+use deputy_proto::{Attr, Birth, Ino, Instant};
 
 use crate::errno::Result;
 
@@ -45,8 +45,8 @@ pub struct AttrReply {
     pub holes: u64,
     /// Only a getattr is sure to have it.
     pub birth: Birth,
-    /// Whether it has an endless timeout, or else none.
-    pub is_lasting: bool,
+    /// When its timeout ends, if it has one.
+    pub kept_until: Option<Instant>,
 }
 
 /// `struct fuse_entry_out`

@@ -1,5 +1,7 @@
 //! The hidden attributes of a [volume](crate::Volume)'s top directory.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,11 @@ pub struct Claim<'a> {
 
 impl Claim<'_> {
     const XATTR: &'static [u8] = b"deputy.claim";
+    /// A job's kernel keeps attributes for no longer than this after its daemon has last found the claim standing.
+    pub const TERM: Duration = Duration::from_secs(15);
+    /// A claim that has been revoked stays for this long, unless its own client ends it. What that adds to the [term](Self::TERM) is
+    /// for clocks that run apart, and for replies that the kernel files late.
+    pub const NOTICE: Duration = Duration::from_secs(20);
 
     /// The claim on the directory that has these.
     pub fn of(xattrs: &Xattrs) -> Option<Claim<'_>> {
@@ -24,6 +31,11 @@ impl Claim<'_> {
     /// When that was made, by its client's clock. It is stored after the claim, where older ones end.
     pub fn time_of(xattrs: &Xattrs) -> Option<Timestamp> {
         postcard::from_bytes::<(Claim<'_>, Timestamp)>(xattrs.get(Claim::XATTR)?).ok().map(|(_, time)| time)
+    }
+
+    /// Whether another client has begun to end it. That is stored after the time. `None` for an older claim, which has no term.
+    pub fn is_revoked(xattrs: &Xattrs) -> Option<bool> {
+        postcard::from_bytes::<(Claim<'_>, Timestamp, bool)>(xattrs.get(Claim::XATTR)?).ok().map(|it| it.2)
     }
 }
 
@@ -57,7 +69,14 @@ impl Seal {
 impl Xattrs {
     #[must_use]
     pub fn with_claim(self, claim: Option<(Claim<'_>, Timestamp)>) -> Xattrs {
-        self.with(Claim::XATTR, claim)
+        self.with(Claim::XATTR, claim.map(|(claim, time)| (claim, time, false)))
+    }
+
+    /// That takes no room, which full servers would refuse.
+    #[must_use]
+    pub fn with_claim_revoked(self) -> Xattrs {
+        let claim = Claim::of(&self).zip(Claim::time_of(&self));
+        self.clone().with(Claim::XATTR, claim.map(|(claim, time)| (claim, time, true)))
     }
 
     #[must_use]

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use deputy_admin::JobTop;
-use deputy_client::op;
+use deputy_client::{Caller, op};
 use deputy_namespace::Namespace;
 use deputy_proto::{Claim, Expiry, Ino, Timestamp, Volume, Xattrs};
+use futures_util::future::try_join_all;
 
 use crate::errand::Errand;
 use crate::shared::Shared;
@@ -28,5 +29,7 @@ pub(crate) fn top(tree: &Namespace, dir: Ino, xattrs: &Xattrs) -> Option<JobTop>
 
 pub(crate) fn end_claims(shared: &Shared, volumes: Vec<Volume>) -> anyhow::Result<()> {
     let errand = Errand::start(shared, "expiry")?;
-    Ok(volumes.into_iter().try_for_each(|volume| errand.call(op::EndClaimOf { volume }))?)
+    // Side by side, since each waits out its notice.
+    let ends = volumes.into_iter().map(|volume| errand.ask(Caller::default(), op::EndClaimOf { volume }));
+    Ok(futures_executor::block_on(try_join_all(ends)).map(drop)?)
 }

@@ -1,6 +1,6 @@
 # What public mounts and overlays leave open
 
-These were first written down as limits. Each breaks a promise. The paused daemon is still open.
+These were first written down as limits. Each breaks a promise. The paused daemon was [mended later](../../decisions/jobs/terms-of-claims-and-seals.md), but for open files.
 
 ## A move across the edge
 

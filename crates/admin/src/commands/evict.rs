@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use deputy_cluster::ClusterOption;
-use deputy_proto::{SessionId, ShardId, cut_label};
+use deputy_proto::{Claim, SessionId, ShardId, cut_label};
 
 use crate::{Admin, AdminError, Declined, LeaderCall, Worker};
 
@@ -89,9 +89,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.end_claims {
         let paths = admin.paths_of_jobs(&jobs)?;
-        for some in jobs.chunk_by(|one, next| one.shard == next.shard) {
-            let volumes = some.iter().map(|it| it.top.volume).collect();
-            admin.call_leader::<()>(some[0].shard, LeaderCall::EndClaims(volumes))?;
+        // Any server can end them all, and so waits out their notices at once.
+        if let Some(first) = jobs.first() {
+            let volumes = jobs.iter().map(|it| it.top.volume).collect();
+            eprintln!("Waiting for its kernel's caches to run out, which takes up to {:?}", Claim::NOTICE);
+            admin
+                .with_timeout(3 * Claim::NOTICE)
+                .call_leader::<()>(first.shard, LeaderCall::EndClaims(volumes))?;
         }
         paths.values().for_each(|path| println!("The claim on {} has ended.", path.escape_debug()));
     } else if !jobs.is_empty() {

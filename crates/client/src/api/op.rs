@@ -146,14 +146,17 @@ operations! {
     /// be random. A client has one claim at most, and makes no other call meanwhile. Whatever comes of it, `Unclaim` must follow.
     /// The caller must own `dir`, be able to list each directory below, and have set each expiry that this cancels.
     Claim { dir: Ino, token: u64, label: Bytes, expiry: Option<Box<deputy_proto::Expiry>> } -> Option<Hindrance>;
-    /// Fails with `Lost` if another client has ended this one's claim. So do its syncs, and its changes in that tree.
+    /// Fails with `Lost` if another client has revoked this one's claim. So do its syncs, and its changes in that tree.
     CheckClaim -> ();
     /// Ends this client's claim, if it has one. It works after a loss too, and returns when that is saved.
     Unclaim -> ();
-    /// The same for anybody's claim on `dir`.
+    /// The same for anybody's claim on `dir`. Another client's is revoked first, and stays for its [notice](deputy_proto::Claim::NOTICE)
+    /// unless that client ends it sooner.
     EndClaim { dir: Ino } -> ();
     /// The same, unless another has taken its place.
     EndClaimOf { volume: deputy_proto::Volume } -> ();
+    /// Ends this client's claim if that has been revoked. Its kernel must have nothing of the tree. Its changes go on failing.
+    Surrender -> ();
     /// The directory in `dir` that is `top`, or above that. Without a `top`, it is the top of this client's claim.
     WayToClaim { dir: Ino, top: Option<Ino> } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;

@@ -100,8 +100,8 @@ pub enum Shared {
 pub struct SealedStat {
     pub stat: Stat,
     pub top: Ino,
-    /// Whether the kernel may keep it until the next [`Purge`](crate::Purge) of `top`.
-    pub may_be_kept: bool,
+    /// The kernel may keep it until then, unless a [`Purge`](crate::Purge) of `top` comes first. It is when the lease on that ends.
+    pub kept_until: Option<deputy_proto::Instant>,
 }
 
 /// Why a tree can't be claimed or sealed. Each path leads from its top.

@@ -1,6 +1,7 @@
 //! What this client knows of claims, besides what their top directories say.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, LockFamily, Seq, ShardId, Volume, Xattrs};
 use rustc_hash::FxHashSet;
@@ -10,6 +11,8 @@ use crate::api::Handle;
 
 /// The most volumes whose end is remembered.
 const MAX_ENDED: usize = 1 << 12;
+/// A call that has yet to end its claim by then waits anew.
+const REVOCATIONS_KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -20,6 +23,8 @@ pub(crate) struct Claims {
     /// The tops of the sealed trees of which the kernel may keep something. Their rights go only behind a purge.
     kept: BTreeSet<Ino>,
     ended: FxHashSet<Volume>,
+    /// When the claims that this client waits to end were first known to be revoked.
+    revoked: BTreeMap<Volume, Instant>,
 }
 
 impl Claims {
@@ -30,6 +35,14 @@ impl Claims {
     /// An override may have brought their tops back.
     pub(crate) fn forget_ends(&mut self) {
         self.ended.clear();
+        self.revoked.clear();
+    }
+
+    pub(crate) fn first_seen_revoked(&mut self, claim: Volume, now: Instant) -> Instant {
+        if !self.revoked.contains_key(&claim) {
+            self.revoked.retain(|_, &mut then| now.since(then) < REVOCATIONS_KEPT);
+        }
+        *self.revoked.entry(claim).or_insert(now)
     }
 
     pub(crate) fn note_ended(&mut self, volume: Volume) {

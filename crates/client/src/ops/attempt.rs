@@ -203,6 +203,9 @@ impl<'a> Attempt<'a> {
         match (self.is_claimed(volume)?, self.wb.cache.claims().own == Some(volume)) {
             (true, false) => Err(FsError::Busy.into()),
             (false, true) => Err(FsError::Lost.into()),
+            (true, true) if Claim::is_revoked(self.wb.cache[volume.top].xattrs()) == Some(true) => {
+                Err(FsError::Lost.into())
+            }
             _ => Ok(()),
         }
     }

@@ -333,13 +333,46 @@ pub(super) fn end_own(at: &mut Attempt<'_>) -> OpResult<()> {
     Ok(())
 }
 
+pub(super) fn surrender(at: &mut Attempt<'_>) -> OpResult<()> {
+    match (check(at), at.wb.cache.claims().own) {
+        (Err(OpError::Failed(FsError::Lost)), Some(own)) => end(at, own.top, Some(own)),
+        (outcome, _) => outcome,
+    }
+}
+
 /// Ends the claim on `top`, unless it is another than `only`.
 pub(super) fn end(at: &mut Attempt<'_>, top: Ino, only: Option<Volume>) -> OpResult<()> {
-    if at.claim_on(top)?.is_some_and(|found| only.is_none_or(|only| only == found)) {
+    if let Some(found) = at.claim_on(top)?.filter(|&found| only.is_none_or(|only| only == found)) {
+        if at.wb.cache.claims().own != Some(found) {
+            give_notice(at, found)?;
+        }
         at.ensure_held(top, Mode::Write)?;
         at.wb.set_hidden(top, |xattrs| xattrs.with_claim(None));
     }
     at.ensure_inode_saved(top)
+}
+
+/// Revokes another client's claim, and waits until its kernel can have nothing of the tree. The revocation takes that client's right on
+/// the top, so no later check of its own finds the claim standing. If it hears of that, it ends the claim sooner by itself.
+fn give_notice(at: &mut Attempt<'_>, claim: Volume) -> OpResult<()> {
+    match Claim::is_revoked(at.wb.cache[claim.top].xattrs()) {
+        None => return Ok(()),
+        Some(true) => {}
+        Some(false) => {
+            at.ensure_held(claim.top, Mode::Write)?;
+            at.wb.set_hidden(claim.top, Xattrs::with_claim_revoked);
+        }
+    }
+    at.ensure_inode_saved(claim.top)?;
+    let now = at.wb.rt.now();
+    let over_at = at.wb.cache.claims().first_seen_revoked(claim, now) + Claim::NOTICE;
+    if now < over_at {
+        // Its answers would be old by then.
+        at.call.clear_answers();
+        at.call.also_wake_on(Wait::Inode(claim.top));
+        return Err(Wait::Time(over_at).into());
+    }
+    Ok(())
 }
 
 /// A lock takes no right, so the shard may have to say what volume the file is in.

@@ -127,9 +127,10 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Option<Box<Sealed
     let top = volume.top;
     at.ensure_whole(top, Mode::Read)?;
     at.ensure_inode_saved(top)?;
-    let may_be_kept = !at.recalls.purges.is_under_way(top);
+    let lease_end = at.wb.sessions[at.wb.cache[top].home()].lease_expires_at();
+    let kept_until = Some(lease_end).filter(|_| !at.recalls.purges.is_under_way(top));
     at.wb.cache.keep_sealed(top);
-    Ok(Some(SealedStat { stat: at.wb.cache[ino].stat(ino), top, may_be_kept }.into()))
+    Ok(Some(SealedStat { stat: at.wb.cache[ino].stat(ino), top, kept_until }.into()))
 }
 
 pub(super) fn doom(at: &mut Attempt<'_>, place: &Place, top: Ino, is_root: bool) -> OpResult<Option<Place>> {

@@ -153,7 +153,9 @@ fn a_kept_tree_is_removed_after_its_dead_jobs_eviction_and_not_while_its_job_run
     alive.line();
     drop(respite);
     await_removals(&cluster);
-    assert_eq!(list(&cluster.mount(1)), ["alive"]);
+    eventually("the dead job's claim has run out, and its tree alone has gone", || {
+        list(&cluster.mount(1)) == ["alive"]
+    });
     alive.go_on();
     assert_eq!(alive.end().0, Some(0));
     eventually("the other has gone too", || list(&cluster.mount(1)).is_empty());

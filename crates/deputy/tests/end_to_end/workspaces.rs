@@ -466,24 +466,6 @@ fn a_job_whose_directory_has_been_removed_by_force_is_finished_with_a_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the worker sees an old size")]
-fn a_paused_jobs_directory_shows_nothing_old_once_its_claim_is_forced() {
-    assert!(
-        hears_all(),
-        "known issue: the worker sees an old size, but this kernel has no public mount to show it"
-    );
-    let cluster = cluster_with("mkdir job; echo 1 >job/f");
-    on_the_worker(&cluster, "deputy job start mnt0/job; for n in $(seq 50); do stat mnt0/job/f; done");
-    let [_, daemon] = processes_of_job(&cluster);
-    crate::harness::stop(&[daemon]);
-    on_the_worker(&cluster, "deputy run mnt1/job --force -- sh -c 'echo 2 >>f'");
-    let size = on_the_worker(&cluster, "timeout --signal KILL 100 stat -c %s mnt0/job/f || :");
-    kill_process(daemon, Signal::CONT).unwrap();
-    assert_eq!(on_the_worker(&cluster, "status deputy job finish mnt0/job"), "125\n");
-    assert_ne!(size, "2\n", "known issue: the worker sees an old size");
-}
-
-#[test]
 fn an_overlay_has_its_upper_layer_on_a_mount_or_in_a_job() {
     const CHANGES: &str = r#"
         mkdir -p lower/{gone,moved} upper work merged; cd lower; echo old | tee kept renamed removed gone/f moved/f >/dev/null

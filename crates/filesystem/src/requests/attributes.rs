@@ -55,7 +55,7 @@ impl StatFs {
 }
 
 pub(super) fn attr_reply(stat: &Stat) -> AttrReply {
-    AttrReply { ino: stat.ino, attr: stat.attr, holes: stat.holes, birth: stat.birth, is_lasting: false }
+    AttrReply { ino: stat.ino, attr: stat.attr, holes: stat.holes, birth: stat.birth, kept_until: None }
 }
 
 impl<H: Host> Filesystem<H> {
@@ -105,8 +105,8 @@ impl<H: Host> Filesystem<H> {
             self.reply_when_open(origin, node, |cache| cache.getattr(node, &stat)).await?;
         let Some(ticket) = reply else {
             self.await_end_of_call(origin, &stat).await;
-            let is_lasting = keepable.is_some_and(|it| self.keep_sealed(node, &stat, it));
-            return Ok(Cacheable { reply: AttrReply { is_lasting, ..attr_reply(&stat) }, receipt });
+            let kept_until = keepable.and_then(|it| self.keep_sealed(node, &stat, it));
+            return Ok(Cacheable { reply: AttrReply { kept_until, ..attr_reply(&stat) }, receipt });
         };
         let held = Box::pin(async {
             self.hold(origin.request.thread, ticket).await?;

@@ -162,7 +162,7 @@ impl<H: Host> Filesystem<H> {
             (it.is_syncing, it.is_sealed) = (opening.has(libc::O_DSYNC), is_sealed)
         });
         let keeps_pages = cache.open(stat, opening.access());
-        OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: is_sealed }
+        OpenReply { handle, is_direct: !is_cached, keeps_pages, skips_flush: false }
     }
 
     /// The last descriptor of an open file has been closed.

@@ -28,6 +28,7 @@ impl<H: Host> Filesystem<H> {
             Job::Witness(node, locker) => _ = self.host.pass_lock_in_turn(node, locker).await,
             Job::EndUnlink(ino) => self.end_unlink(ino).await,
             Job::GiveGate(ino) => _ = self.give_gate(ino).await,
+            Job::EmptyKernel => self.empty_kernel().await,
             Job::EndAppend(ino) => self.end_append(ino).await,
             Job::EndDrop(ino, pages) => self.end_drop(ino, pages).await,
             Job::WatchRecipients => self.watch_recipients().await,

@@ -332,6 +332,9 @@ impl<H: Host> Filesystem<H> {
         if kind == CallKind::Change {
             self.follow_write_backs(origin).await?;
         }
+        if self.is_claimed() && !only_finishes(&call) {
+            self.ensure_term(origin).await?;
+        }
         self.admit(origin, &call)?;
         if self.is_claimed() {
             // None of the rules below is needed where the kernel sees every change.

@@ -132,8 +132,8 @@ impl<H: Host> Filesystem<H> {
             }
             // Each path into the tree looks its top up, and would otherwise cost a getattr more.
             (None, Some(entry)) if is_true && entry.attributes.attr.kind == Kind::Dir => {
-                entry.attributes.is_lasting =
-                    self.seals.top_over_names(entry.node) == truth && self.seals.is_kept(entry.node)
+                let is_top = self.seals.top_over_names(entry.node) == truth;
+                entry.attributes.kept_until = self.seals.kept_until(entry.node).filter(|_| is_top)
             }
             _ => {}
         }

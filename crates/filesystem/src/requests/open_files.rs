@@ -65,7 +65,7 @@ pub(super) struct Descriptor {
     /// It is open with `O_SYNC` or `O_DSYNC`.
     pub(super) is_syncing: bool,
     pub(super) has_shared_flock: bool,
-    /// It reads a sealed file. Its `fcntl` locks are not kept, since no writer could meet them, so its `close` needs no request.
+    /// It reads a sealed file. Its `fcntl` locks are not kept, since no writer could meet them.
     pub(super) is_sealed: bool,
     pub(super) late: Option<Late>,
     pub(super) rest: Option<Rest>,

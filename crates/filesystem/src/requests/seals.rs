@@ -1,9 +1,10 @@
 //! Letting the kernel keep what it is told of sealed trees, on an ordinary connection.
 //!
-//! Attributes get an endless timeout while the client core holds the tree's top, and are invalidated before that right goes. They get
-//! it only from a getattr, whose reply an invalidation overtakes, and only if the kernel has those values already.
+//! Attributes get a timeout while the client core holds the tree's top, and are invalidated before that right goes. They get
+//! it only from a getattr, whose reply an invalidation overtakes, and only if the kernel has those values already. It ends with
+//! the lease, since a daemon that is stopped invalidates nothing.
 //!
-//! Names get one too, but for the top's own, and are never taken back. The kernel asks for a directory's attributes before it uses a
+//! Names get an endless one, but for the top's own, and are never taken back. The kernel asks for a directory's attributes before it uses a
 //! name there, and those are refused for good once the tree is doomed.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use deputy_client::{Purge, SealedStat, Stat, op};
 use deputy_kernel_cache::NodeId;
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Ino, Instant, Kind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Filesystem, Origin};
@@ -33,12 +34,20 @@ pub(super) struct Seals {
 struct Table {
     /// Only those of which the kernel has the final attributes, until it forgets them.
     nodes: FxHashMap<NodeId, Node>,
-    /// For each top, the nodes whose attributes may have a timeout.
-    kept: FxHashMap<Ino, FxHashSet<NodeId>>,
+    /// For each top.
+    kept: FxHashMap<Ino, Kept>,
     /// Rises as a purge of anything begins, and as a [`Bar`] ends.
     purges: u64,
     /// Each top once for every [`Bar`].
     barred: Vec<Ino>,
+}
+
+#[derive(Default)]
+struct Kept {
+    /// Those whose attributes may have a timeout.
+    nodes: FxHashSet<NodeId>,
+    /// The latest end of one.
+    until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -58,11 +67,16 @@ impl Seals {
         self.look(|table| table.nodes.get(&dir).filter(|it| it.has_names).map(|it| it.top))
     }
 
-    /// Whether the kernel goes by final attributes of `node`, without asking.
+    /// Whether the kernel goes by final attributes of `node`.
     pub(super) fn is_kept(&self, node: NodeId) -> bool {
+        self.kept_until(node).is_some()
+    }
+
+    /// If so, until when it need not ask for those.
+    pub(super) fn kept_until(&self, node: NodeId) -> Option<Instant> {
         self.look(|table| {
-            let top = table.nodes.get(&node).map(|it| it.top).filter(|top| !table.barred.contains(top));
-            top.and_then(|top| table.kept.get(&top)).is_some_and(|kept| kept.contains(&node))
+            let top = table.nodes.get(&node).map(|it| it.top).filter(|top| !table.barred.contains(top))?;
+            table.kept.get(&top).filter(|kept| kept.nodes.contains(&node)).map(|kept| kept.until)
         })
     }
 
@@ -74,7 +88,7 @@ impl Seals {
     pub(super) fn forget(&self, node: NodeId) {
         self.look(|table| {
             let kept = table.nodes.remove(&node).and_then(|it| table.kept.get_mut(&it.top));
-            kept.into_iter().for_each(|kept| _ = kept.remove(&node));
+            kept.into_iter().for_each(|kept| _ = kept.nodes.remove(&node));
         })
     }
 
@@ -111,6 +125,7 @@ impl Drop for Bar<'_> {
 pub(super) struct Keepable {
     top: Ino,
     purges: u64,
+    until: Instant,
 }
 
 impl<H: Host> Filesystem<H> {
@@ -126,9 +141,9 @@ impl<H: Host> Filesystem<H> {
         let Some(sealed) = self.call(origin, op::StatSealed { ino: stat.ino }).await? else {
             return self.seals.top_over_names(node).map_or(Ok((stat, None)), |_| Err(Errno::STALE));
         };
-        let SealedStat { stat, top, may_be_kept } = *sealed;
+        let SealedStat { stat, top, kept_until } = *sealed;
         // The kernel starts a timeout before it has stored the values, so a `stat` could see that with those from before the seal.
-        if may_be_kept && !self.seals.table.lock().nodes.contains_key(&node) {
+        if kept_until.is_some() && !self.seals.table.lock().nodes.contains_key(&node) {
             match self.host.own_stat(node).await {
                 Ok(cached) if cached.essentials == (&stat.attr).into() && cached.links == stat.attr.nlink => {
                     self.seals.found(node, top)
@@ -136,17 +151,23 @@ impl<H: Host> Filesystem<H> {
                 _ => return Ok((stat, None)),
             }
         }
-        Ok((stat, may_be_kept.then_some(Keepable { top, purges })))
+        Ok((stat, kept_until.map(|until| Keepable { top, purges, until })))
     }
 
-    /// Returns whether the reply to that getattr gets a timeout.
-    pub(super) fn keep_sealed(&self, node: NodeId, stat: &Stat, Keepable { top, purges }: Keepable) -> bool {
+    /// Returns the end of the timeout, if the reply to that getattr gets one.
+    pub(super) fn keep_sealed(
+        &self,
+        node: NodeId,
+        stat: &Stat,
+        Keepable { top, purges, until }: Keepable,
+    ) -> Option<Instant> {
         let table = &mut *self.seals.table.lock();
         let may_keep = table.purges == purges && !table.barred.contains(&top);
-        let Some(known) = table.nodes.get_mut(&node).filter(|_| may_keep) else { return false };
-        known.has_names = stat.attr.kind == Kind::Dir;
-        table.kept.entry(top).or_default().insert(node);
-        true
+        table.nodes.get_mut(&node).filter(|_| may_keep)?.has_names = stat.attr.kind == Kind::Dir;
+        let kept = table.kept.entry(top).or_default();
+        kept.nodes.insert(node);
+        kept.until = kept.until.max(until);
+        Some(until)
     }
 
     pub(super) async fn purge_sealed(&self, purge: Purge) {
@@ -164,7 +185,7 @@ impl<H: Host> Filesystem<H> {
     /// The nodes leave the table only once they are invalidated, so that two of these at once both end after the last.
     async fn drop_sealed(&self, top: Ino, on_progress: impl Fn()) {
         let _bar = self.seals.bar(top);
-        let nodes = self.seals.table.lock().kept.get(&top).map(|it| Vec::from_iter(it.iter().copied()));
+        let nodes = self.seals.table.lock().kept.get(&top).map(|it| Vec::from_iter(it.nodes.iter().copied()));
         let Some(nodes) = nodes else { return };
         for some in nodes.chunks(NODES_AT_A_TIME) {
             // Whoever has begun this may have other work.

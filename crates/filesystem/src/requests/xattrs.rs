@@ -19,7 +19,8 @@ impl<H: Host> Filesystem<H> {
     ) -> Result<Cacheable<Option<Bytes>>> {
         let xattrs =
             self.xattrs(Origin { reads: name.starts_with(Xattrs::OF_USERS), ..origin }, node).await?;
-        if self.is_claimed() {
+        // There the kernel may keep an ACL, and has the mode and owners that go with it.
+        if self.is_claimed() || self.seals.is_kept(node) {
             return Ok(Cacheable::untracked(xattrs.get(&name).cloned()));
         }
         if name == Xattrs::ACCESS_ACL {

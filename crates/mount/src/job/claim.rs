@@ -8,20 +8,26 @@ use deputy_client::{CallId, Caller, FsError, Hindrance, Limits, op};
 use deputy_driver::Driver;
 use deputy_proto::{Expiry, Ino};
 
+use crate::shell::{Mount, run_task};
+
 /// The kernel uses only even numbers.
 const CALL: CallId = CallId(5);
 
 /// Makes one call at a time. Each returns at once, and `done` gets its outcome.
-pub(super) struct Claimant<'a>(pub(super) &'a Driver);
+pub(super) struct Claimant(pub(super) &'static Mount);
 
-impl Claimant<'_> {
+impl Claimant {
+    fn driver(&self) -> &'static Driver {
+        &self.0.host().driver
+    }
+
     pub(super) fn force(&self, dir: Ino, done: impl FnOnce(Result<()>) + Send + 'static) {
-        self.0
+        self.driver()
             .call(CALL, Caller::default(), op::EndClaim { dir }, |outcome| done(outcome.map_err(Into::into)));
     }
 
     pub(super) fn find_expiry(&self, dir: Ino, done: impl FnOnce(Result<Option<Expiry>>) + Send + 'static) {
-        self.0.call(CALL, Caller::default(), op::ExpiryOf { dir }, |outcome| {
+        self.driver().call(CALL, Caller::default(), op::ExpiryOf { dir }, |outcome| {
             done(outcome.map(|found| found.map(|it| *it)).map_err(Into::into))
         });
     }
@@ -38,8 +44,8 @@ impl Claimant<'_> {
         let label = Bytes::from(label.to_owned());
         let call =
             op::Claim { dir, token: RandomState::new().hash_one(()), label, expiry: expiry.map(Box::new) };
-        let driver = self.0.clone();
-        self.0.call(CALL, caller.clone(), call, move |outcome| match (outcome, limits) {
+        let driver = self.driver().clone();
+        self.driver().call(CALL, caller.clone(), call, move |outcome| match (outcome, limits) {
             (Ok(None), Some(limits)) => {
                 let call = op::SetQuota { dir, limits, counts_entries: true };
                 driver.call(CALL, caller, call, |it| match it {
@@ -54,13 +60,21 @@ impl Claimant<'_> {
         });
     }
 
-    /// The outcome is whether the claim has been ended.
+    /// The outcome is whether the claim has been revoked.
     pub(super) fn check(&self, done: impl FnOnce(bool) + Send + 'static) {
-        self.0
-            .call(CALL, Caller::default(), op::CheckClaim {}, |outcome| done(outcome == Err(FsError::Lost)));
+        let fs = self.0;
+        run_task(async move { done(fs.check_claim(CALL).await) });
+    }
+
+    /// Ends this job's revoked claim once its kernel has nothing of the tree, so that nobody need wait out its notice.
+    pub(super) fn surrender(self) {
+        run_task(async move {
+            self.0.empty_kernel().await;
+            self.driver().call(CALL, Caller::default(), op::Surrender {}, drop);
+        });
     }
 
     pub(super) fn give_up(&self) {
-        self.0.interrupt(CALL);
+        self.driver().interrupt(CALL);
     }
 }

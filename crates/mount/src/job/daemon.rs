@@ -171,8 +171,8 @@ struct Daemon {
 }
 
 impl Daemon {
-    fn claimant(&self) -> Claimant<'_> {
-        Claimant(&self.claimed.mount.host().driver)
+    fn claimant(&self) -> Claimant {
+        Claimant(self.claimed.mount)
     }
 
     /// Returns whether both connections have saved all.
@@ -250,6 +250,7 @@ impl Daemon {
                 Event::Checked { has_ended: true } => {
                     error!("the job's claim on its directory has been ended by force");
                     link::send(&self.link, &News::Loss);
+                    self.claimant().surrender();
                 }
                 Event::Loss => link::send(&self.link, &News::Loss),
                 Event::Order(Some(Order::Leave)) => return Ok(()),

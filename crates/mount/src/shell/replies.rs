@@ -27,6 +27,10 @@ fn timeout(is_lasting: bool) -> &'static Duration {
     if is_lasting { &ENDLESS } else { &Duration::ZERO }
 }
 
+fn attr_timeout(attributes: &AttrReply) -> Duration {
+    attributes.kept_until.map_or(Duration::ZERO, |end| end.since(deputy_driver::now().instant))
+}
+
 /// Any of fuser's replies.
 pub(super) trait Refuse: Send + 'static {
     fn refuse(self, errno: Errno);
@@ -46,12 +50,12 @@ impl_refuse!(ReplyAttr ReplyCopyFileRange ReplyCreate ReplyData ReplyDirectory R
 impl_refuse!(fuser::ReplyIoctl fuser::ReplyPoll fuser::ReplyStatx);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
-    reply.attr(timeout(attributes.is_lasting), &file_attr(&attributes));
+    reply.attr(&attr_timeout(&attributes), &file_attr(&attributes));
 }
 
 pub(super) fn send_statx(reply: fuser::ReplyStatx, attributes: AttrReply) {
     let btime = attributes.birth.time().map(system_time);
-    reply.statx(timeout(attributes.is_lasting), &fuser::StatxAttr { btime, ..file_attr(&attributes).into() });
+    reply.statx(&attr_timeout(&attributes), &fuser::StatxAttr { btime, ..file_attr(&attributes).into() });
 }
 
 pub(super) fn send_entry(fs: &Mount, id: RequestId, reply: ReplyEntry, entry: EntryReply) {
@@ -59,7 +63,7 @@ pub(super) fn send_entry(fs: &Mount, id: RequestId, reply: ReplyEntry, entry: En
         return fs.host().device().send_entry(id, &entry, |errno| reply.error(errno));
     }
     reply.entry_with_ttls(
-        timeout(entry.attributes.is_lasting),
+        &attr_timeout(&entry.attributes),
         timeout(entry.is_lasting),
         &file_attr(&entry.attributes),
         GENERATION,

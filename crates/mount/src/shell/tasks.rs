@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 /// Polls `task` here until it has to wait. After that it goes on in whichever thread wakes it.
-pub(super) fn run(task: impl Future<Output = ()> + Send + 'static) {
+pub(crate) fn run(task: impl Future<Output = ()> + Send + 'static) {
     prepare(task).run();
 }
 

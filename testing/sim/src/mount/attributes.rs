@@ -52,7 +52,7 @@ impl Thread {
             self.trace(|| format!("discards the attributes of {:?}", inode.node));
             return probe::reached("mount: the kernel discarded a reply");
         }
-        let seems_valid = reply.is_lasting || inode.attributes.borrow().has_timeout;
+        let seems_valid = reply.kept_until.is_some() || inode.attributes.borrow().has_timeout;
         let old = self.store_attributes(inode, reply);
         if seems_valid {
             inode.attributes.borrow_mut().overwritten = Some(old);
@@ -75,7 +75,8 @@ impl Thread {
     pub(super) fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
         let old = inode.attr();
         self.machine.vfs.modify(inode, |cached| {
-            (cached.attr, cached.has_timeout, cached.is_invalid) = (reply.attr, reply.is_lasting, false)
+            (cached.attr, cached.has_timeout, cached.is_invalid) =
+                (reply.attr, reply.kept_until.is_some(), false)
         });
         old
     }

@@ -1,6 +1,7 @@
 //! While a client surely has a claim, no other changes or locks anything in its tree. Nobody is refused without one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use deputy_client::{Call, Done, FsError, Victim};
 use deputy_proto::{Ino, Kind, Name, Place};
@@ -137,8 +138,15 @@ impl Oracle {
         }
         matches!(
             pending.op.call,
-            Call::Claim { .. } | Call::CheckClaim | Call::Unclaim | Call::EndClaim { .. }
+            Call::Claim { .. } | Call::CheckClaim | Call::Unclaim | Call::EndClaim { .. } | Call::Surrender
         )
+    }
+
+    /// A call that ends another client's claim may wait that long, by a clock that runs a tenth slow.
+    pub(super) fn time_of_notice(&self, pending: &Pending) -> Duration {
+        let is_given =
+            |it: &Claim| it.client != pending.client && it.ended.is_none() && it.is_ended_by(pending);
+        if self.claims.iter().any(is_given) { deputy_proto::Claim::NOTICE * 10 / 9 } else { Duration::ZERO }
     }
 
     /// Takes note of the calls that have begun.

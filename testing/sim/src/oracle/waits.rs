@@ -55,7 +55,10 @@ impl Oracle {
                 self.open_misses.insert(id, OpenMiss { call, waited: turns.waited(), holders });
             } else if is_late
                 || !waits_for_a_lock
-                    && now > self.health.deadline(*client, *began) + self.time_to_announce(id)
+                    && now
+                        > self.health.deadline(*client, *began)
+                            + self.time_to_announce(id)
+                            + self.time_of_notice(&self.calls[&id])
             {
                 broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
             }

@@ -132,6 +132,29 @@ fn a_claim_outlasts_its_clients_eviction_and_a_restart_and_ends_by_force() {
 }
 
 #[test]
+fn a_revoked_claim_keeps_writers_out_for_its_notice_unless_its_client_ends_it_and_readers_go_on() {
+    for surrenders in [false, true] {
+        let (mut world, other, job) = cluster();
+        assert_eq!(try_claim(&mut world, job, "d"), None);
+        let (forcer, began) = (world.add_client(), world.now());
+        let force =
+            world.spawn(forcer, async |fs| fs.call(op::EndClaim { dir: fs.stat("d").await?.ino }).await);
+        world.run_for(secs(1));
+        assert_eq!(world.run(job, async |fs| fs.call(op::CheckClaim {}).await), LOST);
+        assert_eq!([job, other].map(|it| touch(&mut world, it, "d/f")), [LOST, BUSY]);
+        assert_eq!(ls(&mut world, other, "d"), ["old"]);
+        assert!(world.now() - began < secs(2));
+        if surrenders {
+            must(&mut world, job, async |fs| fs.call(op::Surrender {}).await);
+        }
+        assert_eq!(world.join(force), Ok(()));
+        let expected = if surrenders { secs(1)..secs(2) } else { secs(20)..secs(21) };
+        assert!(expected.contains(&(world.now() - began)), "{:?}", world.now() - began);
+        assert_eq!([job, other].map(|it| touch(&mut world, it, "d/f")), [LOST, Ok(())]);
+    }
+}
+
+#[test]
 fn a_job_that_was_put_out_changes_nothing_after_its_successor_has_ended() {
     let (mut world, other, job) = cluster();
     assert_eq!(try_claim(&mut world, job, "d"), None);

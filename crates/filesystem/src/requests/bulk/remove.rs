@@ -1,5 +1,8 @@
 //! `deputy remove`, which does what `rm -rf` does, and the undoing of a clone.
 
+use std::cell::Cell;
+use std::marker::PhantomData;
+
 use deputy_client::{Imprint, SetAttr, op};
 use deputy_proto::{Entries, Ino, Kind, Place, Target};
 
@@ -23,7 +26,12 @@ struct Remover<'a, H> {
     how: Removal,
     /// If there is this, nothing else is removed.
     made: Option<&'a Made>,
+    /// The whole tree, until a claim has been met in it.
+    unswept: Cell<Option<(Place, Target)>>,
 }
+
+/// Ends all the claims in a tree side by side, since that of a dead job stays for its notice.
+struct Sweeper<'a, H>(PhantomData<Bulk<'a, H>>);
 
 /// What the remover knows of a directory that it is in.
 struct Within<'a, H> {
@@ -36,13 +44,15 @@ struct Within<'a, H> {
 
 impl<H: Host> Bulk<'_, H> {
     pub async fn remove(&self, place: Place, how: Removal) {
-        Remover { bulk: self, how, made: None }.remove(place).await
+        Remover { bulk: self, how, made: None, unswept: Cell::default() }.remove(place).await
     }
 
     /// Removes what the clone has made, but for what others have written to. Those and others' own files keep their directories.
     pub async fn undo(&self, cloned: &Cloned) {
         let how = Removal { opens_dirs: true, ..Removal::default() };
-        Remover { bulk: self, how, made: Some(&cloned.made) }.remove(cloned.target.clone()).await
+        Remover { bulk: self, how, made: Some(&cloned.made), unswept: Cell::default() }
+            .remove(cloned.target.clone())
+            .await
     }
 }
 
@@ -50,6 +60,7 @@ impl<'a, H: Host> Remover<'a, H> {
     async fn remove(&self, place: Place) {
         let bulk = self.bulk.along(Default::default());
         if let Some(Some(top)) = bulk.conclude(unless_gone(bulk.look_up(&place).await), Vec::new) {
+            self.unswept.set(Some((place.clone(), top)));
             self.bulk.walk(self, Within { bulk, is_doomed: false, aside: None }, place, top).await;
         }
         self.bulk.report_stop();
@@ -62,6 +73,23 @@ impl<'a, H: Host> Remover<'a, H> {
     /// `bulk` is in the directory of `place`. A claim in the way may be ended if it is on the route of `inner`.
     async fn unname(&self, [bulk, inner]: [&Bulk<'a, H>; 2], place: &Place, target: Target) -> Result<()> {
         let mut outcome = bulk.unname(place, target).await;
+        if outcome == Err(Errno::BUSY)
+            && self.how.ends_claims
+            && let Some((top_place, top)) = self.unswept.take()
+        {
+            // A claim on the top has no other below it, which spares the sweep.
+            unless_gone(
+                self.bulk
+                    .along(Default::default())
+                    .down(&top_place, top.ino)
+                    .call(op::EndClaim { dir: top.ino })
+                    .await,
+            )?;
+            outcome = bulk.unname(place, target).await;
+            if outcome == Err(Errno::BUSY) {
+                Box::pin(self.bulk.end_claims(top_place, top)).await;
+            }
+        }
         if outcome == Err(Errno::BUSY) && self.how.ends_claims {
             for (_, dir) in inner.route.names() {
                 unless_gone(inner.call(op::EndClaim { dir }).await)?;
@@ -136,7 +164,39 @@ impl<'a, H: Host> Visitor for Remover<'a, H> {
     }
 }
 
+impl<'a, H: Host> Visitor for Sweeper<'a, H> {
+    const WIDTH: usize = 1024;
+    type Dir = Bulk<'a, H>;
+
+    async fn visit(&self, _: &Self::Dir, _: &Place, _: Target) -> Result<()> {
+        Ok(())
+    }
+
+    async fn enter(&self, above: &Self::Dir, place: &Place, dir: Ino) -> Result<(Self::Dir, Entries)> {
+        let within = above.down(place, dir);
+        within.call(op::EndClaim { dir }).await?;
+        let entries = within.list(dir).await?;
+        Ok((within, entries))
+    }
+
+    async fn leave(&self, _: &Self::Dir, _: &Place, _: Ino, _: bool) -> Result<()> {
+        Ok(())
+    }
+}
+
 impl<H: Host> Bulk<'_, H> {
+    /// It reports nothing but what stops the command, since the remover meets each other failure again.
+    async fn end_claims(&self, place: Place, top: Target) {
+        let (stop, report) = (&self.progress.stop, self.report);
+        let report = |path: &[u8], errno| {
+            if stop.get() == Some(&errno) {
+                report(path, errno);
+            }
+        };
+        let quiet = || Bulk { report: &report, ..self.along(Default::default()) };
+        quiet().walk(&Sweeper(PhantomData), quiet(), place, top).await;
+    }
+
     async fn open_up(&self, dir: Ino) -> Result<()> {
         let attr = self.call(op::GetAttr { ino: dir }).await?.attr;
         if attr.uid == self.who.uid && attr.perm & 0o700 != 0o700 {

@@ -1,15 +1,18 @@
 //! Giving the kernel timeouts for attributes, and withdrawing them.
 
+use std::pin::pin;
+
 use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, Xattrs};
+use futures_util::future::{Either, select};
 
 use super::nodes::Timeout;
 use crate::errno::{Errno, Result};
-use crate::host::{Host, Progress};
+use crate::host::{Cached, Host, Progress};
 use crate::reply::AttrReply;
 use crate::requests::attributes::attr_reply;
-use crate::requests::{Filesystem, Origin};
+use crate::requests::{Filesystem, Origin, PATIENCE_OF_DYING};
 
 impl<H: Host> Filesystem<H> {
     pub(in crate::requests) async fn claimed_getattr(
@@ -19,6 +22,10 @@ impl<H: Host> Filesystem<H> {
         handle: Option<Handle>,
     ) -> Result<AttrReply> {
         handle.into_iter().for_each(|handle| self.begin_cached_read((ino, handle), origin.request.thread));
+        // A withdrawal must not wait for the servers, since no signal would end that.
+        if !self.host.is_own(origin.request.thread) {
+            self.ensure_term(origin).await?;
+        }
         let (kept, since) = {
             let nodes = self.claimed.nodes.lock();
             (nodes.kept(ino), nodes.now())
@@ -169,6 +176,16 @@ impl<H: Host> Filesystem<H> {
             timeout @ Timeout::Outdated => *timeout = Timeout::None,
             _ => return,
         }
-        let _ = self.host.own_stat(NodeId::of(ino)).await;
+        self.brief_stat(ino).await;
+    }
+
+    /// For a request whose caller may be killed meanwhile. The daemon's own `stat` would wait out an outage.
+    pub(super) async fn brief_stat(&self, ino: Ino) -> Option<Cached> {
+        match select(pin!(self.host.own_stat(NodeId::of(ino))), pin!(self.host.sleep(PATIENCE_OF_DYING)))
+            .await
+        {
+            Either::Left((cached, _)) => cached.ok(),
+            Either::Right(_) => None,
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Dropping pages that may differ from the file. Nothing else would, since a claim's kernel keeps them for good.
+//! Dropping pages that may differ from the file. Nothing else would, since a claim's kernel keeps them for as long as that lasts.
 //!
 //! A cached write fills its pages before it is sent, and the kernel may keep those if it fails, or is killed before the daemon has read it.
 //! And a page that is dropped during such a write can be filled again without its bytes. So a write that may have met a drop makes another.

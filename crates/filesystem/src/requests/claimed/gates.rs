@@ -90,8 +90,10 @@ impl<H: Host> Filesystem<H> {
         // A reply that is on its way would bring the old mode back.
         self.host.invalidate_attributes(node).await;
         for _ in 0..MAX_STATS {
-            if self.host.own_stat(node).await.is_ok_and(|it| it.essentials.perm == attr.perm) {
-                return true;
+            match self.brief_stat(ino).await {
+                Some(cached) if cached.essentials.perm == attr.perm => return true,
+                Some(_) => {}
+                None => break,
             }
         }
         false

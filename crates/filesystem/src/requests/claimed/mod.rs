@@ -14,6 +14,7 @@ mod leading;
 mod listing;
 mod names;
 mod nodes;
+mod term;
 mod turns;
 mod unseen;
 mod writes;

@@ -1,4 +1,4 @@
-//! Which inodes' attributes the kernel may keep for good.
+//! Which inodes' attributes the kernel may keep.
 //!
 //! The kernel marks attributes as valid before it has filed them. So a `stat` beside any reply that brings new values can show the
 //! old ones, if either has a timeout. Hence one rule: **when a change returns, the kernel has no timeout for that inode.**
@@ -8,6 +8,7 @@ use deputy_proto::{Attr, Ino, Kind, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::listing::Listing;
+use super::term::Term;
 use crate::reply::AttrReply;
 
 /// A timeout and its withdrawal cost about as much as this many getattrs. Each create asks for its directory's twice.
@@ -20,6 +21,7 @@ pub(super) struct Nodes {
     forgotten_at: u64,
     /// When the daemon last made a change of its own.
     unseen_at: u64,
+    pub(super) term: Term,
 }
 
 #[derive(Default)]
@@ -61,7 +63,13 @@ pub(super) enum Timeout {
 impl Default for Nodes {
     fn default() -> Nodes {
         let root = (Ino::ROOT, Node { lookups: 1, ..Node::default() });
-        Nodes { known: FxHashMap::from_iter([root]), clock: 0, forgotten_at: 0, unseen_at: 0 }
+        Nodes {
+            known: FxHashMap::from_iter([root]),
+            clock: 0,
+            forgotten_at: 0,
+            unseen_at: 0,
+            term: Term::default(),
+        }
     }
 }
 
@@ -78,6 +86,10 @@ impl Nodes {
         self.known.keys().copied()
     }
 
+    pub(super) fn listed(&self) -> impl Iterator<Item = Ino> {
+        self.known.iter().filter(|(_, node)| node.listing.is_some()).map(|(&ino, _)| ino)
+    }
+
     pub(super) fn has(&self, ino: Ino) -> bool {
         self.known.get(&ino).is_some_and(|it| it.lookups > 0)
     }
@@ -85,8 +97,8 @@ impl Nodes {
     /// What the kernel has, if that is known to be current.
     pub(super) fn kept(&self, ino: Ino) -> Option<AttrReply> {
         match self.known.get(&ino)?.timeout {
-            Timeout::Given(kept) => Some(kept),
-            Timeout::Withdrawing(kept) => Some(AttrReply { is_lasting: false, ..kept }),
+            Timeout::Given(kept) => Some(AttrReply { kept_until: self.term.end(), ..kept }),
+            Timeout::Withdrawing(kept) => Some(kept),
             Timeout::None | Timeout::Outdated => None,
         }
     }
@@ -147,7 +159,7 @@ impl Nodes {
     pub(super) fn give_timeout(&mut self, reply: AttrReply, since: u64) {
         let is_still = |it: &&mut Node| it.changes + it.unlinks == 0 && it.changed_at <= since;
         if let Some(node @ Node { timeout: Timeout::None, .. }) = self.get(reply.ino).filter(is_still) {
-            node.timeout = Timeout::Given(AttrReply { is_lasting: true, ..reply });
+            node.timeout = Timeout::Given(reply);
         }
     }
 
