@@ -72,7 +72,9 @@ impl Admin {
             (Vec::new(), Instant::now(), BTreeSet::new());
         let mut suspects = findings.next_suspects(&beyond_repair);
         while !suspects.is_empty() {
-            let findings = self.audit_with(&Focus::Suspects(suspects.clone()), timeout)?;
+            let taken = self.list(Ino::ROOT)?.into_iter().map(|(name, _)| name).collect();
+            let mut findings = self.audit_with(&Focus::Suspects(suspects.clone()), timeout)?;
+            findings.plan.avoid_names(taken);
             if findings.plan == Plan::default() {
                 beyond_repair.append(&mut suspects);
             } else if findings.plan.repairs != last_repairs {

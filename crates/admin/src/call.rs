@@ -114,6 +114,8 @@ pub enum LeaderCall {
     PartBelow(Vec<(Ino, Ino)>),
     /// `()`. As [`Repair`](LeaderCall::Repair), for each.
     Repairs(Vec<Repair>),
+    /// `Vec<Ino>`: see [`expiring`](deputy_fsck::volumes::expiring).
+    Expiring,
 }
 
 /// A directory that a job has claimed.

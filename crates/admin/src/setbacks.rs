@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use deputy_proto::ShardId;
 
-use crate::{Admin, AdminError, LeaderCall, ShardStatus};
+use crate::{Admin, AdminError, ClusterStatus, LeaderCall, ShardStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -15,17 +15,36 @@ pub(crate) type Setbacks = Vec<(ShardId, u64)>;
 impl Admin {
     /// Those of the shards that have leaders. An audit that begins after this shows all that they have left.
     pub(crate) fn setbacks(&mut self, timeout: Duration) -> Result<Setbacks, AdminError> {
+        self.setbacks_unless(timeout, |_| None)
+    }
+
+    /// The same, once every shard has a leader.
+    pub(crate) fn all_setbacks(&mut self, timeout: Duration) -> Result<Setbacks, AdminError> {
+        self.setbacks_unless(timeout, |statuses| {
+            let leaderless =
+                [ShardId(0)].into_iter().chain(statuses.shards()).find(|&it| statuses.leader(it).is_none());
+            leaderless.map(AdminError::NoLeader)
+        })
+    }
+
+    fn setbacks_unless(
+        &mut self,
+        timeout: Duration,
+        obstacle: impl Fn(&ClusterStatus) -> Option<AdminError>,
+    ) -> Result<Setbacks, AdminError> {
         let deadline = Instant::now() + timeout;
         loop {
             let statuses = self.cluster_status();
             let leaders = || statuses.shards().filter_map(|shard| Some((shard, statuses.leader(shard)?.1)));
-            match leaders().find(|(_, leader)| !is_settled(leader)) {
+            let unsettled =
+                || leaders().find(|(_, leader)| !is_settled(leader)).map(|it| AdminError::Unsettled(it.0));
+            match obstacle(&statuses).or_else(unsettled) {
                 None => {
                     return Ok(leaders()
                         .filter_map(|(shard, it)| Some((shard, it.core?.unrepaired?)))
                         .collect());
                 }
-                Some((shard, _)) if Instant::now() >= deadline => return Err(AdminError::Unsettled(shard)),
+                Some(error) if Instant::now() >= deadline => return Err(error),
                 Some(_) => sleep(POLL_INTERVAL),
             }
         }

@@ -1,4 +1,4 @@
-//! Checking and restoring seals, of which an override can give up a part, and ending the jobs in `lost+found`.
+//! Checking and restoring seals, of which an override can give up a part, and ending the claims and expiries that it has put in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
@@ -54,6 +54,22 @@ impl Admin {
             };
             Ok(admin.parts_below(tops.iter().copied())?.into_iter().flat_map(rescues).collect())
         })
+    }
+
+    /// Ends the expiries on a `shard` that has gone back, since the rescues of their trees may be among what it has lost. Those trees
+    /// can have later files on other shards. Returns their paths.
+    pub(crate) fn keep_expiring_trees(
+        &mut self,
+        shard: ShardId,
+        timeout: Duration,
+    ) -> Result<Vec<String>, AdminError> {
+        let mut kept = BTreeSet::new();
+        self.repair_until_done(timeout, |admin| {
+            let dirs: Vec<Ino> = admin.call_leader(shard, LeaderCall::Expiring)?;
+            kept.extend(dirs.iter().map(|&dir| (shard, dir)));
+            Ok(dirs.into_iter().map(|dir| (shard, Repair::Keep { dir })).collect())
+        })?;
+        Ok(self.paths_of(&Vec::from_iter(kept))?.into_values().collect())
     }
 
     /// Fails when what `plan` gives has not changed for `timeout`.

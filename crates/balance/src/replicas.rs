@@ -9,8 +9,6 @@ use crate::ROUND;
 use crate::report::ShardReport;
 use crate::view::View;
 
-/// A newcomer must have room for so many times the shard.
-pub(crate) const ROOM_FACTOR: u64 = 2;
 /// More silent servers than one in so many are probably a partition, and the rest may not hold their shards.
 const MANY: usize = 3;
 
@@ -40,9 +38,10 @@ fn is_gone(view: &View, shard: &ShardReport, server: &ServerId) -> bool {
 
 /// Of the servers that have room, the one with fewest replicas.
 fn newcomer(view: &View, shard: &ShardReport) -> Option<ServerId> {
-    let able = view.running.iter().filter(|(server, report)| {
-        !shard.members.placement.contains(server) && report.room_bytes > ROOM_FACTOR * shard.bytes
-    });
+    let able = view
+        .running
+        .iter()
+        .filter(|(server, report)| !shard.members.placement.contains(server) && report.can_take(shard));
     let held =
         |server: &ServerId| view.shards.iter().filter(|it| it.members.placement.contains(server)).count();
     able.map(|(&server, _)| server).min_by_key(held)

@@ -7,6 +7,9 @@ use deputy_replica::{Membership, Replica};
 use deputy_shard::{Load, Shard};
 use serde::{Deserialize, Serialize};
 
+/// A newcomer must have room for so many times the shard.
+const ROOM_FACTOR: u64 = 2;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// The part of the processor time that it wanted which it got, in percent.
@@ -17,6 +20,16 @@ pub struct Report {
     pub roster: u64,
     /// Those that it leads.
     pub shards: Vec<ShardReport>,
+    /// Those that it can't join, since it keeps a copy which an override has passed over. It is sent beside the rest.
+    #[serde(skip)]
+    pub barred_from: Vec<ShardId>,
+}
+
+impl Report {
+    /// Whether its server, which is none of that shard's, could become one.
+    pub(crate) fn can_take(&self, shard: &ShardReport) -> bool {
+        self.room_bytes > ROOM_FACTOR * shard.bytes && !self.barred_from.contains(&shard.shard)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use deputy_proto::{ServerId, ShardId};
 
-use crate::replicas::ROOM_FACTOR;
 use crate::report::ShardReport;
 use crate::view::View;
 
@@ -51,7 +50,7 @@ fn best_move(view: &View) -> Option<(ShardId, Vec<ServerId>)> {
     };
     let moves = view.shards.iter().filter(follows).flat_map(|&shard| {
         let able = view.running.iter().filter(move |(server, report)| {
-            !shard.members.placement.contains(server) && report.room_bytes > ROOM_FACTOR * shard.bytes
+            !shard.members.placement.contains(server) && report.can_take(shard)
         });
         able.map(move |(&newcomer, _)| (shard, newcomer))
     });

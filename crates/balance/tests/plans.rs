@@ -35,7 +35,13 @@ impl Cluster {
                 load,
             }
         };
-        let report = Report { speed: 100, room_bytes: 1 << 30, roster: 0, shards: Vec::new() };
+        let report = Report {
+            speed: 100,
+            room_bytes: 1 << 30,
+            roster: 0,
+            shards: Vec::new(),
+            barred_from: Vec::new(),
+        };
         Cluster {
             balancer: Balancer::new(Config { shards, replace_after, busy_queries }),
             servers: vec![Some(report); servers as usize],
@@ -272,6 +278,14 @@ fn a_second_server_that_dies_during_a_replacement_is_replaced_too() {
     cluster.servers[1] = None;
     cluster.run(610);
     assert_eq!(cluster.shards[0].members.placement, [0, 3, 4].map(ServerId));
+}
+
+#[test]
+fn no_replica_goes_to_a_server_that_keeps_a_copy_which_was_passed_over() {
+    let mut cluster = Cluster::new(5, 1);
+    (cluster.servers[2], cluster.server(3).barred_from) = (None, vec![ShardId(0)]);
+    cluster.run(610);
+    assert_eq!(cluster.shards[0].members.placement, [0, 1, 4].map(ServerId));
 }
 
 #[test]

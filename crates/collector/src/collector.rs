@@ -42,6 +42,9 @@ impl Collector {
                 if let Err(error) = sweeper.review_damage(&mut source) {
                     tracing::debug!(%shard, %error, "cannot review the damaged packs");
                 }
+                if let Err(error) = sweeper.record_revocations(&mut source) {
+                    tracing::warn!(%error, "cannot record the revoked certificates");
+                }
                 let slower = (2 * pause).min(IDLE_PAUSE);
                 let reach = if list_at <= Instant::now() { Reach::All } else { Reach::Shrunk };
                 pause = match sweeper.sweep_within(reach, &mut source) {

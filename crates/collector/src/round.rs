@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Principal, Reference, Retired, ShardId, Stock};
 use deputy_store::listing::{Listing, Stored, TempFile};
 use deputy_store::{BlockSet, Key};
 use rustc_hash::FxHashMap;
@@ -73,6 +73,10 @@ pub trait Source {
     fn retire(&mut self, packs: &Retired);
     /// Tells the index of every shared pack.
     fn take_stock(&mut self, stock: Vec<Stock>);
+    /// The certificates that the shard has revoked. The store keeps a record of those, which no override takes back.
+    fn revoked(&mut self) -> BTreeSet<Principal> {
+        BTreeSet::new()
+    }
     /// Whether the shard has ever borrowed, or has holds on its packs.
     fn has_loans(&mut self) -> bool;
     /// Logs the end of those holds, and returns all that are left at some moment after this call began. `None` if it can't tell.

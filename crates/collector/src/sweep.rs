@@ -1,9 +1,10 @@
 //! Rounds of collection on a real store, each followed by the compaction of what is mostly dead, or there more than once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{CENSUS_SHARD, PackId, ShardId};
+use deputy_proto::{CENSUS_SHARD, PackId, Principal, ShardId};
 use deputy_store::backend::endorsement_of;
 use deputy_store::listing::{Listing, TempFile};
 use deputy_store::tries::Failure;
@@ -43,6 +44,8 @@ pub struct Sweeper {
     garbage: Vec<Key>,
     endorser: Endorser,
     exchanged: Exchanged,
+    /// The revocations that the store is known to have a record of.
+    recorded: BTreeSet<Principal>,
 }
 
 /// The censuses that have been read since this shard's own was last written. One of any age is safe.
@@ -56,9 +59,22 @@ struct Exchanged {
 
 impl Sweeper {
     pub fn new(store: Store, shard: ShardId) -> Sweeper {
-        let (tally, sparse, damaged, garbage, damaged_packs, endorser, exchanged) = Default::default();
+        let (tally, sparse, damaged, garbage, damaged_packs, endorser, exchanged, recorded) =
+            Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, damaged_packs, shard, tally, sparse, damaged, garbage, endorser, exchanged }
+        Sweeper {
+            store,
+            board,
+            damaged_packs,
+            shard,
+            tally,
+            sparse,
+            damaged,
+            garbage,
+            endorser,
+            exchanged,
+            recorded,
+        }
     }
 
     /// In place of one that no other collector sees.
@@ -77,6 +93,15 @@ impl Sweeper {
         self.damaged_packs.review(&self.store, self.shard, (source, &mut self.tally))
     }
 
+    /// Blocks if the first shard has a revocation that may not be recorded yet.
+    pub(crate) fn record_revocations(&mut self, source: &mut impl Source) -> Result<(), StoreError> {
+        let revoked = if self.shard == CENSUS_SHARD { source.revoked() } else { BTreeSet::new() };
+        if !revoked.is_subset(&self.recorded) {
+            self.recorded = exchange::record_revocations(&self.store, revoked)?;
+        }
+        Ok(())
+    }
+
     /// Blocks while it endorses some of the old shared packs that the last round has listed. Returns whether more are left.
     pub fn endorse(&mut self) -> Result<bool, StoreError> {
         self.endorser.go_on(&self.store)
@@ -85,6 +110,7 @@ impl Sweeper {
     /// For a server that does not lead the shard. It may block.
     pub(crate) fn stand_by(&mut self) {
         self.damaged_packs.forget();
+        self.recorded.clear();
         self.endorser = Endorser::default();
         self.exchanged = Exchanged::default();
         if self.shard == CENSUS_SHARD && self.store.endorsement_stage() == Stage::Renewing {

@@ -25,6 +25,23 @@ pub struct Plan {
     pub unsettled: BTreeSet<Ino>,
 }
 
+impl Plan {
+    /// Gives each new `lost+found` a name that is not `taken` in the root. Those must have been listed before the snapshots, so
+    /// that a repair which is repeated has the same name again.
+    pub fn avoid_names(&mut self, mut taken: BTreeSet<Name>) {
+        for (_, repair) in &mut self.repairs {
+            if let Repair::Gather { name, nameless } = repair {
+                let mut names = (nameless[0].ino.0..).map(name_for_the_lost);
+                *name = names.find(|name| taken.insert(name.clone())).expect("only so many are taken");
+            }
+        }
+    }
+}
+
+fn name_for_the_lost(number: u64) -> Name {
+    Name::new(format!("{LOST_AND_FOUND}{number}").as_bytes()).expect("it is short")
+}
+
 /// `shards` has each shard's reports, both of one snapshot.
 pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Plan {
     let links = || shards.iter().flat_map(|(_, it)| &it.links);
@@ -91,8 +108,7 @@ pub fn plan(suspects: &BTreeSet<Ino>, shards: &[(&Summary, &Inspection)]) -> Pla
     }
     for nameless in nameless.chunks(NAMELESS_PER_DIR) {
         // The same suspects give the same name, so a repeated repair does nothing.
-        let name =
-            Name::new(format!("{LOST_AND_FOUND}{}", nameless[0].ino.0).as_bytes()).expect("it is short");
+        let name = name_for_the_lost(nameless[0].ino.0);
         plan.repairs.push((Ino::ROOT.origin(), Repair::Gather { name, nameless: nameless.to_vec() }));
     }
     plan

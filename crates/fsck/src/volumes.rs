@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_namespace::Namespace;
-use deputy_proto::{Claim, Expiry, Ino, Kind, Seal, SealStage, ShardId, Volume};
-use deputy_shard::Repair;
+use deputy_proto::{Claim, Ino, Kind, Seal, SealStage, ShardId, Volume};
+use deputy_shard::{Repair, may_have_been_rescued};
 use serde::{Deserialize, Serialize};
 
 use crate::Violation;
@@ -32,6 +32,11 @@ pub fn stamped(tree: &Namespace, seals: &BTreeSet<Volume>) -> BTreeMap<Volume, V
     stamped
 }
 
+/// The directories here whose expiries a repair can end.
+pub fn expiring(tree: &Namespace) -> Vec<Ino> {
+    tree.all_xattrs().filter(|(_, xattrs)| may_have_been_rescued(xattrs)).map(|(dir, _)| dir).collect()
+}
+
 fn has_name(tree: &Namespace, ino: Ino) -> bool {
     tree.get(ino).is_some_and(|it| it.attr.nlink > 0)
 }
@@ -41,7 +46,7 @@ fn has_name(tree: &Namespace, ino: Ino) -> bool {
 pub struct Part {
     /// By the top of their tree, and by their stamps.
     pub inodes: BTreeMap<(Ino, Option<Volume>), Vec<Ino>>,
-    /// The directories that have a claim, or an expiry that has yet to strike.
+    /// The directories that have a claim, or an expiry that a repair can end.
     pub jobs: Vec<Ino>,
     /// Where the trees go on: each a shard, a top and an inode.
     pub rest: Vec<(ShardId, Ino, Ino)>,
@@ -54,7 +59,7 @@ impl Part {
         part.rest = tree.walk(starts, |top, ino, attr| {
             part.inodes.entry((top, tree.volume(ino))).or_default().push(ino);
             let xattrs = if attr.kind == Kind::Dir { tree.xattrs(ino) } else { Default::default() };
-            let is_job = Claim::of(&xattrs).is_some() || Expiry::of(&xattrs).is_some_and(|it| !it.has_struck);
+            let is_job = Claim::of(&xattrs).is_some() || may_have_been_rescued(&xattrs);
             part.jobs.extend(is_job.then_some(ino));
         });
         part

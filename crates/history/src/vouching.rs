@@ -129,7 +129,7 @@ fn are_ours(
     let is_stamp_found = || stamps.on_claimed(peer, &claims.unchecked_stamps) || lacks(Guard::ClaimedStamps);
     let finding = |(&shard, &Claim { term, era, name })| {
         let Some(ours) = view(shard, Some(era)) else { return Some(false) };
-        // An added shard's first era has no name until its first leader's entry has been applied.
+        // A first era has no name until its first leader's entry has been applied.
         let fits =
             (ours.name == name || name == 0) && era_start(term) <= ours.status.term || lacks(Guard::EraNames);
         (ours.status.last_index > 0)

@@ -257,6 +257,7 @@ impl Operator<'_> {
             LeaderCall::Revoked => {
                 self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().revoked().clone())))
             }
+            LeaderCall::Expiring => self.answer_from_copy(shard, volumes::expiring),
             LeaderCall::WholeSeals => self.answer_from_copy(shard, volumes::whole_seals),
             LeaderCall::Stamped(seals) => self.answer_from_copy(shard, |tree| volumes::stamped(tree, &seals)),
             LeaderCall::PartBelow(starts) => self.answer_from_copy(shard, |tree| Part::below(tree, starts)),

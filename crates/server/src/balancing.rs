@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use deputy_balance::{Absences, Balancer, Config, Order, ROUND, Report, ShardReport};
 use deputy_client::op;
-use deputy_proto::{ServerId, ShardId};
-use deputy_replica::Role;
+use deputy_proto::{Format, ServerId, ShardId};
+use deputy_replica::{Role, Status, Waiting};
 use tracing::{debug, info, warn};
 
 use crate::errand::Errand;
@@ -42,7 +42,7 @@ pub(crate) fn run(shared: &Shared, config: Config, reports: &Receiver<(ServerId,
             }
             leader => {
                 balancer = None;
-                shared.peers.send(&mut Vec::from_iter(leader.map(|leader| (leader, PeerFrame::Load(own)))));
+                shared.peers.send(&mut Vec::from_iter(leader.map(|leader| (leader, frame_of(shared, own)))));
             }
         }
         absences.round(shared.membership.roster().generation, &shared.peers.links());
@@ -81,6 +81,27 @@ fn report(
         room_bytes: shared.capacity.room().map_or(0, |room| room.bytes()),
         roster: shared.membership.roster().generation,
         shards: led.values().flatten().cloned().collect(),
+        barred_from: shared
+            .shards
+            .iter()
+            .map(|it| it.status())
+            .filter(keeps_a_copy_aside)
+            .map(|it| it.shard)
+            .collect(),
+    }
+}
+
+/// Any other server that has left a shard soon erases its copy.
+fn keeps_a_copy_aside(replica: &Status) -> bool {
+    replica.role == Role::Spare && replica.last_index > 0 || replica.waiting == Some(Waiting::Diverged)
+}
+
+fn frame_of(shared: &Shared, report: Report) -> PeerFrame {
+    match report.barred_from.clone() {
+        barred_from if barred_from.is_empty() || shared.formats.marked() < Format::V11 => {
+            PeerFrame::Load(report)
+        }
+        barred_from => PeerFrame::BarredLoad(report, barred_from),
     }
 }
 

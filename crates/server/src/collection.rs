@@ -1,6 +1,6 @@
 //! Joins a shard's replica to the collector of its packs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use deputy_admin::Twin;
 use deputy_collector::{Collector, ShardSnapshot, Source, Sweeper};
-use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Reference, Retired, ShardId, Stock};
+use deputy_proto::{CENSUS_SHARD, Moment, PackHolds, PackId, Principal, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
@@ -120,6 +120,10 @@ impl Source for ReplicaSource {
 
     fn take_stock(&mut self, stock: Vec<Stock>) {
         self.own.with(move |replica| replica.machine_mut().take_stock(&stock));
+    }
+
+    fn revoked(&mut self) -> BTreeSet<Principal> {
+        self.ask_leader(|shard| shard.revoked().clone()).unwrap_or_default()
     }
 
     fn has_loans(&mut self) -> bool {

@@ -291,17 +291,22 @@ pub enum Repair {
     /// The seal that an inode is under. Unless it is that seal's top, it ceases to be the top of any other tree. Even if the
     /// stamp stays the same, every client has given the inode back.
     Stamp { ino: Ino, from: Option<Volume>, to: Option<Volume> },
-    /// Ends the claim on a directory, and its expiry unless the removal has begun.
+    /// Ends the claim on a directory, and does what [`Keep`](Repair::Keep) does.
     Rescue { dir: Ino },
     /// Takes some `entries` out of a second copy of a directory, which has too many for one [`Yield`](Repair::Yield).
     Shed { dir: Ino, entries: Vec<(Name, Target)> },
+    /// Ends a directory's expiry, unless it is that of a sealed tree whose removal has begun.
+    Keep { dir: Ino },
 }
 
 impl Repair {
     /// Whether a shard in this `format` may log it.
     pub(crate) fn is_known_to(&self, format: Format) -> bool {
         format >= Format::V11
-            || !matches!(self, Repair::Stamp { .. } | Repair::Rescue { .. } | Repair::Shed { .. })
+            || !matches!(
+                self,
+                Repair::Stamp { .. } | Repair::Rescue { .. } | Repair::Shed { .. } | Repair::Keep { .. }
+            )
     }
 
     /// The inode that it changes.
@@ -310,7 +315,7 @@ impl Repair {
             Repair::Blank { ino, .. } | Repair::Links { ino, .. } | Repair::Charge { ino, .. } => ino,
             Repair::Forward { dir, .. } | Repair::Parent { dir, .. } | Repair::Yield { dir, .. } => dir,
             Repair::Stamp { ino, .. } => ino,
-            Repair::Rescue { dir } | Repair::Shed { dir, .. } => dir,
+            Repair::Rescue { dir } | Repair::Keep { dir } | Repair::Shed { dir, .. } => dir,
             Repair::Entry { ref place, .. } => place.dir,
             Repair::Gather { .. } => Ino::ROOT,
         }

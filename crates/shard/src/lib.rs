@@ -32,5 +32,5 @@ pub use leader::{Headroom, Load};
 pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexCounts, IndexJob, IndexWork, Output, StoreTest};
 pub use shard::Shard;
-pub use state::{ApplyError, RestoreError, Snapshot, Survey};
+pub use state::{ApplyError, RestoreError, Snapshot, Survey, may_have_been_rescued};
 pub use status::{Expiring, Leftovers, Obstacle, SessionStatus, Status};

@@ -67,6 +67,7 @@ use self::orphans::Orphans;
 use self::pins::Pins;
 use self::recalls::Recalls;
 pub(crate) use self::recalls::all_to;
+pub use self::repairs::may_have_been_rescued;
 use self::residents::Residents;
 pub(crate) use self::rights::Holders;
 use self::rights::Rights;
@@ -213,6 +214,12 @@ impl State {
 
     pub(crate) fn era(&self) -> u64 {
         self.history.era()
+    }
+
+    /// What its private packs are numbered from. A new cluster's begin at 0, since short numbers take less room, and caches of those go by
+    /// the era's name anyway.
+    pub(crate) fn private_pack_base(&self) -> Seq {
+        if (self.id, self.era()) == (ShardId(0), 0) { Seq(0) } else { self.era_names.pack_base(self.era()) }
     }
 
     pub(crate) fn era_names(&self) -> &EraNames {
@@ -463,7 +470,8 @@ impl State {
             Command::Lead { era, build, patience, limits, started } => {
                 if self.recalls.leader_number() == 0 {
                     self.tree.date_root(started);
-                    if self.format >= Format::V11 && era == 0 && !self.is_counted() {
+                    if self.format >= Format::V11 && era == 0 && (self.id == ShardId(0) || !self.is_counted())
+                    {
                         self.era_names.enter(era, started);
                     }
                 }
@@ -575,7 +583,12 @@ impl State {
                     Event::Output(Output::Reply { conn, reply: Reply::Refused(Refusal::OtherHistory) })
                 });
             }
-            Command::ReleasePacks => (self.kept_through, self.kept_batches) = Default::default(),
+            Command::ReleasePacks => {
+                if self.format >= Format::V11 && self.kept_through.is_some() {
+                    self.loans.pass_lost(self.history.next_moment());
+                }
+                (self.kept_through, self.kept_batches) = Default::default()
+            }
             Command::Revoke(who) => drop(self.revoked.insert(who)),
             Command::AddShards { first, placements } => self.add_shards(first, placements),
             Command::CountShards(count) => self.count_shards(count),
@@ -671,7 +684,7 @@ impl State {
             }
             let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
             let id = self.sessions.open(who, label, &self.limits).ok_or_else(full)?;
-            let base = self.era_names.pack_base(self.era());
+            let base = self.private_pack_base();
             self.sessions.get_mut(id).expect("just opened").begin_after(base);
             return Ok(id);
         };

@@ -13,3 +13,6 @@
 **Cost.** Such a mount must be mounted again, even if it had used no added shard.
 
 **Not taken.** Dropping the lost shards would let it go on, but any inode number that it has seen in a listing may be issued again.
+
+At first that was all, and a mount that had a session with a lost shard still hung: each hello for that shard made the server end the connection before shard 0 had answered. A server now answers such a hello as one that does not lead.
+A mount whose session with shard 0 had ended never asked that shard either. It now does when an added shard has no leader.

@@ -11,6 +11,7 @@ use deputy_proto::Ino;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::setbacks::Setbacks;
 use crate::{Admin, AdminError, Findings, Progress};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -66,8 +67,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         admin.audit_telling(!args.quick, args.timeout, &tell).context("the check could not be completed")
     };
     let (findings, repaired) = if args.repair {
-        let setbacks = admin.setbacks(args.timeout).context(INCOMPLETE)?;
-        let outcome = repair(&mut admin, audit, !setbacks.is_empty(), args.timeout)?;
+        let setbacks = admin.all_setbacks(args.timeout).context(INCOMPLETE)?;
+        let outcome = repair(&mut admin, audit, &setbacks, args.timeout)?;
         // What it can't mend must not shut them for good. The operator is told of that.
         admin.end_setbacks(&setbacks, args.timeout).context(INCOMPLETE)?;
         outcome
@@ -105,27 +106,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn repair(
     admin: &mut Admin,
     audit: impl Fn(&mut Admin) -> anyhow::Result<Findings>,
-    has_setbacks: bool,
+    setbacks: &Setbacks,
     timeout: Duration,
 ) -> anyhow::Result<(Findings, Vec<String>)> {
     let before = audit(admin)?;
     // An earlier run may have been cut short in `lost+found`, of which no violation tells.
-    if !is_repairable(&before) && !has_setbacks {
+    if !is_repairable(&before) && setbacks.is_empty() {
         return Ok((before, Vec::new()));
     }
-    mend(admin, &before, timeout).context(INCOMPLETE)?;
+    let kept = mend(admin, &before, setbacks, timeout).context(INCOMPLETE)?;
     let findings = audit(admin)?;
     let left = findings.suspects();
     let is_mended = |it: &&Violation| {
         it.suspect().is_some_and(|ino| !left.contains(&ino))
             || has_repair_of_its_own(it) && !findings.violations.contains(it)
     };
-    let mended = describe(admin, before.violations.iter().filter(is_mended), &[]);
+    let mut mended = describe(admin, before.violations.iter().filter(is_mended), &[]);
+    let why = "it was to be removed after a time, which may have been cancelled since; it now stays until you remove it";
+    mended.extend(kept.iter().map(|path| format!("{path}: {why}")));
     Ok((findings, mended))
 }
 
 /// Revocations come first, since nothing else keeps those certificates out. Seals go by the tree as its repair leaves it.
-fn mend(admin: &mut Admin, findings: &Findings, timeout: Duration) -> Result<(), AdminError> {
+/// Returns the paths of the trees that no longer expire.
+fn mend(
+    admin: &mut Admin,
+    findings: &Findings,
+    setbacks: &Setbacks,
+    timeout: Duration,
+) -> Result<Vec<String>, AdminError> {
     let unrevoked = findings.violations.iter().filter_map(|violation| match *violation {
         Violation::Unrevoked { who, shard } => Some((shard, who)),
         _ => None,
@@ -135,15 +144,24 @@ fn mend(admin: &mut Admin, findings: &Findings, timeout: Duration) -> Result<(),
         admin.restore_holds(findings, timeout)?;
     }
     admin.repair(findings, timeout)?;
+    let mut kept = Vec::new();
     if admin.can_restore_all()? {
+        for &(shard, _) in setbacks {
+            kept.extend(admin.keep_expiring_trees(shard, timeout)?);
+        }
         admin.restore_seals(timeout)?;
         admin.rescue_lost_jobs(timeout)?;
     }
-    Ok(())
+    Ok(kept)
 }
 
 fn is_repairable(findings: &Findings) -> bool {
     !findings.suspects().is_empty() || findings.violations.iter().any(has_repair_of_its_own)
+}
+
+/// Whether a shard must stay shut while it is not repaired. A file with names on both sides of a quota's edge never is.
+fn is_unsafe(violation: &Violation) -> bool {
+    violation.suspect().is_some() && !matches!(violation, Violation::Mischarged { .. })
 }
 
 fn has_repair_of_its_own(violation: &Violation) -> bool {
@@ -158,9 +176,9 @@ pub(super) fn repair_setbacks(admin: &mut Admin, timeout: Duration) -> anyhow::R
         return Ok(false);
     }
     println!("Saved changes have been given up, so the tree is repaired before those shards are used.");
-    let (findings, repaired) = repair(admin, |admin| Ok(admin.audit_tree(timeout)?), true, timeout)?;
+    let (findings, repaired) = repair(admin, |admin| Ok(admin.audit_tree(timeout)?), &setbacks, timeout)?;
     repaired.iter().for_each(|violation| println!("Repaired: {violation}"));
-    ensure!(findings.suspects().is_empty(), INCOMPLETE);
+    ensure!(!findings.violations.iter().any(is_unsafe), INCOMPLETE);
     admin.end_setbacks(&setbacks, timeout)?;
     Ok(true)
 }
@@ -205,4 +223,20 @@ fn print(out: &mut impl Write, report: &Report) -> io::Result<()> {
     }
     absent_replicas.iter().try_for_each(|why| writeln!(out, "A replica was not compared: {why}"))?;
     if violations.is_empty() { writeln!(out, "No violations.") } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Kind, Name};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_counts_for_the_wrong_quota_keeps_no_shard_shut() {
+        let entry =
+            Entry { dir: Ino::ROOT, name: Name::new(b"file").unwrap(), ino: Ino(7), kind: Kind::File };
+        let violations =
+            [Violation::Mischarged { top: Ino(5), entry: entry.clone() }, Violation::Dangling(entry)];
+        assert_eq!(violations.each_ref().map(is_unsafe), [false, true]);
+    }
 }

@@ -163,8 +163,7 @@ impl Survey {
                 thread::sleep(POLL_INTERVAL);
             }
         }
-        // Earlier formats kept no such record.
-        Ok(admin.record_revocations(COMMIT_PATIENCE)?)
+        Ok(())
     }
 }
 

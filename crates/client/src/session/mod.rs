@@ -463,6 +463,10 @@ impl Sessions {
                 let leaving =
                     if session.link.is_passed_on(server, leader) { session.link.server() } else { server };
                 self.leave_server(rt, leaving, shard, leader);
+                // A restore may have taken an added shard away, and only the first can tell.
+                if leader.is_none() && shard.0 >= self.config.shards {
+                    _ = self.ensure_attached(rt, ShardId(0));
+                }
                 return Some(Inbound::TimersChanged);
             }
             Reply::GivenUp { session: id } => {

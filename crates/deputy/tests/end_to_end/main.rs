@@ -71,6 +71,7 @@ mod read_buffers;
 mod recovery;
 mod relay;
 mod remount;
+mod restored_state;
 mod revocation;
 mod s3;
 mod s3_settings;

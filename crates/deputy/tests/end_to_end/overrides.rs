@@ -18,7 +18,7 @@ pub(crate) fn start(cluster: &TestCluster, servers: &[u32]) {
     servers.iter().for_each(|&id| cluster.start_server(id, "--checkpoint-bytes 20000"));
 }
 
-fn await_status(cluster: &TestCluster, words: &str) {
+pub(crate) fn await_status(cluster: &TestCluster, words: &str) {
     let status = || cluster.command("status").output().unwrap().stdout;
     eventually(words, || String::from_utf8_lossy(&status()).contains(words));
 }
@@ -181,7 +181,7 @@ fn a_voter_and_a_server_without_a_vote_go_on_when_the_other_voter_is_gone() {
     assert_eq!(list(&cluster.mount(1).join("d")).len(), 6);
 }
 
-fn override_until_it_serves(cluster: &TestCluster, options: &str) {
+pub(crate) fn override_until_it_serves(cluster: &TestCluster, options: &str) {
     eventually("every shard serves", || {
         _ = cluster.command(&format!("override {options} --accept-data-loss")).output();
         cluster.status()["available"] == true

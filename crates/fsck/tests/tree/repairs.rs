@@ -36,8 +36,11 @@ impl Farm {
         let suspects = BTreeSet::from_iter(check(&snapshots).iter().filter_map(Violation::suspect));
         let reports = snapshots
             .map(|it| (Summary::of(&it, BTreeSet::new()), Inspection::of(it.namespace(), &suspects)));
-        let repairs =
-            plan(&suspects, &reports.each_ref().map(|(summary, inspection)| (summary, inspection))).repairs;
+        let mut plan =
+            plan(&suspects, &reports.each_ref().map(|(summary, inspection)| (summary, inspection)));
+        let root = self.shards[0].namespace().dir(Ino::ROOT).unwrap();
+        plan.avoid_names(root.entries.iter().filter_map(|(name, _)| deputy_proto::Name::new(name)).collect());
+        let repairs = plan.repairs;
         assert!(repairs.iter().all(|it| deputy_proto::encode(it).len() < 1 << 20));
         // Each may be repeated.
         for (shard, repair) in [repairs.clone(), repairs].concat() {
@@ -214,6 +217,23 @@ fn the_second_copy_of_a_large_directory_goes_in_repairs_that_fit_in_a_call() {
     assert_eq!(farm.repair(), []);
     assert!(farm.shards[0].namespace().get(a).is_none());
     assert_eq!(farm.shards[1].namespace().dir(a).unwrap().entries.iter().count(), names.len() + 1);
+}
+
+#[test]
+fn a_nameless_file_gets_a_name_though_its_lost_and_found_exists_already() {
+    let name = format!("lost+found.{}", Farm::new().a_file.ino.0);
+    let prepare = |farm: &mut Farm| {
+        farm.create(0, place(Ino::ROOT, &name), Kind::Dir);
+        let removed = Removal { target: farm.a_file, retained: false };
+        farm.take(Step::Local(0, Change::Unlink { place: place(farm.a.ino, "file"), removed, time: TIME }));
+    };
+    let mut farm = after_forgetting(0, prepare, |farm| {
+        let removed = Removal { target: farm.a_file, retained: false };
+        farm.transact(Change::Unlink { place: place(farm.b.ino, "link"), removed, time: TIME });
+    });
+    assert_eq!(farm.repair(), []);
+    let number = farm.a_file.ino.0;
+    assert_eq!(farm.find(&format!("lost+found.{}/{number}", number + 1)), Some(farm.a_file));
 }
 
 #[test]

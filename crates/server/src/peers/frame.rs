@@ -12,7 +12,12 @@ use crate::capacity;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
-    Note { from: ShardId, to: ShardId, note: Note, hops: u8 },
+    Note {
+        from: ShardId,
+        to: ShardId,
+        note: Note,
+        hops: u8,
+    },
     Roster(Roster),
     Shards(u16),
     Founders(Vec<(ShardId, Vec<ServerId>)>),
@@ -20,11 +25,17 @@ pub(crate) enum PeerFrame {
     Order(ShardId, deputy_balance::Order),
     Capacity(capacity::Report),
     Stamp(Stamp),
-    Census { shard: ShardId, census: Bytes, may_relay: bool },
+    Census {
+        shard: ShardId,
+        census: Bytes,
+        may_relay: bool,
+    },
     Claims(Claims),
     Vouch,
     Endorsed,
     Bulletin(deputy_home::Bulletin),
+    /// A report, and the shards that its server is barred from. From format 11 on.
+    BarredLoad(deputy_balance::Report, Vec<ShardId>),
 }
 
 impl PeerFrame {
@@ -47,6 +58,7 @@ impl PeerFrame {
                 | PeerFrame::Shards(_)
                 | PeerFrame::Founders(_)
                 | PeerFrame::Load(_)
+                | PeerFrame::BarredLoad(..)
                 | PeerFrame::Order(..)
                 | PeerFrame::Capacity(_)
                 | PeerFrame::Stamp(_)

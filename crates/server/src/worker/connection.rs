@@ -134,8 +134,18 @@ impl Connection {
             let Some(frame) = link.next_frame(MAX_FRAME_BYTES)? else { return Ok(true) };
             let (shard, request) = match &mut home {
                 Some(home) => (None, home.on_request(now(), self.id, frame)?),
-                None => read_frame(frame, feeds).map(|(shard, request)| (Some(shard), Some(request)))?,
+                None => read_frame(frame).map(|(shard, request)| (Some(shard), Some(request)))?,
             };
+            if let Some(shard) = shard.filter(|&it| check_shard(it, feeds).is_err()) {
+                // A restore may have taken it away. Only the first shard can tell the client so, and that needs this connection.
+                match request {
+                    Some(Request::Hello { sent, .. }) => self
+                        .send(ToClient::Reply(shard, Reply::NotLeader { leader: None, hello: Some(sent) })),
+                    Some(Request::Stranded | Request::Ping) => {}
+                    _ => check_shard(shard, feeds)?,
+                }
+                continue;
+            }
             if let Some(Request::Hello { label, .. }) = &request {
                 registration.set_label(CertificateName::split_label(label, self.who).0);
             }
@@ -163,7 +173,8 @@ impl Connection {
         if self.held_bytes >= MAX_HELD_BYTES {
             return Err(Refusal::Limit("too much is waiting for full shards".into()));
         }
-        read_frame(frame, feeds).map(|(shard, request)| self.pass_on(shard, request, frame.len(), feeds))
+        let (shard, request) = read_frame(frame)?;
+        check_shard(shard, feeds).map(|()| self.pass_on(shard, request, frame.len(), feeds))
     }
 
     /// Gives `request` to its shard, which this server must have, or holds it.
@@ -308,9 +319,13 @@ impl Connection {
     }
 }
 
-fn read_frame(frame: &[u8], feeds: &[Feed]) -> Result<(ShardId, Request), Refusal> {
+fn read_frame(frame: &[u8]) -> Result<(ShardId, Request), Refusal> {
     let ToServer { shard, request } = decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
-    feeds.get(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard)).map(|_| (shard, request))
+    Ok((shard, request))
+}
+
+fn check_shard(shard: ShardId, feeds: &[Feed]) -> Result<(), Refusal> {
+    feeds.get(usize::from(shard.0)).map(drop).ok_or(Refusal::NoSuchShard(shard))
 }
 
 /// At least the memory that `request` takes, now that it has been decoded from so many bytes.

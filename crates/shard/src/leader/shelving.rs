@@ -83,7 +83,7 @@ impl Shelving {
 
     /// Call once the leader's first entry is applied. Another history with the same leader's number begins somewhere else.
     pub(super) fn name_bundles(&mut self, shard: ShardId, state: &State) {
-        let base = state.era_names().pack_base(state.era()).0;
+        let base = state.private_pack_base().0;
         let first = 1 + (base % u64::from(PackId::BUNDLES_PER_LEADER / 2 - 1)) as u32;
         let leader = u32::try_from(state.recalls().leader_number()).ok();
         (self.shard, self.next_bundle) = (shard, self.next_bundle.or(leader.map(|leader| (leader, first))));

@@ -10,8 +10,9 @@ const NUMBER_BITS: u32 = 20;
 /// The numbers of batches go on from a name, and their top bits have other uses.
 const NAME_BITS: u32 = 60;
 
-/// The first era of a founding shard has none, since every start from a backup begins another. Nor have those before format 8.
-/// An added shard can be founded again after a restore, so from format 11 on its first era has one.
+/// Every start from a backup begins a later era than the first, unless that backup is from before the shard was founded. So the first
+/// has a name only on an added shard, and on the first shard, which stands for all that were founded with it. That is from format 11 on.
+/// No era from before format 8 has one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EraNames(Vec<u64>);
 

@@ -71,6 +71,11 @@ impl Loans {
         self.open.clear();
     }
 
+    /// Keepers may have holds under loans that an override has given up. Those are all from before `now`.
+    pub(super) fn pass_lost(&mut self, now: Moment) {
+        self.latest = self.latest.max(Some(now));
+    }
+
     /// Resident bytes belong to the files that they were written for.
     pub(super) fn allow(&self, session: SessionId, records: &[Record]) -> bool {
         let is_allowed = |edit: &Edit| match edit {
@@ -121,6 +126,14 @@ mod tests {
             loans.horizon().unwrap().0
         });
         assert_eq!(horizons, [10, 11, 21]);
+    }
+
+    #[test]
+    fn the_horizon_passes_the_loans_that_an_override_has_given_up_though_none_follows() {
+        let mut loans = Loans::default();
+        loans.pass_lost(Moment(100));
+        assert_eq!(loans.horizon(), Some(Moment(101)));
+        assert_eq!(loans.begin(SessionId(1), Moment(100)), Answer::Loan(Moment(101)));
     }
 
     #[test]

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use deputy_namespace::{Access, Inode};
 use deputy_proto::{
-    Attr, Expiry, Ino, Kind, Mode, Name, Place, SessionId, Settings, Target, Timestamp, Xattrs,
+    Attr, Expiry, Ino, Kind, Mode, Name, Place, Seal, SealStage, SessionId, Settings, Target, Timestamp,
+    Xattrs,
 };
 
 use super::State;
@@ -62,10 +63,8 @@ impl State {
                 }
             }
             Repair::Stamp { .. } => {}
-            Repair::Rescue { dir } => self.edit_xattrs(dir, |xattrs| {
-                let expiry = Expiry::of(&xattrs).filter(|it| it.has_struck);
-                xattrs.with_claim(None).with_expiry(expiry.as_ref())
-            }),
+            Repair::Rescue { dir } => self.edit_xattrs(dir, |it| kept_for_good(it.with_claim(None))),
+            Repair::Keep { dir } => self.edit_xattrs(dir, kept_for_good),
             Repair::Shed { dir, entries } => {
                 for (name, target) in entries {
                     self.repair(Repair::Entry { place: Place { dir, name }, from: Some(target), to: None });
@@ -137,6 +136,15 @@ impl State {
             && !self.txns.may_bring(ino)
             && !unspent.any(|range| range.contains(&ino))
     }
+}
+
+/// Whether a repair would end the expiry in these. Only a sealed tree that is being removed can't have been rescued since.
+pub fn may_have_been_rescued(xattrs: &Xattrs) -> bool {
+    Expiry::of(xattrs).is_some() && Seal::of(xattrs).is_none_or(|seal| seal.stage != SealStage::Doomed)
+}
+
+fn kept_for_good(xattrs: Xattrs) -> Xattrs {
+    if may_have_been_rescued(&xattrs) { xattrs.with_expiry(None) } else { xattrs }
 }
 
 fn blank(kind: Kind, perm: u16, names: u32, parent: Ino) -> Inode {

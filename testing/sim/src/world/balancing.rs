@@ -85,6 +85,6 @@ impl World {
         let speed = self.speeds.get(&server).copied().unwrap_or(100);
         let shards =
             self.shards().filter_map(|it| self.with_replica(server, it, |it| ShardReport::take(it, ROUND)));
-        Report { speed, room_bytes: u64::MAX, roster: 0, shards: shards.collect() }
+        Report { speed, room_bytes: u64::MAX, roster: 0, shards: shards.collect(), barred_from: Vec::new() }
     }
 }
