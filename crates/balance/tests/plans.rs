@@ -348,3 +348,16 @@ fn no_follower_moves_for_room_while_there_is_plenty_or_a_server_is_silent() {
     cluster.servers[3] = None;
     assert_eq!(cluster.run(500), []);
 }
+
+#[test]
+#[should_panic(expected = "known issue: unequal shares of the replicas")]
+fn as_many_like_shards_as_servers_come_to_fill_those_alike() {
+    let spread_among = |count: u16| {
+        let mut cluster = Cluster::new(count.into(), count);
+        cluster.run(5000);
+        let held = Vec::from_iter((0..count.into()).map(|server| cluster.held(ServerId(server))));
+        held.iter().max().unwrap() - held.iter().min().unwrap()
+    };
+    assert_eq!(spread_among(3), 0);
+    assert_eq!(spread_among(36), 0, "known issue: unequal shares of the replicas");
+}

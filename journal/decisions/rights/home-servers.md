@@ -136,6 +136,6 @@ One lease for each mount would change the watchdog, whose deadlines are each sha
   With `DEPUTY_HOME=yes`, that fails two of the 24 scenarios of healthy and distant holders. A third finds no leader where its script expects one.
 - **Three of 2,000 seeds with homes failed at c6adf44c.** In 500001800 a mount was 1.2 s away while its home was cut off, as above. In 500001427 and 500001687 a mount hung for [a cause that has nothing to do with homes](../../bugs/kernel/exchange-with-itself-shuts-a-directory.md).
 - **A home that hangs** [earns its mounts 0.4 s](leaving-a-home.md), where the tables above say 1.2.
-- **A change of home is a reconnection,** so a waiter for a lock loses its place in line.
+- **A change of home is a reconnection,** but a waiter for a lock keeps its place in line (`a_waiter_for_a_lock_keeps_its_place_when_its_home_dies`).
 - **Trunks were outside a server's budget for buffers.** [They count now.](../../bugs/rights/trunks-outside-the-budget.md)
 - **A client polled every shard's session at each timer.** With 256 shards that was most of a slow client's processor time. Since 074cc381 it looks only at those that an input concerns.

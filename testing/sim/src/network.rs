@@ -91,7 +91,13 @@ pub(crate) struct Network {
     lagged_until: BTreeMap<Node, Time>,
     /// What is added to each round trip of a client that is far away. Unlike a lag, it is steady.
     pub distances: BTreeMap<ClientId, Duration>,
+    /// A distant client's new connection first takes a round trip for TCP, and one for TLS.
+    pub has_handshakes: bool,
     pub caps: Caps,
+    /// For each narrow link, the bytes that its node can send in a second, and when it will have sent all so far.
+    pub bandwidths: BTreeMap<Node, (u32, Time)>,
+    /// Pairs of servers between which the first's own connection loses everything. Those that the second makes work.
+    pub firewalls: Vec<(ServerId, ServerId)>,
     /// Pipes that have become busy, and when their first packet is due.
     pub woken: Vec<(Time, PipeId)>,
 }
@@ -99,7 +105,22 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn new(rng: Rng, latency: Duration) -> Network {
         let (pipes, dialled, cuts, lags, lagged_until, distances, caps, woken) = Default::default();
-        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, distances, caps, woken }
+        let (has_handshakes, bandwidths, firewalls) = Default::default();
+        Network {
+            rng,
+            latency,
+            pipes,
+            dialled,
+            cuts,
+            lags,
+            lagged_until,
+            distances,
+            has_handshakes,
+            caps,
+            bandwidths,
+            firewalls,
+            woken,
+        }
     }
 
     /// The sender and the receiver.
@@ -145,7 +166,14 @@ impl Network {
             Node::Client(client) => self.distances.get(&client).copied().unwrap_or_default(),
             Node::Server(_) => Duration::ZERO,
         };
-        let due = now + mean * self.rng.u32(8..24) / 16 + distance / 2;
+        let is_first = id.is_from_dialler() && !pipe.has_delivered && pipe.queue.is_empty();
+        let mut sent = if self.has_handshakes && is_first { now + 2 * distance } else { now };
+        if let (Some((rate, free_at)), Packet::Frame(frame)) = (self.bandwidths.get_mut(&pipe.from), &packet)
+        {
+            sent = sent.max(*free_at) + Duration::from_secs(frame.len() as u64) / *rate;
+            *free_at = sent;
+        }
+        let due = sent + mean * self.rng.u32(8..24) / 16 + distance / 2;
         // A slow server makes its clients late, but a slow client is no outage.
         let is_late = |node: &Node| {
             self.lags.iter().any(|(lagging, _)| lagging == node)

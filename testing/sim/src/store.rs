@@ -11,7 +11,7 @@ use deputy_client::Piece;
 use deputy_collector::Census;
 use deputy_proto::{
     Checkup, Chunk, Extents, Health, PackId, PackStamp, RELAY_PART_BYTES, Record, RelayPart, Resident,
-    SHARING_WINDOW, Seq, SessionId, ShardId, probe, stable_hash,
+    SHARING_WINDOW, Seq, ServerId, SessionId, ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 use deputy_store::format::BLOCK_BYTES;
@@ -86,6 +86,12 @@ pub(crate) struct Store {
     pub script: VecDeque<Duration>,
     /// The bytes a second that it takes from clients, one upload after another, and when it will be done with those.
     pub throttle: Option<(u32, Time)>,
+    /// The throttle is the clients' own link. So it holds up what they relay too, and nothing of a server's.
+    pub is_behind_a_link: bool,
+    /// What is added to each write of a shard's packs, whoever makes it.
+    pub prefix_lags: BTreeMap<ShardId, Duration>,
+    /// The servers whose marks it takes, and none of their packs.
+    pub refused_servers: Vec<ServerId>,
     pub repeats: usize,
     /// By clients, without repeats.
     pub uploaded_bytes: usize,

@@ -176,3 +176,38 @@ fn questions_take_detours_before_a_client_would_repeat_them_and_only_while_the_l
     let before = rig.detours;
     assert_eq!((rig.find(&chunks).0, rig.detours), (places(&chunks), before));
 }
+
+#[test]
+#[should_panic(expected = "known issue: each answer waits for every lane")]
+fn a_slow_lane_of_the_store_holds_up_no_question_about_another() {
+    let wait_beside = |others_pack| {
+        let (mut rig, _) = warm(3);
+        rig.slow_pack = Some((pack(0), secs(8)));
+        rig.ask(0, &[(others_pack, 0)]);
+        let began = rig.now;
+        assert_eq!(rig.find(&[(1, 0)]).0, places(&[(1, 0)]));
+        rig.now.since(began)
+    };
+    assert!(wait_beside(2) < secs(1));
+    assert!(wait_beside(0) < secs(2), "known issue: each answer waits for every lane");
+}
+
+/// Every batch of a farm has some new bytes.
+#[test]
+#[should_panic(expected = "known issue: a new index puts every writer off")]
+fn a_new_index_that_lacks_one_list_answers_for_the_chunks_that_it_knows() {
+    let first_answer = |chunks: &[(u32, u32)]| {
+        let mut rig = Rig::new(1, 4, 10);
+        rig.slow_pack = Some((pack(3), secs(8)));
+        rig.elect();
+        rig.run_for(secs(1));
+        rig.find(chunks).0[0]
+    };
+    let (known, new) = ((0, 0), (7, 7));
+    assert_eq!([first_answer(&[known])], *places(&[known]));
+    assert_ne!(
+        first_answer(&[known, new]),
+        Whereabouts::Unread,
+        "known issue: a new index puts every writer off"
+    );
+}

@@ -26,6 +26,8 @@ pub(crate) struct Rig {
     pub(crate) roll_call_time: Duration,
     pub(crate) read_time: Duration,
     pub(crate) listing_time: Duration,
+    /// Its list, and any roll call that has it, take so much longer.
+    pub(crate) slow_pack: Option<(PackId, Duration)>,
     /// How many packs have been read through.
     pub(crate) reads: usize,
     /// Results from the store, each with when it comes.
@@ -74,6 +76,7 @@ impl Rig {
             roll_call_time: 3 * TICK,
             read_time: Duration::ZERO,
             listing_time: TICK,
+            slow_pack: None,
             reads: 0,
             results: Vec::new(),
             inbox: VecDeque::new(),
@@ -205,6 +208,10 @@ impl Rig {
         }
     }
 
+    fn lag_of(&self, packs: &[PackId]) -> Duration {
+        self.slow_pack.filter(|(slow, _)| packs.contains(slow)).map_or(Duration::ZERO, |(_, lag)| lag)
+    }
+
     fn obey(&mut self, output: Output) {
         let (time, result) = match output {
             Output::Found { origin: Origin::Copy { shard, number, .. }, whereabouts, positions, .. } => {
@@ -218,9 +225,10 @@ impl Rig {
             Output::ListSharedPacks => {
                 (self.listing_time, Event::SharedPacks(self.store.keys().copied().collect()))
             }
-            Output::Job(IndexJob::ReadList(pack)) => {
-                (Duration::ZERO, Event::Listed { pack, list: self.store.get(&pack).cloned(), stamp: None })
-            }
+            Output::Job(IndexJob::ReadList(pack)) => (
+                self.lag_of(&[pack]),
+                Event::Listed { pack, list: self.store.get(&pack).cloned(), stamp: None },
+            ),
             Output::Check(checkup) => {
                 self.reads += 1;
                 (self.read_time, Event::Checked { pack: checkup.pack, health: Health::Sound })
@@ -236,7 +244,10 @@ impl Rig {
                 let stamp =
                     |pack| self.store.get(pack).map(|_| PackStamp(self.replaced.contains(pack).into()));
                 let stamps = Some(call.packs.iter().map(stamp).collect());
-                (self.roll_call_time, Event::Called { number: call.number, stamps })
+                (
+                    self.roll_call_time + self.lag_of(&call.packs),
+                    Event::Called { number: call.number, stamps },
+                )
             }
             Output::Retire(_) => return,
             other => panic!("{other:?}"),

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
 
@@ -12,7 +12,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Packs};
 use deputy_proto::{ServerId, Stamp};
 use deputy_store::{MarksWriter, Store, StoreError};
 
-use crate::site::{SERVER, Site, pack, read, start_upload, wait};
+use crate::site::{SERVER, Site, eventually, pack, read, start_upload, wait};
 
 const ERROR: &str = "<?xml version=\"1.0\"?><Error><Code>InternalError</Code></Error>";
 const PAGE: &str = "<html><body>Back soon</body></html>";
@@ -297,4 +297,27 @@ fn an_upload_that_was_sent_again_counts_only_once_readers_can_find_it() {
     });
     wait(start_upload(&Packs::new(store.clone(), DEFAULT_CACHE_BYTES), pack(1), 10));
     assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, 10), Ok(()));
+}
+
+/// Each may make its first try, and the mount may poll every second. They make a thousand requests in three seconds.
+#[test]
+#[should_panic(expected = "known issue: each upload polls by itself")]
+fn uploads_that_are_told_to_slow_down_make_few_requests_until_the_store_is_back() {
+    static REFUSED: AtomicU32 = AtomicU32::new(0);
+    static IS_BACK: AtomicBool = AtomicBool::new(false);
+    let site = Site::garage();
+    let store = behind(&site, |_, service| match IS_BACK.load(SeqCst) {
+        true => service(),
+        false => {
+            REFUSED.fetch_add(1, SeqCst);
+            reply("503 Slow Down", ERROR)
+        }
+    });
+    let (writer, began) = (Packs::new(store, DEFAULT_CACHE_BYTES), Instant::now());
+    let uploads = Vec::from_iter((1..=48).map(|number| start_upload(&writer, pack(number), 10)));
+    let are_many = || REFUSED.load(SeqCst) > 1000;
+    eventually(|| are_many() || began.elapsed().as_secs() >= 150);
+    IS_BACK.store(true, SeqCst);
+    uploads.into_iter().for_each(wait);
+    assert!(!are_many(), "known issue: each upload polls by itself");
 }

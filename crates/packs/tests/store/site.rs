@@ -25,7 +25,7 @@ pub(crate) const MIB: u32 = 1 << 20;
 pub(crate) const SHARD: ShardId = ShardId(3);
 pub(crate) const SERVER: Role = Role::Server(ServerId(0));
 /// Only so that a hang ends with a message.
-const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 
 pub(crate) struct Site {
     pub(crate) cluster: Cluster,

@@ -77,3 +77,11 @@ fn a_second_leader_spares_holders_while_a_crowd_comes_unless_the_cold_start_is_l
         assert_eq!(time_until_eviction(&mut returning_to(rig, 1, 20)), steps * STEP);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a storm spares dead holders")]
+fn a_dead_holder_goes_within_the_recall_timeout_while_a_crowd_comes_back_from_a_cold_start() {
+    let cost_in = |era| 20 * STEP + time_until_eviction(&mut after_returns(era, 20));
+    assert!(cost_in(0) <= 5 * SECOND);
+    assert!(cost_in(1) <= 5 * SECOND, "known issue: a storm spares dead holders");
+}

@@ -15,9 +15,14 @@ pub(crate) fn pack(session: u32, batch: u64) -> PackId {
 
 /// Puts `len` bytes at `offset` in `pack`, and the same place in the file.
 pub(crate) fn write(ino: Ino, pack: PackId, offset: u32, len: u32) -> Vec<Record> {
-    let (time, size) = (Timestamp::default(), (offset + len).into());
+    write_at(ino, offset, pack, offset, len)
+}
+
+/// The same, but in the file they are `at` that place.
+fn write_at(ino: Ino, at: u32, pack: PackId, offset: u32, len: u32) -> Vec<Record> {
+    let (time, size) = (Timestamp::default(), (at + len).into());
     let settings = Settings { perm: 0, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
-    let edits = [Edit::Point(Extent { offset: offset.into(), len, pack, pack_offset: offset })].into();
+    let edits = [Edit::Point(Extent { offset: at.into(), len, pack, pack_offset: offset })].into();
     let bytes = vec![1; len as usize].into();
     vec![Record::Resident(Resident { pack, offset, bytes }), Record::Update { ino, settings, edits }]
 }
@@ -118,6 +123,28 @@ fn a_bundled_log_takes_no_more_memory_for_having_been_synced_often() {
         rig.shard.resident_bytes()
     };
     assert_eq!(memory_after(100), memory_after(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: logs that are synced by turns")]
+fn nor_do_two_bundled_logs_for_having_been_synced_by_turns() {
+    // Each of the 100 syncs adds ten bytes to the log that `turn` picks.
+    let memory_after = |turn: fn(u32) -> usize| {
+        let (rig, _) = bundled(|rig, first| {
+            let mut logs = [(first, 10), (rig.create(0, "second"), 0)];
+            for sync in 0..100 {
+                let (ino, size) = &mut logs[turn(sync)];
+                let records = write_at(*ino, *size, pack(1, 2), 10 + 10 * sync, 10);
+                assert!(matches!(rig.stream(0, records), Some(Reply::Saved { .. })));
+                *size += 10;
+            }
+        });
+        rig.shard.resident_bytes()
+    };
+    let [in_two_runs, by_turns] =
+        [|sync| usize::from(sync >= 50), |sync| sync as usize % 2].map(memory_after);
+    assert!(in_two_runs < 2000, "{in_two_runs}");
+    assert!(by_turns <= 2 * in_two_runs, "known issue: logs that are synced by turns");
 }
 
 #[test]

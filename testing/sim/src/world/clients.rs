@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Created, Done, Handle, Now, Piece};
-use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
+use deputy_proto::{Ino, MAX_REQUEST_BYTES, RelayPart, Reply, ServerId, ShardId, decode, encode, probe};
 
 use super::{ClientEvent, Event, World, trace};
 use crate::cue::Cue;
@@ -235,6 +235,7 @@ impl World {
             ClientEvent::Purged(purge) => self.drive(client, |core, now| core.on_purged(now, purge)),
             ClientEvent::Resized(resize) => self.drive(client, |core, now| core.on_resized(now, *resize)),
             ClientEvent::Uploaded(key) => self.drive(client, |core, now| core.on_uploaded(now, key.pack)),
+            ClientEvent::Relayed(part) => self.drive(client, |core, _| core.relay(part)),
             ClientEvent::Timer | ClientEvent::Interrupt(..) => {}
         }
     }
@@ -265,15 +266,21 @@ impl World {
             Reply::Relayed { number, is_taken } => {
                 return match self.store.on_relayed(number, is_taken) {
                     Ok(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
-                    Err(next) => {
-                        next.into_iter().for_each(|part| self.drive(client, |core, _| core.relay(part)))
-                    }
+                    Err(next) => next.into_iter().for_each(|part| self.relay(client, part)),
                 };
             }
             Reply::Recall(_) => self.give_cue(client, Cue::Recall),
             _ => {}
         }
         self.drive(client, |core, now| core.on_reply(now, server, shard, reply));
+    }
+
+    fn relay(&mut self, client: ClientId, part: RelayPart) {
+        if !self.store.is_behind_a_link {
+            return self.drive(client, |core, _| core.relay(part));
+        }
+        let delay = self.store.queueing_of(self.now(), part.contents.bytes.len() as u32);
+        self.agenda.after(delay, Event::Client(client, ClientEvent::Relayed(part)));
     }
 
     fn resume_process(&mut self, client: ClientId, index: usize) {
@@ -441,7 +448,7 @@ impl World {
                     && !self.store.cut_off.contains(&client)
                     && let Some(part) = self.store.part_to_relay(pack, 0)
                 {
-                    self.drive(client, |core, _| core.relay(part));
+                    self.relay(client, part);
                 }
             }
             Send { server, shard, request } => {
@@ -465,7 +472,7 @@ impl World {
                 trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
                 let key = self.store.next_to_time(pack);
-                let delay = self.store_delay() + self.store.queueing(self.now(), key);
+                let delay = self.store_delay(pack.shard) + self.store.queueing(self.now(), key);
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(key)));
             }
             Purge(purge) if self.machine(client).mount.is_none() => {

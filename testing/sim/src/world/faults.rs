@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Note, Reply, ServerId};
+use deputy_proto::{Note, Reply, ServerId, ShardId};
 
 use super::{World, trace};
 use crate::network::{Cap, ClientId, Node};
@@ -89,6 +89,29 @@ impl World {
         self.network.caps.set(node, cap);
     }
 
+    /// From now on a client sends only so many bytes a second to the servers. That excuses no eviction.
+    pub fn set_bandwidth(&mut self, client: ClientId, bytes_per_second: u32) {
+        self.network.bandwidths.insert(client.into(), (bytes_per_second, self.now()));
+    }
+
+    /// From now on the packs of all clients share a link of so many bytes a second, to the store and to the servers alike.
+    pub fn throttle_link(&mut self, bytes_per_second: u32) {
+        self.overload_store(bytes_per_second);
+        self.store.is_behind_a_link = true;
+    }
+
+    /// From now on a distant client's new connections take their round trips.
+    pub fn require_handshakes(&mut self) {
+        self.network.has_handshakes = true;
+    }
+
+    /// Drops what `from` sends on its own connection to `to`, as a firewall does. Connections the other way still work.
+    pub fn firewall(&mut self, from: ServerId, to: ServerId) {
+        trace!(self, "FAULT firewall from {from:?} to {to:?}");
+        self.network.firewalls.push((from, to));
+        self.note_troubles();
+    }
+
     /// How many packets the busier direction of a node's link has been offered, while any node had a cap.
     pub fn packets(&self, node: impl Into<Node>) -> u64 {
         self.network.caps.offered(node.into())
@@ -133,6 +156,20 @@ impl World {
     pub fn set_store_stalled(&mut self, is_stalled: bool) {
         trace!(self, "FAULT store stalled: {is_stalled}");
         self.store.is_stalled = is_stalled;
+        self.note_troubles();
+    }
+
+    /// Adds `lag` to each write of a pack of `shard`, whoever makes it. That excuses no eviction.
+    pub fn set_prefix_lag(&mut self, shard: ShardId, lag: Duration) {
+        trace!(self, "FAULT the prefix of {shard:?} lags by {lag:?}");
+        self.store.prefix_lags.insert(shard, lag);
+        self.note_troubles();
+    }
+
+    /// Has the store refuse the packs that `server` writes, and go on taking its marks.
+    pub fn refuse_packs_of(&mut self, server: ServerId) {
+        trace!(self, "FAULT the store refuses the packs of {server:?}");
+        self.store.refused_servers.push(server);
         self.note_troubles();
     }
 
@@ -189,7 +226,11 @@ impl World {
         self.network.lags.clear();
         self.network.caps.lift_all();
         self.network.distances.clear();
+        self.network.bandwidths.clear();
+        self.network.firewalls.clear();
         self.store.cut_off.clear();
+        self.store.prefix_lags.clear();
+        self.store.refused_servers.clear();
         self.store.throttle.take_if(|_| std::mem::take(&mut self.store.is_overloaded));
         (self.store.is_stalled, self.store.has_long_tail, self.loses_notes) = (false, false, None);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
@@ -233,13 +274,14 @@ impl World {
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
         }
-        if self.store.has_long_tail || self.store.is_overloaded {
+        if self.store.has_long_tail || self.store.is_overloaded || !self.store.prefix_lags.is_empty() {
             self.oracle.health.note_slow_store(now);
         }
-        if self.store.is_stalled {
+        if self.store.is_stalled || !self.store.refused_servers.is_empty() {
             self.oracle.health.note_store_outage(now);
         }
-        if self.loses_notes.is_some() || self.servers.iter().any(|server| !server.is_well()) {
+        let loses_frames = self.loses_notes.is_some() || !self.network.firewalls.is_empty();
+        if loses_frames || self.servers.iter().any(|server| !server.is_well()) {
             self.oracle.health.note_outage(now);
         }
     }

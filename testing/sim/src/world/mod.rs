@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, Purge, Resize};
 use deputy_net::redial_interval;
-use deputy_proto::{Checkup, Note, PackId, Resident, RollCall, ServerId, ShardId};
+use deputy_proto::{Checkup, Note, PackId, RelayPart, Resident, RollCall, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
@@ -89,13 +89,17 @@ enum Event {
 
 enum ClientEvent {
     Timer,
-    Resume { process: usize },
+    Resume {
+        process: usize,
+    },
     Poll(TaskId),
     Interrupt(CallId, Signal),
     Hashed(Hashed),
     Purged(Purge),
     Resized(Box<Resize>),
     Uploaded(deputy_store::Key),
+    /// This part has crossed a throttled link.
+    Relayed(RelayPart),
 }
 
 enum ReplicaEvent {
@@ -385,11 +389,12 @@ impl World {
         self.agenda.after(PATROL, Event::Patrol);
     }
 
-    /// How long one write to the store takes.
-    fn store_delay(&mut self) -> Duration {
+    /// How long one write of a pack of `shard` takes.
+    fn store_delay(&mut self, shard: ShardId) -> Duration {
         let is_in_tail = self.store.has_long_tail && self.rng.u8(..100) < 2;
         let special = self.store.script.pop_front().or(is_in_tail.then_some(secs(6)));
-        special.unwrap_or_else(|| self.about(self.settings.upload))
+        let lag = self.store.prefix_lags.get(&shard).copied().unwrap_or_default();
+        special.unwrap_or_else(|| self.about(self.settings.upload)) + lag
     }
 
     /// Up to twice `mean`.

@@ -502,6 +502,7 @@ impl World {
 
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
         let (time, is_stalled) = (self.now(), self.store.is_stalled);
+        let takes_packs = !is_stalled && !self.store.refused_servers.contains(&id);
         // A store that is down may hang or refuse.
         if matches!(event, ReplicaEvent::StoreTested(_)) && is_stalled && self.rng.u8(..4) > 0 {
             return self.agenda.after(millis(400), Event::Replica { server: id, life, shard, event });
@@ -517,7 +518,7 @@ impl World {
             }
             ReplicaEvent::Work => return,
             ReplicaEvent::StoreTested(test) => {
-                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, !is_stalled);
+                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, takes_packs);
                 false
             }
             ReplicaEvent::Index(job) => {
@@ -532,7 +533,8 @@ impl World {
                 return self.with_shard(id, shard, |shard, _| shard.on_shared_packs(packs));
             }
             ReplicaEvent::Shelve { pack, is_first, contents } => {
-                let is_durable = self.shelve(pack, is_first, &contents);
+                let is_durable =
+                    !self.store.refused_servers.contains(&id) && self.shelve(pack, is_first, &contents);
                 return self.with_shard(id, shard, |shard, _| shard.on_shelved(pack, is_durable));
             }
             ReplicaEvent::Check(checkup) => {
@@ -677,7 +679,7 @@ impl World {
                 self.reply(server, conn, shard, reply)
             }
             Output::TestStore(test) => {
-                let due = self.now() + self.store_delay();
+                let due = self.now() + self.store_delay(shard);
                 self.plan(server, shard, due, ReplicaEvent::StoreTested(test));
             }
             Output::Index(job) => {
@@ -688,12 +690,13 @@ impl World {
                 self.plan(server, shard, self.now() + self.settings.upload, ReplicaEvent::ListSharedPacks);
             }
             Output::Shelve { pack, is_first, contents } => {
-                let due = self.now() + self.store_delay();
+                let due = self.now() + self.store_delay(shard);
                 self.plan(server, shard, due, ReplicaEvent::Shelve { pack, is_first, contents });
             }
             Output::TimeStore { number, bytes } => {
-                let due =
-                    self.now() + self.about(self.settings.upload) + self.store.queueing_of(self.now(), bytes);
+                let is_throttled = !self.store.is_behind_a_link;
+                let queueing = is_throttled.then(|| self.store.queueing_of(self.now(), bytes));
+                let due = self.now() + self.about(self.settings.upload) + queueing.unwrap_or_default();
                 self.plan(server, shard, due, ReplicaEvent::Timed(number));
             }
             Output::RollCall(call) => {
@@ -734,6 +737,9 @@ impl World {
     }
 
     pub(super) fn send_to_peer(&mut self, from: ServerId, to: ServerId, shard: ShardId, frame: PeerFrame) {
+        if self.network.firewalls.contains(&(from, to)) {
+            return;
+        }
         let pipe = self.network.dial(from.into(), to.into());
         self.send(pipe, encode(&(shard, frame)));
     }

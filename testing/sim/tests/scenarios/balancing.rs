@@ -297,3 +297,58 @@ fn a_server_that_dies_at_any_moment_of_its_moves_costs_no_mount_its_session() {
         assert_nobody_is_evicted(world);
     }
 }
+
+fn voters(world: &World, shard: ShardId) -> Vec<ServerId> {
+    let leader = world.leader(shard).and_then(|leader| world.replica(leader, shard));
+    leader.map(|leader| leader.status().membership.voters).unwrap_or_default()
+}
+
+/// Whether every shard has three voters again, and none of them is `dead`, within twelve times the balancer's patience.
+fn is_replaced(world: &mut World, dead: ServerId) -> bool {
+    world.crash(dead);
+    (0..60).any(|_| {
+        world.run_for(secs(1));
+        world.shards().map(|shard| voters(world, shard)).all(|it| it.len() == 3 && !it.contains(&dead))
+    })
+}
+
+/// Of seven servers, the one with fewest replicas has a disk that lags so, and one that shares no shard with it dies.
+fn is_replaced_beside_a_disk(lag: Duration) -> bool {
+    let (mut world, ..) = cluster_with(Settings { servers: 7, ..sharded(2) }.balancing_eagerly(), |_| ());
+    world.run_for(secs(5));
+    let all = [0, 1].map(|shard| voters(&world, ShardId(shard))).concat();
+    let emptiest = world.servers().into_iter().find(|it| !all.contains(it)).unwrap();
+    world.set_disk_lag(emptiest, lag);
+    is_replaced(&mut world, all[2])
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hung disk stops replacements")]
+fn a_dead_server_is_replaced_though_the_emptiest_has_a_hung_disk() {
+    assert!(is_replaced_beside_a_disk(Duration::ZERO));
+    assert!(is_replaced_beside_a_disk(secs(3600)), "known issue: a hung disk stops replacements");
+}
+
+/// Each leader's disk begins to lag as it takes the lead, and recovers as it loses that.
+#[test]
+#[should_panic(expected = "known issue: the balancer forgets slow servers")]
+fn disks_that_lag_in_turn_do_not_pass_the_first_shards_lead_round() {
+    let moves_of = |shard: ShardId| {
+        let (mut world, a, b) = cluster_with(sharded(shard.0 + 1).balancing_eagerly(), |_| ());
+        let dir = dir_on(&mut world, (a, b), shard, "busy");
+        let mut leaders = Vec::new();
+        for number in 0..900 {
+            let leader = world.leader(shard).filter(|it| leaders.last() != Some(it));
+            leaders.extend(leader);
+            for server in world.servers().into_iter().filter(|_| leader.is_some()) {
+                world.set_disk_lag(server, if Some(server) == leader { millis(200) } else { Duration::ZERO });
+            }
+            let path = format!("{dir}/{number}");
+            world.spawn(a, async move |fs| fs.touch(&path).await.and(fs.syncfs().await).unwrap());
+            world.run_for(millis(100));
+        }
+        leaders.len() - 1
+    };
+    assert_eq!(moves_of(ShardId(1)), 1);
+    assert!(moves_of(ShardId(0)) <= 2, "known issue: the balancer forgets slow servers");
+}

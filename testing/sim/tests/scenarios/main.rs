@@ -25,6 +25,7 @@ mod limits;
 mod lock_threads;
 mod locks;
 mod loss;
+mod narrow_paths;
 mod numbers;
 mod open_modes;
 mod ordering;
@@ -55,6 +56,7 @@ mod upgrades;
 mod waits;
 mod wakeups;
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use deputy_client::{Call, Config, FsError, Handle};
@@ -144,6 +146,16 @@ fn evictions(world: &mut World) -> u64 {
     world.run_for(secs(1));
     world.await_that("every shard had a leader again", are_led);
     shards.iter().map(|&id| world.shard(id).status().evictions).sum()
+}
+
+/// Whether the oracle ends `scenario` with an objection that has these `words`. Any other failure is passed on.
+fn is_objected_to(words: &str, scenario: impl FnOnce()) -> bool {
+    let Err(panic) = catch_unwind(AssertUnwindSafe(scenario)) else { return false };
+    panic.downcast_ref::<String>().is_some_and(|it| it.contains(words)) || resume_unwind(panic)
+}
+
+fn evicts_a_healthy_mount(scenario: impl FnOnce()) -> bool {
+    is_objected_to("was healthy, and shard", scenario)
 }
 
 /// Has `holder` evicted with `work` done but unsaved, by `rival` listing `d`. Returns that listing.

@@ -2,6 +2,7 @@
 
 mod beside_distance;
 mod healthy;
+mod home_misses;
 mod homes;
 mod misses;
 

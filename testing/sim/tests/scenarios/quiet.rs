@@ -240,3 +240,18 @@ fn a_change_that_meets_the_goodbye_of_its_session_is_not_lost() {
         world.audit();
     }
 }
+
+/// How many leases a mount goes on renewing that has saved a file on each of so many `shards`, and is idle.
+fn leases_of_an_idle_holder(shards: u16) -> u64 {
+    let (mut world, a, b) = cluster_with(sharded(shards), |_| ());
+    (0..shards).for_each(|shard| _ = dir_on(&mut world, (a, b), ShardId(shard), &format!("on{shard}-")));
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    leases_renewed(&mut world, a)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lease for each shard")]
+fn an_idle_holder_renews_no_more_leases_than_there_are_servers() {
+    assert!(leases_of_an_idle_holder(2) <= 3);
+    assert!(leases_of_an_idle_holder(9) <= 3, "known issue: a lease for each shard");
+}

@@ -1,6 +1,6 @@
 //! Limits on the files and bytes of a tree.
 
-use deputy_client::{Allocation, Limits, Position, SetAttr, op};
+use deputy_client::{Allocation, Limits, Position, SetAttr, Shared, op};
 use deputy_proto::{Amount, Ino, ServerId, probe};
 use deputy_sim::{Signal, millis};
 
@@ -93,6 +93,96 @@ fn a_file_counts_with_its_size_once_and_only_growth_is_refused() {
     });
     assert_eq!(listed(&mut world, a), [(1, 10)]);
     world.audit();
+}
+
+/// The bytes of the servers' memory that `program` takes, under a quota of 10 files and 1 MB. It may be refused.
+fn memory_under_a_quota(program: impl AsyncFnOnce(&Fs) -> FsResult<()> + 'static) -> u64 {
+    let (mut world, a, _) = limited(Settings::default(), Some(10), Some(1_000_000));
+    must(&mut world, a, async |fs| fs.put("q/f", "twelve bytes").await.and(fs.syncfs().await));
+    let memory = |world: &World| world.shard(ShardId(0)).namespace().usage().tree_bytes;
+    let before = memory(&world);
+    assert!([Ok(()), OVER].contains(&world.run(a, async |fs| program(&fs).await)));
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    memory(&world).saturating_sub(before)
+}
+
+const LITTLE_MEMORY: u64 = 20_000;
+
+#[test]
+#[should_panic(expected = "known issue: no quota counts names")]
+fn hard_links_take_little_of_the_servers_memory_under_a_small_quota() {
+    assert!(memory_under_a_quota(async |fs| touch_many(fs, "q/name", 2000).await) < LITTLE_MEMORY);
+    let memory = memory_under_a_quota(async |fs| {
+        for number in 0..2000 {
+            fs.link("q/f", &format!("q/{number:0200}")).await?;
+        }
+        Ok(())
+    });
+    assert!(memory < LITTLE_MEMORY, "known issue: no quota counts names");
+}
+
+/// Does `cat f f > g; mv g f` twelve times, with `copy_file_range` if it `shares`.
+async fn double(fs: &Fs, shares: bool) -> FsResult<()> {
+    for len in (0..12).map(|round| 12 << round) {
+        let (from, to) =
+            (fs.open(fs.stat("q/f").await?.ino).await?, fs.create(fs.locate("q/g").await?, true).await?);
+        for to_offset in [0, len] {
+            let mut offset = 0;
+            while shares && offset < len {
+                let share = |len| op::Share { from, offset, to, to_offset: to_offset + offset, len };
+                let mut shared = fs.call(share(len - offset)).await?;
+                if let Shared::AtMost(part @ 1..) = shared {
+                    shared = fs.call(share(part)).await?;
+                }
+                let Shared::Copied(part) = shared else { break };
+                offset += part;
+            }
+            if offset < len {
+                fs.append(to, fs.read(from).await?.slice(offset as usize..)).await?;
+            }
+        }
+        fs.close(from).await.and(fs.close(to).await)?;
+        fs.rename("q/g", "q/f").await.and(fs.syncfs().await)?;
+    }
+    assert_eq!(fs.cat("q/f").await?, "twelve bytes".repeat(1 << 12));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: no quota counts extents")]
+fn doubling_a_small_file_takes_little_of_the_servers_memory() {
+    assert!(memory_under_a_quota(async |fs| double(fs, false).await) < LITTLE_MEMORY);
+    let memory = memory_under_a_quota(async |fs| double(fs, true).await);
+    assert!(memory < LITTLE_MEMORY, "known issue: no quota counts extents");
+}
+
+/// How many files fit under the innermost of so many `nested` quotas, which allows ten, once a job above them has asked for one more.
+fn files_under_nested_quotas(nested: usize) -> usize {
+    let (mut world, a, _) = cluster();
+    must(&mut world, a, async move |fs| {
+        let mut path = String::from("top");
+        fs.mkdir(&path).await?;
+        for depth in 1..=nested {
+            path += "/q";
+            fs.mkdir(&path).await?;
+            limit(&fs, &path, Some(if depth == nested { 10 } else { 1000 }), None).await?;
+        }
+        claim(&fs, "top").await?;
+        // A refusal would be right too.
+        _ = limit(&fs, "top", Some(1000), None).await;
+        fs.call(op::Unclaim {}).await?;
+        _ = touch_many(&fs, &format!("{path}/"), 100).await;
+        Ok(fs.ls(&path).await?.len())
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: a 17th quota")]
+fn a_quota_above_sixteen_nested_ones_switches_none_off() {
+    assert_eq!(files_under_nested_quotas(15), 10);
+    let is_passed =
+        is_objected_to("was carried out, though", || assert_eq!(files_under_nested_quotas(16), 10));
+    assert!(!is_passed, "known issue: a 17th quota");
 }
 
 #[test]
@@ -334,6 +424,24 @@ fn a_dead_shard_that_has_none_of_a_tree_stops_neither_a_new_writer_nor_one_that_
     assert!(world.run_until(secs(3), |_| second.is_done()));
     assert_eq!((world.join(first), world.join(second)), (Ok(()), Ok(40)));
     world.audit();
+}
+
+/// The tree has two of its 100 files.
+#[test]
+#[should_panic(expected = "known issue: a quota waits for a dead shard")]
+fn a_tree_that_is_far_from_its_quota_grows_while_a_shard_with_a_part_of_it_is_down() {
+    let grows = |is_down: bool| {
+        let (mut world, ..) = with_a_far_part();
+        is_down.then(|| kill_the_far_shard(&mut world));
+        let newcomer = world.add_client();
+        let writer = world.spawn(newcomer, async |fs| fs.touch("q/new").await.map(drop));
+        let is_in_time = world.run_until(secs(30), |_| writer.is_done());
+        world.heal();
+        assert_eq!(world.join(writer), Ok(()));
+        is_in_time
+    };
+    assert!(grows(false));
+    assert!(grows(true), "known issue: a quota waits for a dead shard");
 }
 
 #[test]

@@ -60,6 +60,21 @@ fn a_sealed_tree_is_read_and_locked_and_changed_by_nobody() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a seal ignores locks")]
+fn a_tree_in_which_another_mount_has_a_lock_is_not_sealed() {
+    let (mut world, sealer, other) = cluster();
+    must(&mut world, other, async |fs| lock_old(&fs, Mode::Write).await.and(fs.syncfs().await));
+    let (dir, locked) =
+        (must(&mut world, sealer, async |fs| fs.stat("d").await).ino, Some(Hindrance::Lock("./old".into())));
+    let claim = op::Claim { dir, token: 1, label: "job".into(), expiry: None };
+    assert_eq!(must(&mut world, sealer, async move |fs| fs.call(claim).await), locked);
+    must(&mut world, sealer, async |fs| fs.call(op::Unclaim {}).await);
+    let hindrance = try_seal(&mut world, sealer, "d");
+    assert!(hindrance.is_some(), "known issue: a seal ignores locks");
+    assert_eq!(hindrance, locked);
+}
+
+#[test]
 fn a_tree_with_a_writer_a_link_that_leads_out_a_strangers_file_a_claim_or_a_seal_is_not_sealed() {
     let (mut world, sealer, other) = cluster();
     let at = |path: &str| String::from(path);
@@ -262,6 +277,22 @@ fn a_full_shard_refuses_a_doom_and_evicts_nobody() {
     assert!(must(&mut world, late, async |fs| doom(&fs, TOP).await).is_some());
     assert_eq!(evictions(&mut world), 0);
     world.audit();
+}
+
+/// Only removals can make room there.
+#[test]
+#[should_panic(expected = "known issue: a full shard keeps its sealed trees")]
+fn the_removal_of_a_sealed_tree_can_begin_on_a_full_shard() {
+    let (mut world, sealer, _) = cluster();
+    must(&mut world, sealer, async |fs| fs.touch("plain").await);
+    assert_eq!(try_seal(&mut world, sealer, "d"), None);
+    world.set_headroom(Headroom { room_bytes: 0, reserve_bytes: 1 << 20, ..Headroom::UNLIMITED });
+    world.run_for(secs(2));
+    let late = world.add_client();
+    must(&mut world, late, async |fs| fs.unlink("plain").await);
+    let outcome = world.run(late, async |fs| doom(&fs, "d").await);
+    assert_ne!(outcome, Err(FsError::NoSpace), "known issue: a full shard keeps its sealed trees");
+    assert!(outcome.unwrap().is_some());
 }
 
 /// The top is on the first shard, the directory in it on the second, and one file in that on the first again.

@@ -1,7 +1,5 @@
 //! A slow upload is not its holder's failure, unless the leader's own writes keep overtaking it and its repeats.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-
 use deputy_client::{NewInode, SetAttr};
 use deputy_proto::OpenMode;
 use deputy_sim::{Task, millis, place};
@@ -310,7 +308,7 @@ fn a_removal_in_another_directory_is_saved_while_an_earlier_upload_finds_no_room
 fn evicts_the_writer(slow_down: impl FnOnce(&mut World)) -> bool {
     let (mut world, a, b) = cluster();
     slow_down(&mut world);
-    let outcome = catch_unwind(AssertUnwindSafe(|| {
+    evicts_a_healthy_mount(|| {
         let ino = must(&mut world, a, async |fs| {
             let file = open_old(&fs).await?;
             fs.append(file, vec![1; 3000]).await.and(fs.close(file).await).and(fs.stat("d/old").await)
@@ -319,10 +317,7 @@ fn evicts_the_writer(slow_down: impl FnOnce(&mut World)) -> bool {
         let set = SetAttr { perm: Some(0o600), ..SetAttr::default() };
         must(&mut world, b, async move |fs| fs.call(Call::SetAttr { ino, handle: None, set }).await);
         assert_eq!(evictions(&mut world), 0);
-    }));
-    let Err(panic) = outcome else { return false };
-    let objection = format!("{a:?} was healthy, and shard 0 evicted it");
-    panic.downcast_ref::<String>().is_some_and(|it| it.contains(&objection)) || resume_unwind(panic)
+    })
 }
 
 /// The throttle holds up only clients' uploads, and one client has any. Its pack takes 1.5 s, and then 3 s.
@@ -390,11 +385,8 @@ fn a_mount_is_not_evicted_while_its_backlog_is_relayed_for_longer_than_its_patie
 #[test]
 #[should_panic(expected = "known issue: the backlog outlasts a reader's wait")]
 fn a_mount_whose_backlog_takes_over_five_seconds_by_any_way_is_not_evicted() {
-    let Err(panic) = catch_unwind(|| assert!(list_behind_a_backlog(40).1)) else { return };
-    let is_evicted =
-        panic.downcast_ref::<String>().is_some_and(|it| it.contains("was healthy, and shard 0 evicted it"));
+    let is_evicted = evicts_a_healthy_mount(|| assert!(list_behind_a_backlog(40).1));
     assert!(!is_evicted, "known issue: the backlog outlasts a reader's wait");
-    resume_unwind(panic);
 }
 
 #[test]

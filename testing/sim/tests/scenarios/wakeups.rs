@@ -139,3 +139,42 @@ fn a_trickle_of_changes_is_sent_within_a_second_however_long_the_recall_timeout(
         assert!(inodes(&world) + 12 > before + n, "after {n} files");
     }
 }
+
+/// How long a `stat` on a shard that serves takes, beside so many `calls` for one that has gone down.
+fn stat_beside_calls_for_a_dead_shard(calls: usize) -> Duration {
+    let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+    let far = [3, 4, 5].map(deputy_proto::ServerId);
+    world.place(ShardId(0), [0, 1, 2].map(deputy_proto::ServerId).into());
+    world.place(ShardId(1), far.into());
+    let remote = remote_dir(&mut world, (a, b));
+    let (near, files) = must(&mut world, a, async move |fs| {
+        let mut files = Vec::new();
+        for number in 0..calls {
+            files.push(fs.touch(&format!("{remote}/{number}")).await?);
+        }
+        fs.syncfs().await?;
+        fs.touch("d/near").await.map(|near| (near, files))
+    });
+    world.unmount(a);
+    let stat = |world: &mut World, ino| world.spawn(b, async move |fs| fs.call(Call::GetAttr { ino }).await);
+    let first = stat(&mut world, files[0]);
+    world.join(first).unwrap();
+    world.run_for(secs(1));
+    far.into_iter().for_each(|server| world.pause(server));
+    let waiting = Vec::from_iter(files[1..].iter().map(|&ino| stat(&mut world, ino)));
+    world.run_for(deputy_sim::millis(100));
+    assert!(waiting.iter().all(|it| !it.is_done()));
+    let (of_near, began) = (stat(&mut world, near), world.now());
+    world.run_until(secs(30), |_| of_near.is_done());
+    world.now() - began
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dead shard's calls take all queries")]
+fn hundreds_of_calls_that_wait_for_a_dead_shard_hold_up_no_stat_on_another() {
+    assert!(stat_beside_calls_for_a_dead_shard(10) < secs(1));
+    assert!(
+        stat_beside_calls_for_a_dead_shard(600) < secs(1),
+        "known issue: a dead shard's calls take all queries"
+    );
+}

@@ -7,7 +7,7 @@ use super::*;
 const SHARD: ShardId = ShardId(0);
 
 /// Two holders with unsaved work on a shard that the first three of six servers have. The first holder's home is none of those.
-fn farm(beat: Duration) -> (Farm, ServerId) {
+pub(super) fn farm(beat: Duration) -> (Farm, ServerId) {
     let mut farm = Farm::with(Settings { servers: 6, has_homes: true, ..sharded(1) }, 6, beat);
     let home_of = |&holder: &ClientId| farm.world.connections_of(holder)[0];
     let apart = farm.holders.iter().position(|it| home_of(it).0 >= 3).expect("one of six has such a home");
@@ -22,7 +22,7 @@ fn farm(beat: Duration) -> (Farm, ServerId) {
 }
 
 /// A mount that has just greeted the shard, through a home that `suits`.
-fn newcomer(world: &mut World, suits: impl Fn(ServerId) -> bool) -> ClientId {
+pub(super) fn newcomer(world: &mut World, suits: impl Fn(ServerId) -> bool) -> ClientId {
     loop {
         let mount = world.add_client();
         must(world, mount, async |fs| fs.call(Call::StatFs).await);
