@@ -31,6 +31,8 @@ pub(crate) struct Checked {
     pub(crate) epoch: Option<u64>,
     /// The homes of its directories.
     pub(crate) shards: SmallVec<[ShardId; 8]>,
+    /// Shows the cache that the permissions of the directory with its last name still matter.
+    pub(crate) _searched: Option<Arc<()>>,
 }
 
 impl Route {

@@ -3,7 +3,9 @@
 //! Any right on a directory keeps other clients from moving it or changing its permissions. So a route holds until this client gives
 //! up all its rights on one of the directories, or makes such a change itself. Each of those begins a new *epoch*.
 
-use deputy_proto::{Ino, Place, Xattrs};
+use std::sync::Arc;
+
+use deputy_proto::{Ino, Place};
 
 use super::Cache;
 use super::node::Node;
@@ -14,14 +16,14 @@ impl Cache {
         self.route_epoch
     }
 
-    /// Notes that a route goes to the cached `dir` by its held name at `place`.
-    pub(crate) fn note_hop(&mut self, place: &Place, dir: Ino) {
-        for ino in [place.dir, dir] {
-            self.dir_mut(ino).into_iter().for_each(|it| it.is_on_route = true);
-        }
-        if let Some(dir) = self.dir_mut(dir).filter(|it| it.name.is_none()) {
-            dir.name = Some(place.name.clone());
-        }
+    /// Notes that a route goes to the cached `dir` by its held name at `place`. It must keep what this returns.
+    pub(crate) fn note_hop(&mut self, place: &Place, dir: Ino) -> Option<Arc<()>> {
+        let reached = self.dir_mut(dir)?;
+        reached.is_on_route = true;
+        reached.name.get_or_insert_with(|| place.name.clone());
+        let searched = self.dir_mut(place.dir)?;
+        searched.is_on_route = true;
+        Some(Arc::clone(searched.searchers.get_or_insert_default()))
     }
 
     /// Whether `dir` has been found at `place`, and has been held and left there since.
@@ -32,10 +34,9 @@ impl Cache {
 
     /// Call when this client has changed the mode, the owners or the ACL of `ino`.
     pub(crate) fn note_new_permissions(&mut self, rt: &mut Runtime, ino: Ino) {
-        let node = &self[ino];
-        let is_open_to_all =
-            || node.attr.perm & 0o111 == 0o111 && node.xattrs.get(Xattrs::ACCESS_ACL).is_none();
-        if node.is_on_route() && !is_open_to_all() {
+        // A command gives a directory its mode once it has done with all below, so that seldom matters to any route.
+        let searchers = self[ino].dir().and_then(|dir| dir.searchers.as_ref());
+        if searchers.is_some_and(|it| Arc::strong_count(it) > 1) {
             self.begin_route_epoch(rt);
         }
     }

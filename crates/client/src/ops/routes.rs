@@ -32,6 +32,7 @@ pub(super) fn ensure(at: &mut Attempt<'_>) -> OpResult<()> {
                 checked.shards.push(home);
             }
         }
+        checked._searched = at.wb.cache.note_hop(&hop.place, hop.dir);
         hop.checked().clone_from(&checked);
     }
     Ok(())
@@ -48,9 +49,7 @@ fn ensure_hop(at: &mut Attempt<'_>, place: &Place, dir: Ino) -> OpResult<()> {
     if !at.wb.cache.is_known_at(place, dir) {
         ensure_named(at, place, dir)?;
     }
-    ensure_kept(at, dir)?;
-    at.wb.cache.note_hop(place, dir);
-    Ok(())
+    ensure_kept(at, dir)
 }
 
 /// Makes sure of some right on `dir`. The call holds only those against a recall that it has lacked.

@@ -170,3 +170,14 @@ fn a_second_warming_fills_a_disk_cache_that_has_been_deleted() {
     assert!(fetched() - before >= 4e6);
     eventually("it is kept again", is_kept);
 }
+
+#[test]
+fn a_forced_removal_of_a_deep_tree_takes_little_memory() {
+    let script = r#"
+        deputy run mnt0/job -- python3 -c 'import os; [(os.mkdir("d"), os.chdir("d")) for _ in range(10000)]'
+        peak() { awk '/^VmHWM/ { print $2 }' /proc/$(<run/mount-0.pid)/status; }
+        before=$(peak); deputy remove --force mnt0/job; [[ ! -e mnt1/job ]]; echo $(($(peak) - before))"#;
+    // A list of the directories above, for each directory, would take 400 MB.
+    let kib: u64 = run(&cluster(), script).trim().parse().unwrap();
+    assert!(kib < 200 << 10, "{kib} KiB");
+}

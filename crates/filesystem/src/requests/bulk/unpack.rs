@@ -77,6 +77,7 @@ impl<H: Host> Bulk<'_, H> {
             unpacker.take(item).await;
         }
         // A directory's new mode may keep the caller from those below it.
+        unpacker.trail.clear();
         let mut dirs = Vec::from_iter(unpacker.dirs);
         dirs.sort_by_cached_key(|(_, dir)| Reverse(dir.route.names().count()));
         for (ino, Unfinished { member, perm, route }) in dirs {
