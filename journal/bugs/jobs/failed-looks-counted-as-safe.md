@@ -9,3 +9,5 @@
 **Fix.** Only `ENOENT` means missing. `--force` still replaces an unreadable record.
 
 **Tests.** `job_ends::no_job_takes_the_place_of_one_whose_record_cannot_be_read` and `endorsements_are_required_unless_the_file_is_known_to_be_missing`.
+
+The mount's `clippy.toml` now forbids `Path::exists`.

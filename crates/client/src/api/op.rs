@@ -157,6 +157,7 @@ operations! {
     EndClaimOf { volume: deputy_proto::Volume } -> ();
     /// Ends this client's claim if that has been revoked. Its kernel must have nothing of the tree. Its changes go on failing.
     Surrender -> ();
+    OwnClaim -> Option<deputy_proto::Volume>;
     /// The directory in `dir` that is `top`, or above that. Without a `top`, it is the top of this client's claim.
     WayToClaim { dir: Ino, top: Option<Ino> } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;

@@ -189,6 +189,7 @@ results! {
     Claimed(Option<Hindrance>),
     Expiry(Option<Box<deputy_proto::Expiry>>),
     Expired(Option<deputy_proto::Place>),
+    Volume(Option<deputy_proto::Volume>),
     Way(Option<deputy_proto::Ino>),
     Accounts(Vec<deputy_proto::Account>),
     Located(Option<deputy_proto::Location>),

@@ -35,6 +35,9 @@ use crate::runtime::Runtime;
 
 /// The most relocated directories whose homes are remembered.
 const MAX_HOMES: usize = 1 << 14;
+/// SQLite's index of a write-ahead log has such a name, and is always mapped for stores.
+const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
+const MAX_SHARED_MEMORY_FILES: usize = 64;
 /// The most directories whose places are remembered.
 const MAX_PLACES: usize = 1 << 16;
 
@@ -63,6 +66,8 @@ pub(crate) struct Cache {
     homes: FxHashMap<Ino, ShardId>,
     /// Where some directories were last seen. Only for naming what is lost, when no shard may be there to ask.
     places: FxHashMap<Ino, Place>,
+    /// The files that were last found under a name that ends in [`SHARED_MEMORY_SUFFIX`], the latest first.
+    shared_memory: std::collections::VecDeque<Ino>,
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
     /// The directories in which this client writes names or lately has, and when it last got or gave up such a right.
@@ -213,6 +218,16 @@ impl Cache {
             }
             self.places.insert(target.ino, place.clone());
         }
+        if place.name.ends_with(SHARED_MEMORY_SUFFIX) {
+            self.shared_memory.retain(|&it| it != target.ino);
+            self.shared_memory.truncate(MAX_SHARED_MEMORY_FILES - 1);
+            self.shared_memory.push_front(target.ino);
+        }
+    }
+
+    /// Whether `ino` is about to be mapped for stores, to go by its name.
+    pub(crate) fn is_shared_memory(&self, ino: Ino) -> bool {
+        self.shared_memory.contains(&ino)
     }
 
     /// Notes that `ino`, if it is cached, has been found under a held name in `dir`.

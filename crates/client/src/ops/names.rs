@@ -38,7 +38,8 @@ pub(super) fn create(
     }
     let Some(existing) = at.ensure_name(place)? else {
         let found = create_inode(at, place, perm, &NewInode::File)?;
-        return Ok(Created { found, handle: at.wb.handles.open_file(found.stat.ino, mode), mode });
+        at.wb.cache.note_place(place, Target { ino: found.stat.ino, kind: Kind::File });
+        return Ok(Created { found, handle: files::open_handle(at, found.stat.ino, mode), mode });
     };
     // Another client created it after the kernel's lookup, so nobody has checked the caller's permission or
     // followed a symlink. Unless the case is plain, the kernel must look again.
@@ -50,6 +51,7 @@ pub(super) fn create(
         Kind::Dir => Err(FsError::IsDir.into()),
         Kind::File if is_plain_to_open(at, place.dir, existing.ino, strongest)? => {
             at.wb.cache.set_parent(at.wb.rt, existing.ino, place.dir);
+            at.wb.cache.note_place(place, existing);
             let Opened { stat, handle, mode } = files::open(at, existing.ino, mode, truncate)?;
             Ok(Created { found: Found { stat }, handle, mode })
         }

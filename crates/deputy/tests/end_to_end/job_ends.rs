@@ -176,3 +176,43 @@ fn a_job_that_is_killed_with_its_pid_namespace_has_its_connections_ended() {
     kill_process(first, Signal::KILL).unwrap();
     eventually("the connections have ended", || devices.iter().all(has_ended));
 }
+
+#[test]
+fn a_user_runs_a_job_again_after_its_daemon_has_died() {
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    if !hears_all() {
+        return;
+    }
+    let script = format!("exec {AS_USER} deputy run mnt0/job -- sh -c 'echo; read line'");
+    let mut job = Job::start(&mut worker(&cluster, &script));
+    job.line();
+    kill_process(processes_of_job_in(&cluster.mount(0).join("job"))[1], Signal::KILL).unwrap();
+    assert_eq!(job.end().0, Some(125));
+    on_the_worker(&cluster, "as 4321 deputy run mnt0/job -- true");
+}
+
+#[test]
+fn the_index_of_a_write_ahead_log_is_reserved_when_it_is_opened() {
+    let cluster = cluster_with("touch old-shm other");
+    let script = "exec 3<>mnt0/old-shm 4<>mnt0/new-shm 5<>mnt0/other
+        for name in old-shm new-shm other; do status sh -c \"exec 3<>mnt1/$name\"; done | xargs";
+    assert_eq!(on_the_worker(&cluster, script), if hears_all() { "2 2 0\n" } else { "0 0 0\n" });
+}
+
+#[test]
+fn the_machines_mount_ends_the_claim_of_a_job_that_could_not_wait_for_the_servers() {
+    let cluster = cluster_with("mkdir job");
+    let mut mount = cluster.command("mount --save-timeout 1s");
+    fs::create_dir(cluster.mount(2)).unwrap();
+    mount.arg(cluster.mount(2));
+    cluster.start(deputy_local::Node::Mount(2), mount);
+    eventually("it is mounted", || cluster.mount(2).join("job").exists());
+    let mut job = Job::start(&mut worker(&cluster, "exec deputy run mnt2/job -- sh -c 'echo; read line'"));
+    job.line();
+    let has_ended = watch(&[job.daemon()]);
+    cluster.kill(&cluster.servers());
+    drop(job);
+    eventually("its daemon has given up", has_ended);
+    cluster.revive();
+    eventually("the claim has ended", || fs::write(cluster.mount(1).join("job/later"), "").is_ok());
+}

@@ -190,6 +190,10 @@ impl Responder {
                 let save = || save_for_other_side(self.site.mount).or_else(|_| self.call(op::SyncAll {}));
                 Ok(to_value(self.site.visits.writers.settle(save)?)?)
             }
+            Request::EndClaim(volume) => {
+                ensure!(is_owner, "only root or the mount's owner may end a claim");
+                Ok(to_value(self.call(op::EndClaimOf { volume })?)?)
+            }
             Request::ShowWorker => Ok(to_value(self.profile.worker)?),
             Request::FindJob { path } => {
                 Ok(to_value(Record::started_at(self.profile.worker.key, &path, uid)?.map(|it| it.dir))?)

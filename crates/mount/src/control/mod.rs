@@ -73,6 +73,8 @@ pub(crate) enum Request {
     FindJob {
         path: OsString,
     },
+    /// From a job that can't end its claim itself. Answered once that is saved, and goes on if nobody waits for that.
+    EndClaim(deputy_proto::Volume),
     /// From another mount of this worker, before a removal there. Answered once all earlier work is saved.
     Save,
     /// For a job whose keeper has ended. Answered with its [`Verdict`](crate::workspaces::Verdict), if there is such a job.

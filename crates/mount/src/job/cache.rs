@@ -103,8 +103,10 @@ impl Cache {
     ) -> Result<Cache> {
         let find = || {
             // Nothing is made on another file system.
-            let nearest =
-                Path::new(&option.parent).ancestors().find(|it| it.exists()).unwrap_or("/".as_ref());
+            let nearest = Path::new(&option.parent)
+                .ancestors()
+                .find(|it| it.try_exists().unwrap_or(false))
+                .unwrap_or("/".as_ref());
             ensure!(
                 DeviceNumber::at(nearest)? == device,
                 "it is not on the mount that has the job's directory"

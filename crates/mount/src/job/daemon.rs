@@ -12,9 +12,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use deputy_client::Hindrance;
+use deputy_client::{CallId, Caller, Hindrance, Operation, op};
 use deputy_cluster::ClusterId;
-use deputy_proto::{Expiry, Ino};
+use deputy_proto::{Expiry, Ino, Volume};
 use rustix::process::getpid;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -37,6 +37,8 @@ use crate::visits::JobName;
 
 /// A process that takes longer to die is waiting for the mount to leave.
 const TIME_TO_DIE: Duration = Duration::from_secs(2);
+/// No other call has this bit.
+const QUESTION: CallId = CallId(1 << 62);
 /// How soon a job that changes nothing hears that its claim has been ended.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a job whose claim has been ended may take to close its files.
@@ -104,7 +106,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
     let keeper = thread::Builder::new().name("orders".into()).spawn(pass_on)?;
     let machines = home.clone();
-    put_in_place(&shared, &link, &sender, move |root| graft::replace(&machines, root, is_nested))?;
+    put_in_place(&shared, None, &link, &sender, move |root| graft::replace(&machines, root, is_nested))?;
     let claimed = start(true)?;
     // The keeper waits for that as for the job's save: until the servers answer, or a signal ends it.
     claimed.departure.await_end_of_claim_while(move || !keeper.is_finished());
@@ -119,7 +121,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let daemon = Daemon { shared, claimed, path, name: args.name, link, sender };
     let served = daemon.serve(&events);
     daemon.claimant().give_up();
-    let is_saved = daemon.leave();
+    let (claim, is_saved) = (daemon.own_claim(), daemon.leave());
+    if let Some(claim) = claim.filter(|_| !daemon.claimed.departure.has_ended_claim()) {
+        // It goes on waiting for the servers.
+        let _ = control::open_link(home.device, &Request::EndClaim(claim));
+    }
     // Servers that have just gone away confirm nothing, though nothing is at stake.
     let stakes = daemon.claimed.mount.host().driver.stakes();
     link::send(
@@ -141,16 +147,24 @@ fn have_guarded(device: DeviceNumber, connections: [DeviceNumber; 2]) -> Result<
     control::open_link(device, &Request::GuardJob { connections }).map(std::mem::forget)
 }
 
+/// For a call that needs no server.
+fn ask<O: Operation>(service: &Service, call: O) -> O::Output {
+    let (sender, answer) = mpsc::sync_channel(1);
+    service.mount.host().driver.call(QUESTION, Caller::default(), call, move |it| _ = sender.send(it));
+    answer.recv().expect("every call is answered").expect("it cannot fail")
+}
+
 /// `graft` waits for the servers, so it gets a thread. That tells the keeper, which can then go on while this one is busy.
 fn put_in_place(
     service: &Service,
+    claim: Option<Volume>,
     link: &UnixStream,
     events: &Sender<Event>,
     graft: impl FnOnce(BorrowedFd<'_>) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let (root, events) = (service.connection.root().try_clone_to_owned()?, events.clone());
     let (device, hears_all) = (service.connection.device(), service.hears_all);
-    let mounted = Mounted { device, hears_all, is_deaf: !hears_all && service.visits.hears_all() };
+    let mounted = Mounted { device, hears_all, is_deaf: !hears_all && service.visits.hears_all(), claim };
     let link = link.try_clone()?;
     let graft = move || {
         let outcome = graft(root.as_fd()).inspect(|()| link::send(&link, &News::Ready(mounted)));
@@ -173,6 +187,10 @@ struct Daemon {
 impl Daemon {
     fn claimant(&self) -> Claimant {
         Claimant(self.claimed.mount)
+    }
+
+    fn own_claim(&self) -> Option<Volume> {
+        ask(&self.claimed, op::OwnClaim {})
     }
 
     /// Returns whether both connections have saved all.
@@ -242,7 +260,7 @@ impl Daemon {
                     {
                         become_side(mount, &visits.writers, control::side(connection.device(), worker, dir))?;
                     }
-                    put_in_place(&self.claimed, &self.link, &sender, move |root| {
+                    put_in_place(&self.claimed, self.own_claim(), &self.link, &sender, move |root| {
                         graft::cover(shared, root, &path, dir)
                     })?;
                 }

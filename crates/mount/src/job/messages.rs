@@ -32,6 +32,8 @@ pub(super) struct Mounted {
     pub(super) hears_all: bool,
     /// Whether nobody's arrives, so that it saves each change at once.
     pub(super) is_deaf: bool,
+    /// That which it serves.
+    pub(super) claim: Option<deputy_proto::Volume>,
 }
 
 /// From the keeper to the daemon.

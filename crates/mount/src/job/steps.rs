@@ -287,6 +287,10 @@ impl Steps {
         Ok(())
     }
 
+    pub(super) fn claim(&self) -> Option<deputy_proto::Volume> {
+        self.job.claimed.claim
+    }
+
     pub(super) fn has_had_any(&self) -> bool {
         self.state.lock().count > 0
     }

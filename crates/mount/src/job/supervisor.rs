@@ -306,6 +306,11 @@ impl Supervisor {
         self.last_save == Some(true)
     }
 
+    /// Once it has been dismissed.
+    pub(super) fn has_daemon_been_killed(&self) -> bool {
+        self.is_alone && self.last_save.is_none()
+    }
+
     /// Does not wait for whoever reads the job's standard error.
     fn mention(&mut self, text: impl Display + Send + 'static) {
         let earlier = self.speaker.take();

@@ -33,7 +33,7 @@ use super::{listener, namespace};
 use crate::control::bulk::paths::either_form;
 use crate::control::{self, Request};
 use crate::kernel::{
-    MountEntry, MountNamespace, MountTable, Purpose, choose_transport_after, request_syncfs,
+    DeviceNumber, MountEntry, MountNamespace, MountTable, Purpose, choose_transport_after, request_syncfs,
 };
 use crate::limits::LimitArgs;
 use crate::options::Options;
@@ -42,6 +42,8 @@ use crate::visits::notes::Interest;
 use crate::workspaces::{Entry, Record, Start, Verdict, Worker, own_program};
 
 const MAX_LOG_BYTES: usize = 16 << 10;
+/// The machine's mount then goes on by itself.
+const TIME_TO_END_CLAIM: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct JobOptions {
@@ -221,6 +223,7 @@ impl Plan {
                 dir: dir.into(),
                 workplace: Arc::new(workplace),
                 caches,
+                guests_claim: steps.claim().filter(|_| self.guest.is_some()).map(|it| (home.device, it)),
                 steps,
                 entry,
                 origin: Arc::new(origin),
@@ -292,6 +295,8 @@ pub(super) struct Workspace {
     entry: Option<Entry>,
     /// The mount namespace of which the job's is a copy.
     origin: Arc<MountNamespace>,
+    /// For a job that a user has started: the device of the machine's mount, and the claim.
+    guests_claim: Option<(DeviceNumber, deputy_proto::Volume)>,
     is_shown: bool,
     must_be_finished: bool,
     _interest: Interest,
@@ -347,6 +352,14 @@ impl Workspace {
             self.steps.await_end();
         }
         let has_saved_again = self.supervisor.dismiss_daemon();
+        if let Some((device, claim)) = self.guests_claim.filter(|_| self.supervisor.has_daemon_been_killed())
+        {
+            // Its user could not, and so could not run the job again.
+            let end = move || control::ask_within::<()>(device, &Request::EndClaim(claim), TIME_TO_END_CLAIM);
+            self.supervisor
+                .await_work(end, |_| false)
+                .unwrap_or_else(|error| say(format_args!("the claim may stay: {error:#}")));
+        }
         self.supervisor.await_messages();
         let outcome = saved.and_then(|()| self.supervisor.check_inner_jobs()).and_then(|()| {
             ensure!(

@@ -25,7 +25,8 @@ impl DirtyLimit {
         let sysfs = thread::Builder::new().spawn(private_sysfs)?.join().expect("it does not panic")?;
         let all = PathBuf::from(format!("/proc/self/fd/{}/class/bdi", sysfs.as_raw_fd()));
         let places = ["-fuseblk", ""].map(|kind| all.join(format!("{mount}{kind}")));
-        let settings = places.into_iter().find(|it| it.exists()).ok_or(io::ErrorKind::NotFound)?;
+        let settings =
+            places.into_iter().find(|it| it.try_exists().unwrap_or(false)).ok_or(io::ErrorKind::NotFound)?;
         let (earlier_share, in_bytes) = (fs::read(settings.join(SHARE))?, settings.join("max_bytes"));
         let earlier: usize = fs::read_to_string(&in_bytes)?.trim().parse().map_err(io::Error::other)?;
         fs::write(in_bytes, earlier.min(pages * rustix::param::page_size()).to_string())?;

@@ -26,6 +26,7 @@ pub(crate) struct Departure {
     save_timeout: Duration,
     pub(super) creates: Creates,
     is_unmounted: AtomicBool,
+    has_ended_claim: AtomicBool,
     outcome: OnceLock<Result<(), String>>,
     tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
     abort: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -34,8 +35,19 @@ pub(crate) struct Departure {
 
 impl Departure {
     pub(crate) fn new(fs: &'static Mount, save_timeout: Duration) -> Departure {
-        let (creates, is_unmounted, outcome, tidy_up, abort, is_awaited) = Default::default();
-        Departure { fs, save_timeout, creates, is_unmounted, outcome, tidy_up, abort, is_awaited }
+        let (creates, is_unmounted, has_ended_claim, outcome, tidy_up, abort, is_awaited) =
+            Default::default();
+        Departure {
+            fs,
+            save_timeout,
+            creates,
+            is_unmounted,
+            has_ended_claim,
+            outcome,
+            tidy_up,
+            abort,
+            is_awaited,
+        }
     }
 
     /// Has `umount` wait for `tidy_up` too.
@@ -51,6 +63,11 @@ impl Departure {
     /// Once all is saved, the end of the claim waits for the servers for as long as `is_awaited`.
     pub(crate) fn await_end_of_claim_while(&self, is_awaited: impl Fn() -> bool + Send + Sync + 'static) {
         self.is_awaited.get_or_init(|| Box::new(is_awaited));
+    }
+
+    /// Whether the servers have confirmed that.
+    pub(crate) fn has_ended_claim(&self) -> bool {
+        self.has_ended_claim.load(SeqCst)
     }
 
     /// The main thread reports the outcome.
@@ -149,7 +166,8 @@ impl Departure {
         while must_wait(&outcome) {
             outcome = answer.recv_timeout(LOOK_INTERVAL);
         }
-        outcome == Ok(Ok(()))
+        self.has_ended_claim.store(outcome == Ok(Ok(())), SeqCst);
+        self.has_ended_claim()
     }
 
     fn call(&self, call: impl Operation<Output = ()>, id: CallId) -> Receiver<Result<(), FsError>> {

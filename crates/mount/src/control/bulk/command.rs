@@ -206,7 +206,7 @@ pub fn unpack(UnpackArgs { tar, dir }: UnpackArgs) -> Result<()> {
 /// Fails unless as much of `dir` as exists is on a mount.
 fn require_mount_above(dir: &Path) -> Result<()> {
     let absolute = std::path::absolute(dir)?;
-    let nearest = [dir].into_iter().chain(absolute.ancestors()).find(|it| it.exists());
+    let nearest = [dir].into_iter().chain(absolute.ancestors()).find(|it| it.try_exists().unwrap_or(false));
     control::connect(nearest.unwrap_or(dir)).map(drop).with_context(|| dir.display().to_string())
 }
 

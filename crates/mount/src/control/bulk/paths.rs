@@ -30,7 +30,7 @@ pub fn lead_from_root(path: &mut PathBuf, cluster: &mut ClusterOption) -> Result
     // A job's own knows no move above it.
     let mount =
         table.lineage(top).take_while(|it| it.is_deputy).find(|it| !it.is_for(Purpose::Claim)).unwrap_or(top);
-    if !cluster.path.exists()
+    if !cluster.path.try_exists().unwrap_or(false)
         && let Ok((_, options)) =
             control::ask_within::<(ClusterId, Options)>(mount.device, &Request::ShowOptions, PATIENCE)
     {
