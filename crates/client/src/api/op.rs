@@ -158,6 +158,8 @@ operations! {
     /// Ends this client's claim if that has been revoked. Its kernel must have nothing of the tree. Its changes go on failing.
     Surrender -> ();
     OwnClaim -> Option<deputy_proto::Volume>;
+    /// For the client that serves a job outside its claim. Its changes and `fsync`s wait from `until` on, or fail with `Lost` if that is `None`.
+    Fence { until: Option<deputy_proto::Instant> } -> ();
     /// The directory in `dir` that is `top`, or above that. Without a `top`, it is the top of this client's claim.
     WayToClaim { dir: Ino, top: Option<Ino> } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;

@@ -14,8 +14,18 @@ const MAX_ENDED: usize = 1 << 12;
 /// A call that has yet to end its claim by then waits anew.
 const REVOCATIONS_KEPT: Duration = Duration::from_secs(600);
 
+/// What the claim of a job's other client allows this one.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Fence {
+    #[default]
+    None,
+    OpenUntil(deputy_proto::Instant),
+    Closed,
+}
+
 #[derive(Default)]
 pub(crate) struct Claims {
+    pub(crate) fence: Fence,
     /// From when it is recorded.
     pub(crate) own: Option<Volume>,
     /// While that is being made.

@@ -24,7 +24,7 @@ use deputy_proto::{Ino, Instant, Kind, Place, ShardId, Target, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::claims::Claims;
-pub(crate) use self::claims::{Sealer, Step, Walk};
+pub(crate) use self::claims::{Fence, Sealer, Step, Walk};
 pub(crate) use self::dir::{Dir, NameRight};
 use self::earlier_times::EarlierTimes;
 pub(crate) use self::meters::{ChargeWalk, Meter, Reading};

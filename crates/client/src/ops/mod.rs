@@ -11,6 +11,7 @@ mod clones;
 mod dispatch;
 mod edges;
 mod expiry;
+mod fence;
 mod files;
 mod foresight;
 mod locks;

@@ -191,6 +191,22 @@ fn a_user_runs_a_job_again_after_its_daemon_has_died() {
     on_the_worker(&cluster, "as 4321 deputy run mnt0/job -- true");
 }
 
+/// Its keeper is stopped, and so kills nothing.
+#[test]
+fn a_job_that_has_been_put_out_changes_nothing_outside_its_directory() {
+    let cluster = cluster_with("true");
+    let script = "exec deputy run mnt0/job -- sh -c 'touch ../result; echo; read line; echo old 2>/dev/null >../result; echo $?'";
+    let mut old = Job::start(&mut worker(&cluster, script));
+    old.line();
+    crate::harness::stop(&[old.supervisor()]);
+    on_the_worker(&cluster, "deputy run mnt1/job --force -- sh -c 'echo new >../result'");
+    old.go_on();
+    assert_ne!(old.line(), "0");
+    kill_process(old.supervisor(), Signal::CONT).unwrap();
+    assert_eq!(old.end().0, Some(125));
+    assert_eq!(on_the_worker(&cluster, "cat mnt1/result"), "new\n");
+}
+
 #[test]
 fn the_index_of_a_write_ahead_log_is_reserved_when_it_is_opened() {
     let cluster = cluster_with("touch old-shm other");

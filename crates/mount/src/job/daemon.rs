@@ -60,6 +60,7 @@ enum Event {
     Found(Claim, Result<Option<Expiry>>),
     Claimed(Claim, Result<Option<Hindrance>>),
     Checked {
+        asked: deputy_proto::Instant,
         has_ended: bool,
     },
     Loss,
@@ -189,6 +190,11 @@ impl Daemon {
         Claimant(self.claimed.mount)
     }
 
+    /// Lets the job change what is outside its directory `until` then, or no longer. It holds when this returns.
+    fn fence(&self, until: Option<deputy_proto::Instant>) {
+        ask(&self.shared, op::Fence { until });
+    }
+
     fn own_claim(&self) -> Option<Volume> {
         ask(&self.claimed, op::OwnClaim {})
     }
@@ -212,7 +218,8 @@ impl Daemon {
         loop {
             let sender = self.sender.clone();
             let Ok(event) = events.recv_timeout(patience) else {
-                self.claimant().check(move |has_ended| _ = sender.send(Event::Checked { has_ended }));
+                let asked = deputy_driver::now().instant;
+                self.claimant().check(move |has_ended| _ = sender.send(Event::Checked { asked, has_ended }));
                 patience = Duration::MAX;
                 continue;
             };
@@ -255,6 +262,7 @@ impl Daemon {
                         );
                     }
                     self.shared.mount.cover(Ino(dir));
+                    self.fence(Some(deputy_driver::now().instant + deputy_proto::Claim::TERM));
                     for &Service { mount, visits, worker, ref connection, .. } in
                         [&self.shared, &self.claimed].into_iter().filter(|it| it.hears_all)
                     {
@@ -264,8 +272,12 @@ impl Daemon {
                         graft::cover(shared, root, &path, dir)
                     })?;
                 }
-                Event::Checked { has_ended: false } => patience = CHECK_INTERVAL,
-                Event::Checked { has_ended: true } => {
+                Event::Checked { asked, has_ended: false } => {
+                    self.fence(Some(asked + deputy_proto::Claim::TERM));
+                    patience = CHECK_INTERVAL;
+                }
+                Event::Checked { has_ended: true, .. } => {
+                    self.fence(None);
                     error!("the job's claim on its directory has been ended by force");
                     link::send(&self.link, &News::Loss);
                     self.claimant().surrender();
