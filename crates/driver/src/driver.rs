@@ -224,6 +224,10 @@ impl Driver {
         self.with_state(|state, now| state.agent.tell(|core| core.check_lock(now, check)));
     }
 
+    pub fn sides_saved(&self, number: u64) {
+        self.with_state(|state, now| state.agent.tell(|core| core.on_sides_saved(now, number)));
+    }
+
     /// See [`Client::inherit_loss`](deputy_client::Client::inherit_loss).
     pub fn inherit_loss(&self) {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));

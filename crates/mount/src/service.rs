@@ -279,13 +279,20 @@ fn dialer(options: &Options, cluster: &Cluster, credentials: &Credentials) -> Re
     Ok(dialer)
 }
 
-fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, visits: &Visits, notice: Notice) {
+fn heed(
+    mount: &'static OnceLock<Mount>,
+    setting: &Setting,
+    ledger: &Ledger,
+    visits: &Visits,
+    notice: Notice,
+) {
     let view = &setting.view;
     match notice {
         Notice::Purge(purge) => mount.wait().begin_purge(purge),
         Notice::PurgeOver { ino } => mount.wait().end_purge(ino),
         Notice::Resize(resize) => mount.wait().begin_resize(resize),
         Notice::CheckLock(check) => mount.wait().host().check_lock(*check),
+        Notice::SaveSides(sides) => crate::shell::before_handover(mount.wait(), *sides),
         Notice::DescriptorFailed { ino } => {
             warn!(%ino, "another mount wrote a program while this one was silent; descriptors that run it fail");
         }

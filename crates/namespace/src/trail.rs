@@ -33,7 +33,7 @@ impl Trail {
     #[inline]
     pub(crate) fn note(&mut self, more: impl Iterator<Item = Reference>) {
         if let Some(references) = &mut self.references {
-            references.extend(more);
+            references.extend(more.take(MAX_REFERENCES + 1 - references.len()));
         }
         self.references.take_if(|references| references.len() > MAX_REFERENCES);
     }
@@ -49,5 +49,23 @@ impl Trail {
     /// All since the last call, unless some were not noted.
     pub(crate) fn take(&mut self) -> Option<Vec<Reference>> {
         self.references.replace(Vec::new())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{PackId, Seq, SessionId, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_trail_that_is_about_to_be_too_long_takes_in_no_more() {
+        let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(1) };
+        let (mut trail, mut taken) = (Trail::default(), 0);
+        trail.take();
+        let extents =
+            std::iter::repeat_n(Extent { offset: 0, len: 1, pack, pack_offset: 0 }, 2 * MAX_REFERENCES);
+        trail.lose(extents.inspect(|_| taken += 1));
+        assert_eq!((taken, trail.take().is_none()), (MAX_REFERENCES + 1, true));
     }
 }

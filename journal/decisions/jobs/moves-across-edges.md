@@ -15,7 +15,7 @@ If the removal is saved and the copy is lost, no version is left. [Earlier](../.
 | Precious | Any inode whose creation may have reached its shard. While this client core has an unsaved discard of such an inode, every inode is precious, since it may hold the only version, as after `sed -i` or `gzip` |
 | Writer | The caller's innermost job, or outside a job its session. `sudo` and `su` give their command a new session, which counts as their caller's. A caller whose writer can't be found out counts as all writers |
 | Work | Every change that makes or modifies something. Stores through a mapping are the work of each writer that has the file open with `O_RDWR`, for as long as it is open |
-| Edge | Between two client cores of one worker (the machine's mount, and each job's two connections), or between inodes whose innermost quotas differ |
+| Edge | Between two client cores of one worker (the machine's mount, and each job's two connections; for a job, those of the machine's other mounts too), or between inodes whose innermost quotas differ |
 
 The client core decides what is precious, in the same attempt that makes the change (`client/src/ops/edges.rs`). So nothing can be saved between the look and the change.
 
@@ -36,11 +36,14 @@ A discard of an inode that its own batch has created takes nothing away that a s
 
 ## What it does not cover
 
-These are not moves, and are unordered with no edge too. Only a sync orders them.
+Only a sync orders these.
 
-- A copy by one writer, and a removal by another. A mapping or descriptor counts for the writer that has opened it, whoever inherits it.
-- Overwriting bytes in place.
-- Two mounts of the machine, or of two machines. Before Linux 6.18 that includes what a job writes to the machine's mount through inherited descriptors.
+- **A copy by one writer, and a removal by another.** A mapping or descriptor counts for the writer that has opened it, whoever inherits it. It is a known issue.
+  Nothing that a mount sees tells such a pair from two strangers: directories and links are moved unread, and the two sessions may share only `init`. So the removal would have to wait for everybody's work, and one job's loss would refuse everybody's removals.
+  To go by the user would do that to a farm whose jobs all have one. To go by the sessions of all ancestors would join all that one runner or one login server has started. `sudo` and `su` are the part that can be told.
+- **Two mounts of one machine, for a writer that is no job.** That is a move between two file systems, which no other orders either. To order it would have a session wait for one cluster when it removes a file from another.
+- Overwriting bytes in place, which leaves a version.
+- Before Linux 6.18, what a job writes to the machine's mounts, since those keep no links there.
 
 ## What a reader of the rule found
 

@@ -291,6 +291,7 @@ impl Cluster {
                 | Event::Purge(_)
                 | Event::PurgeOver { .. }
                 | Event::Resize(_)
+                | Event::SaveSides(_)
                 | Event::CheckLock(_) => {}
             }
         }

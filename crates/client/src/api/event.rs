@@ -6,6 +6,7 @@ use bytes::Bytes;
 use deputy_proto::{Ino, Instant, LockCheck, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
+use super::caller::WriterId;
 use super::error::FsError;
 use super::hashing::HashJob;
 use super::loss::{Loss, Losses};
@@ -44,6 +45,8 @@ pub enum Event {
     Resize(Box<Resize>),
     /// A lock is in the way of a call that will not wait. Pass on every `close` that has returned, then call `check_lock`.
     CheckLock(Box<LockCheck>),
+    /// A lock is about to be handed over. Have the other client cores save, and call `on_sides_saved` once they have, or have lost that work.
+    SaveSides(Box<SaveSides>),
     /// A descriptor has failed for good, since its mode was violated while this client was silent.
     DescriptorFailed { ino: Ino },
     /// A session was ended against this client's will, with or without a loss.
@@ -52,6 +55,13 @@ pub enum Event {
     Losses(Losses),
     /// A server closed the connection and said why. The core tries again by itself.
     Refused { server: ServerId, refusal: Refusal },
+}
+
+#[derive(Clone, Debug)]
+pub struct SaveSides {
+    pub number: u64,
+    /// Whose work that is, unless it may be anybody's.
+    pub writers: Option<Vec<WriterId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

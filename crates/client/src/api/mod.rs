@@ -19,7 +19,7 @@ pub use args::{
 pub use caller::{Caller, Capability, Credentials, Gate, Imprint, OtherSides, Sender, Standing, WriterId};
 pub use config::{Config, Now};
 pub use error::FsError;
-pub use event::{Counters, Event, Purge, Resize};
+pub use event::{Counters, Event, Purge, Resize, SaveSides};
 pub use hashing::{HashJob, Hashed};
 pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};

@@ -214,6 +214,14 @@ impl Client {
         self.base.writeback().on_resized(resize);
     }
 
+    /// For [`Event::SaveSides`].
+    pub fn on_sides_saved(&mut self, now: Now, number: u64) {
+        self.base.rt.set_now(now);
+        self.base.handles.lock_line().on_sides_saved(number);
+        self.base.writeback().send_due_unlocks();
+        self.resume_if_woken();
+    }
+
     /// For [`Event::CheckLock`].
     pub fn check_lock(&mut self, now: Now, check: LockCheck) {
         self.base.rt.set_now(now);

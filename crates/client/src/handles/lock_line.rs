@@ -8,12 +8,14 @@
 use std::collections::BTreeMap;
 
 use deputy_proto::{Ino, Lock, LockOwner, Mode, QueryId, Record, Seq, ShardId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::api::{SaveSides, WriterId};
 use crate::runtime::Ticket;
 
 /// With this many unlocks waiting, calls that lock or unlock block.
 const MAX_WAITING: usize = 1024;
+const MAX_WRITERS_OF_A_FILE: usize = 256;
 
 pub(crate) struct Unlock {
     pub(crate) ino: Ino,
@@ -23,6 +25,8 @@ pub(crate) struct Unlock {
     pub(crate) after: Vec<(ShardId, Seq)>,
     /// How many pieces of locks the shard may count until it gets this, though no program holds them.
     pub(crate) frees: usize,
+    /// The number of the [`SaveSides`](crate::SaveSides) that it waits for, if work under the lock may be across a job's edge.
+    pub(crate) sides: Option<u64>,
 }
 
 /// One query of a call, from when it gets in line until the call has seen the answer.
@@ -44,6 +48,8 @@ pub(crate) struct LockLine {
     unlocks: Vec<(u64, Unlock)>,
     asks: BTreeMap<(Ino, Ticket), Ask>,
     last_place: u64,
+    /// Those who have locked each file since this client last had no lock on it, and no custody. `None` stands for too many.
+    writers: FxHashMap<Ino, Option<Vec<WriterId>>>,
 }
 
 impl LockLine {
@@ -52,13 +58,32 @@ impl LockLine {
         self.unlocks.push((self.last_place, unlock));
     }
 
+    pub(crate) fn note_writer(&mut self, ino: Ino, writer: WriterId) {
+        let writers = self.writers.entry(ino).or_insert(Some(Vec::new()));
+        writers.iter_mut().filter(|it| !it.contains(&writer)).for_each(|it| it.push(writer));
+        writers.take_if(|it| it.len() > MAX_WRITERS_OF_A_FILE);
+    }
+
+    /// What the next unlock of `ino` must wait for, unless no writer is known to have locked that.
+    pub(crate) fn sides_of(&self, ino: Ino) -> Option<SaveSides> {
+        Some(SaveSides { number: self.last_place + 1, writers: self.writers.get(&ino)?.clone() })
+    }
+
+    pub(crate) fn forget_writers(&mut self, ino: Ino) {
+        self.writers.remove(&ino);
+    }
+
+    pub(crate) fn on_sides_saved(&mut self, number: u64) {
+        self.unlocks.iter_mut().for_each(|(_, unlock)| _ = unlock.sides.take_if(|it| *it == number));
+    }
+
     /// For what an ask that has ended may have added. Many asks may cover the same thousands of gaps, so this leaves out what is
     /// in line already. If work was done under any of it, its own unlock is ahead of this one.
     pub(crate) fn give_back(&mut self, ino: Ino, mut records: Vec<Record>) {
         let waiting = self.unlocks().filter(|unlock| unlock.ino == ino).flat_map(|unlock| &unlock.records);
         let waiting = FxHashSet::from_iter(waiting.filter_map(cut));
         records.retain(|record| cut(record).is_none_or(|it| !waiting.contains(&it)));
-        self.push(Unlock { ino, records, after: Vec::new(), frees: 0 });
+        self.push(Unlock { ino, records, after: Vec::new(), frees: 0, sides: None });
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -128,8 +153,11 @@ impl LockLine {
         may_follow: impl Fn(ShardId, (ShardId, Seq)) -> bool,
     ) -> (Vec<Unlock>, Vec<(Ino, QueryId)>) {
         let (mut held_up, mut in_the_way) = (FxHashSet::default(), Vec::new());
-        let is_due = |(place, Unlock { ino, records, after, .. }): &mut (u64, Unlock)| {
-            if held_up.contains(ino) || !after.iter().all(|&batch| may_follow(ino.origin(), batch)) {
+        let is_due = |(place, Unlock { ino, records, after, sides, .. }): &mut (u64, Unlock)| {
+            if held_up.contains(ino)
+                || sides.is_some()
+                || !after.iter().all(|&batch| may_follow(ino.origin(), batch))
+            {
                 held_up.insert(*ino);
                 return false;
             }
@@ -151,6 +179,7 @@ impl LockLine {
     /// That session's locks are gone, and whatever it had not saved is lost.
     pub(super) fn on_session_end(&mut self, shard: ShardId) {
         self.asks.retain(|(ino, _), _| ino.origin() != shard);
+        self.writers.retain(|ino, _| ino.origin() != shard);
         self.unlocks.retain(|(_, unlock)| unlock.ino.origin() != shard);
         self.unlocks.iter_mut().for_each(|(_, unlock)| unlock.after.retain(|&(of, _)| of != shard));
     }

@@ -21,6 +21,10 @@ use crate::session::PackHold;
 
 /// For one call. That keeps its step short, and its batch within a request.
 const MAX_EXTENTS: usize = MAX_PACKS_TO_HOLD;
+/// An extent takes about 56 bytes of memory on each replica, which no quota counts, and borrowed ones never join. So a call shares no more than
+/// a few, and one for each so many bytes. Shorter ones are read and written, which joins them.
+const FEW_EXTENTS: u64 = 16;
+const BYTES_FOR_AN_EXTENT: u64 = 1024;
 
 pub(super) fn share(
     at: &mut Attempt<'_>,
@@ -91,13 +95,15 @@ pub(super) fn clone_file(
     Ok(Some(ino))
 }
 
-/// How far from its start `range` of a held file has only holes, and bytes that are saved in the object store.
+/// How far from its start `range` of a held file has only holes, and bytes that are saved in the object store. Nowhere, if those are too scattered.
 fn shareable_until(at: &Attempt<'_>, file: Ino, range: Range<u64>) -> u64 {
     let node = &at.wb.cache[file];
     let end = node.first_dirty(&range).unwrap_or(range.end);
-    let extents = node.extents().into_iter().flat_map(|extents| extents.within(range.start..end));
+    let extents = || node.extents().into_iter().flat_map(|extents| extents.within(range.start..end));
     let is_beyond = |(count, it): &(usize, Extent)| *count == MAX_EXTENTS || !is_shareable(at, it.pack);
-    extents.enumerate().find(is_beyond).map_or(end, |(_, extent)| extent.offset)
+    let end = extents().enumerate().find(is_beyond).map_or(end, |(_, extent)| extent.offset);
+    let count = extents().take_while(|it| it.offset < end).count() as u64;
+    if count > FEW_EXTENTS + (end - range.start) / BYTES_FOR_AN_EXTENT { range.start } else { end }
 }
 
 /// Until a batch is saved, its bytes may yet go to other packs than its own.

@@ -90,3 +90,10 @@ pub(super) fn note_opened(at: &mut Attempt<'_>, handle: Handle) {
         at.wb.sessions.meet(area);
     }
 }
+
+/// For a lock that has just been taken. It is handed over only after its writer's work on the other sides.
+pub(super) fn note_locker(at: &mut Attempt<'_>, handle: Handle) {
+    if let (Ok(file), Some(writer)) = (at.wb.handles.get(handle), at.call.caller().writer) {
+        at.wb.handles.lock_line().note_writer(file.ino, writer);
+    }
+}

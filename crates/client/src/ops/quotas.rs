@@ -104,11 +104,17 @@ fn finish_walk(at: &mut Attempt<'_>, walk: &mut ChargeWalk) -> OpResult<()> {
             at.next_needed = walk.queue.iter().skip(1).take(MAX_PREFETCH as usize).map(|it| it.0).collect();
         }
         let home = at.ensure_held(first, Mode::Write)?.home();
+        if is_too_deep(at, first, &charge) {
+            return Err(FsError::TooManyLinks.into());
+        }
         at.wb.ensure_credit(home)?;
         let mut inodes = Vec::new();
         while inodes.len() < CHARGES_PER_RECORD
             && let Some((ino, _)) = walk.queue.pop_front_if(|(ino, its)| {
-                *its == charge && held(at, *ino) == Some(home) && at.ensure_held(*ino, Mode::Write).is_ok()
+                *its == charge
+                    && held(at, *ino) == Some(home)
+                    && at.ensure_held(*ino, Mode::Write).is_ok()
+                    && !is_too_deep(at, *ino, its)
             })
         {
             walk.queue.extend(entries_of(at, ino, charge.below(ino, at.wb.cache[ino].xattrs())));
@@ -120,6 +126,11 @@ fn finish_walk(at: &mut Attempt<'_>, walk: &mut ChargeWalk) -> OpResult<()> {
     }
     at.wb.sessions.shards().for_each(|shard| at.wb.flush(shard));
     at.wb.sessions.shards().try_for_each(|it| at.wb.ensure_saved(it, Seq(at.wb.stream(it).open_seq().0 - 1)))
+}
+
+/// Whether a held `ino` has a quota for which its `charge` would leave no room.
+fn is_too_deep(at: &Attempt<'_>, ino: Ino, charge: &Charge) -> bool {
+    charge.tops().len() >= MAX_NESTED_QUOTAS && Quota::of(at.wb.cache[ino].xattrs()).is_some()
 }
 
 pub(super) fn over(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Vec<Account>> {

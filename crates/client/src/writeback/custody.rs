@@ -7,7 +7,6 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Record};
 
 use super::Writeback;
-use crate::handles::Unlock;
 
 impl Writeback<'_> {
     /// Takes custody without asking, if no other client can know of `ino` yet and the shard has no lock on it.
@@ -63,7 +62,8 @@ impl Writeback<'_> {
                 after.push((shard, custody.claimed_in));
             }
             let records = vec![Record::EndCustody { ino }];
-            self.handles.lock_line().push(Unlock { ino, records, after, frees: 0 });
+            self.push_unlock(ino, records, after, 0);
+            self.forget_lockers_if_free(ino);
             self.rt.waiters_mut().wake_inode(ino);
         }
         self.send_due_unlocks();

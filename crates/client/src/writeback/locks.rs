@@ -6,7 +6,7 @@ use deputy_proto::probe;
 use deputy_proto::{Ino, Lock, LockCheck, LockOwner, Record, Request, Seq, ShardId};
 
 use super::Writeback;
-use crate::api::Handle;
+use crate::api::{Event, Handle};
 use crate::handles::{Descriptor, Unlock};
 use crate::runtime::{OpResult, Ticket, Wait};
 
@@ -19,9 +19,35 @@ impl Writeback<'_> {
         self.handles.lock_line().spare(ino, lock);
         if is_downgrade && !self.handles.custodies().contains(ino) {
             let (records, after) = (vec![Record::Lock { ino, lock }], self.flush_work_since(work_before));
-            self.handles.lock_line().push(Unlock { ino, records, after, frees });
+            self.push_unlock(ino, records, after, frees);
         }
         self.rt.waiters_mut().wake_inode(ino);
+    }
+
+    /// It follows the batches `after`, and what those who have locked the file have done across the edge of a job.
+    pub(super) fn push_unlock(
+        &mut self,
+        ino: Ino,
+        records: Vec<Record>,
+        after: Vec<(ShardId, Seq)>,
+        frees: usize,
+    ) {
+        let sides = self.handles.lock_line().sides_of(ino);
+        self.handles.lock_line().push(Unlock {
+            ino,
+            records,
+            after,
+            frees,
+            sides: sides.as_ref().map(|it| it.number),
+        });
+        sides.into_iter().for_each(|sides| self.rt.emit(Event::SaveSides(Box::new(sides))));
+    }
+
+    /// Call once all unlocks that a change of its locks has brought about are in line.
+    pub(super) fn forget_lockers_if_free(&mut self, ino: Ino) {
+        if !self.handles.may_hold_locks(ino) && !self.handles.custodies().contains(ino) {
+            self.handles.lock_line().forget_writers(ino);
+        }
     }
 
     /// Ends a call's ask, if it has one, without its answer. Gives back whatever the shard may have added for it.
@@ -52,6 +78,7 @@ impl Writeback<'_> {
         for (owner, bytes) in self.handles.take_locks_of(handle, are_valid) {
             self.let_go(ino, owner, bytes, work_before);
         }
+        self.forget_lockers_if_free(ino);
         self.send_due_unlocks();
     }
 
@@ -64,6 +91,7 @@ impl Writeback<'_> {
         work_before: u64,
     ) {
         self.let_go(ino, owner, bytes, work_before);
+        self.forget_lockers_if_free(ino);
         self.send_due_unlocks();
     }
 
@@ -78,7 +106,7 @@ impl Writeback<'_> {
             None => {
                 let (records, after) =
                     (vec![unlocking(ino, owner, bytes)], self.flush_work_since(work_before));
-                self.handles.lock_line().push(Unlock { ino, records, after, frees });
+                self.push_unlock(ino, records, after, frees);
             }
         }
     }

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::claims::lose_during_move;
 use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
-use crate::jobs::Job;
+use crate::jobs::{Job, job};
 use crate::loss::{cluster_with, without_store};
 use crate::workspaces::{hears_all, on_the_worker, processes_of_job, processes_of_job_in, worker};
 
@@ -130,6 +130,56 @@ fn a_removal_through_su_has_the_writer_of_its_caller() {
     kill_job_daemon(&cluster);
     assert_eq!(bash(&cluster.mount(1), "cat job/f"), "saved\n");
     on_the_worker(&cluster, "status deputy job finish mnt0/job");
+}
+
+#[test]
+fn a_job_loses_no_file_that_it_moves_to_or_from_another_mount_of_its_machine() {
+    if !hears_all() {
+        return;
+    }
+    for (from, to) in [("$OTHER", "."), (".", "$OTHER")] {
+        let cluster = cluster_with("mkdir job; echo saved | tee f >job/f");
+        let script = format!("mv {from}/f {to}/moved; echo; read");
+        let mut job = Job::start(job(&cluster.mount(0).join("job"), &script).env("OTHER", cluster.mount(1)));
+        job.line();
+        kill_process(job.daemon(), Signal::KILL).unwrap();
+        cluster.kill(&[Node::Mount(1)]);
+        assert_eq!(job.end().0, Some(125));
+        assert_eq!(bash(&cluster.mount(0), "cat moved 2>/dev/null || cat job/moved"), "saved\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_across_an_edge_is_saved_before_its_original_is_removed_from_another_session() {
+    assert!(hears_all(), "known issue: it takes a public mount");
+    let cluster = cluster_with("mkdir job; echo saved >f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
+    let status = without_store(&cluster, || {
+        on_the_worker(&cluster, "setsid --wait cp mnt0/f mnt0/job");
+        kill_job_daemon(&cluster);
+        on_the_worker(&cluster, "status setsid --wait rm mnt0/f")
+    });
+    on_the_worker(&cluster, "status deputy job finish mnt0/job");
+    assert_eq!(status, "1\n", "known issue: the only copy is removed");
+}
+
+#[test]
+fn a_lock_outside_a_jobs_directory_is_handed_over_only_once_the_work_in_there_is_saved() {
+    let user = hears_all().then_some("as 4321");
+    for (launcher, end) in [""].into_iter().chain(user).flat_map(|it| [(it, "flock -u 3"), (it, "exec 3<&-")])
+    {
+        let cluster = cluster_with("touch lock; mkdir job; chown 4321 job");
+        let script = format!("exec 3<../lock; flock 3; echo; read; echo result >f; {end}; echo; read");
+        let mut job = start(&cluster, &format!("{launcher} deputy run mnt0/job -- bash -ec '{script}'"));
+        job.line();
+        let daemon = processes_of_job(&cluster)[1];
+        job.go_on();
+        job.line();
+        bash(&cluster.mount(1), "flock lock true");
+        kill_process(daemon, Signal::KILL).unwrap();
+        assert_eq!(bash(&cluster.mount(1), "cat job/f"), "result\n", "{launcher}: {end}");
+    }
 }
 
 #[test]

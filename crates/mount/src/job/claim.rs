@@ -50,6 +50,9 @@ impl Claimant {
                 let call = op::SetQuota { dir, limits, counts_entries: true };
                 driver.call(CALL, caller, call, |it| match it {
                     Err(FsError::NotPermitted) => done(Err(anyhow!("only root may raise a quota"))),
+                    Err(FsError::TooManyLinks) => {
+                        done(Err(anyhow!("quotas nest only {} deep", deputy_proto::MAX_NESTED_QUOTAS)))
+                    }
                     it => done(it.map(|()| None).context("cannot set the quota")),
                 })
             }

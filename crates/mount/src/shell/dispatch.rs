@@ -234,7 +234,9 @@ impl Adapter {
         let visit = self.visit(request, Some(Stake::Locks));
         async move {
             let lock = lock.await?;
-            if lock.mode.is_some() && !visit.await.is_noted {
+            let visit = if lock.mode.is_some() { Some(visit.await) } else { None };
+            let origin = origin.by(visit.and_then(|it| it.writer).map(Into::into));
+            if visit.is_some_and(|it| !it.is_noted) {
                 return Err(Errno::NOLCK);
             }
             let _stake = lock.mode.map(|_| ledger.begin_stake()).transpose().or(Err(Errno::NOLCK))?;

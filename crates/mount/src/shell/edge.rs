@@ -10,15 +10,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use deputy_client::{CallId, OtherSides, WriterId};
-use deputy_filesystem::{Crossing, Errno, Origin, Result, Sides};
+use deputy_client::{CallId, OtherSides, SaveSides, WriterId};
+use deputy_filesystem::{Crossing, Errno, Origin, Result, Runtime, Sides};
 use deputy_kernel_cache::{Dentry, Tid};
 use deputy_proto::Ino;
 use futures_executor::block_on;
 use futures_util::future::{Either, select};
 use tracing::warn;
 
+use super::edge_state::Outcome;
 use super::host::{Linux, Mount, this_thread};
+use super::tasks::run;
 use crate::visits::links::Link;
 use crate::visits::writers::{Side, Writers};
 
@@ -26,6 +28,9 @@ use crate::visits::writers::{Side, Writers};
 const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
 /// On a busy one they go after twice this time at most. So do the lost links of writers that have ended.
 const SWEEPING_INTERVAL: Duration = Duration::from_secs(4);
+
+/// For a look that has failed, as for lack of descriptors.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a request is called in the other connection's client core.
 pub(super) fn sibling_call(id: CallId) -> CallId {
@@ -65,7 +70,7 @@ fn busy_sibling(mount: &Mount) -> Option<&'static Mount> {
 
 /// Whether the side of `link` is a job whose directory has one of the `names`, or is below that.
 async fn is_below(mount: &Mount, origin: Origin, link: &Link, names: &[&Dentry]) -> Result<bool> {
-    for name in names.iter().filter(|_| link.dir != Side::MACHINE) {
+    for name in names.iter().filter(|_| link.dir != Side::MACHINE && !link.is_foreign) {
         if mount.leads_to(origin, name, Ino(link.dir)).await? {
             return Ok(true);
         }
@@ -127,22 +132,64 @@ async fn save_beyond(mount: &Mount, id: CallId, thread: Tid, links: Vec<Link>) -
     Ok(())
 }
 
-async fn save_at(mount: &Mount, link: Link, thread: Tid) -> Result<()> {
-    let host = mount.host();
-    let ask = host.edge.writers.wait().side().expect("it has found a link").ask_to_save;
-    let refusal = match host.edge.peer(&link) {
-        Ok(peer) => {
-            let saves = Arc::clone(&peer.saves);
-            let save =
-                move || peer.connect().map_err(Into::into).and_then(ask).err().map(|it| format!("{it:#}"));
-            match select(pin!(saves.ask(&host.pool, save)), pin!(host.until_dying(thread))).await {
-                Either::Left((refusal, _)) => refusal,
-                Either::Right(_) => return Err(Errno::INTR),
+/// Lets the client core hand a lock over once its holders' work on the other sides is saved. If that is lost, they have failed.
+pub(crate) fn before_handover(mount: &'static Mount, SaveSides { number, writers }: SaveSides) {
+    // No other call has this bit alone, and no signal ends this one.
+    let (id, thread) = (CallId(1 << 59 | number), Tid(std::process::id()));
+    run(async move {
+        if let Some(other) = busy_sibling(mount) {
+            let _ =
+                Box::pin(other.host().save_all_past_locks(other.origin(id, [0, 0], thread), thread)).await;
+        }
+        for writer in writers.map_or(vec![None], |it| it.into_iter().map(Some).collect()) {
+            while !Box::pin(has_ended_elsewhere(mount, writer, thread)).await {
+                mount.host().sleep(RETRY_INTERVAL).await;
             }
         }
-        Err(error) => Some(error.to_string()),
+        mount.host().driver.sides_saved(number);
+    });
+}
+
+/// Whether all of its work on other sides is now known to be saved or lost.
+async fn has_ended_elsewhere(mount: &Mount, writer: Option<WriterId>, thread: Tid) -> bool {
+    let Ok(links) = mount.host().edge.links(writer) else { return false };
+    for link in links {
+        if !matches!(ask_to_save(mount, &link, thread).await, Ok(Outcome::Saved | Outcome::Unsaved(_))) {
+            return false;
+        }
+    }
+    true
+}
+
+/// Fails if `thread` is being killed.
+async fn ask_to_save(mount: &Mount, link: &Link, thread: Tid) -> Result<Outcome> {
+    let host = mount.host();
+    let ask = host.edge.writers.wait().side().expect("it has found a link").ask_to_save;
+    let peer = match host.edge.peer(link) {
+        Ok(peer) => peer,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Outcome::Saved),
+        Err(error) => return Ok(Outcome::Unasked(error.to_string())),
     };
-    let Some(refusal) = refusal else { return Ok(()) };
+    let saves = Arc::clone(&peer.saves);
+    let save = move || match peer.connect() {
+        Ok(stream) => ask(stream).map_or_else(|it| Outcome::Unsaved(format!("{it:#}")), |()| Outcome::Saved),
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+            Outcome::Unsaved("its daemon has ended".into())
+        }
+        Err(error) => Outcome::Unasked(error.to_string()),
+    };
+    match select(pin!(saves.ask(&host.pool, save)), pin!(host.until_dying(thread))).await {
+        Either::Left((outcome, _)) => Ok(outcome),
+        Either::Right(_) => Err(Errno::INTR),
+    }
+}
+
+async fn save_at(mount: &Mount, link: Link, thread: Tid) -> Result<()> {
+    let (Outcome::Unsaved(refusal) | Outcome::Unasked(refusal)) = ask_to_save(mount, &link, thread).await?
+    else {
+        return Ok(());
+    };
+    let host = mount.host();
     let dir = link.dir;
     if host.pool.unblock(move || link.is_settled_for(thread.0)).await.is_ok_and(|it| it) {
         return Ok(());

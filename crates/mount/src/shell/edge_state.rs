@@ -40,8 +40,16 @@ pub(super) struct Storer {
 pub(super) struct Peer {
     /// It outlasts the link by which it was found.
     socket: File,
-    /// Each gives the reason why the side has not saved, if so.
-    pub(super) saves: Arc<SharedWork<Option<String>>>,
+    pub(super) saves: Arc<SharedWork<Outcome>>,
+}
+
+/// What has come of asking a side to save, and why.
+#[derive(Clone)]
+pub(super) enum Outcome {
+    Saved,
+    /// It has lost work, or has ended.
+    Unsaved(String),
+    Unasked(String),
 }
 
 impl Peer {

@@ -20,7 +20,7 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
-pub(crate) use edge::{become_side, before_command, save_for_command, save_for_other_side};
+pub(crate) use edge::{become_side, before_command, before_handover, save_for_command, save_for_other_side};
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;
 pub(crate) use tasks::run as run_task;

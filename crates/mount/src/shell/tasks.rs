@@ -89,10 +89,15 @@ impl Pool {
 }
 
 /// Work that blocks, and whose result serves all who have asked before it began. It takes one thread, however many ask or give up.
-#[derive(Default)]
 pub(super) struct SharedWork<T> {
     /// Those who wait for the next turn. `None` unless a thread is at work.
     waiting: Mutex<Option<Vec<oneshot::Sender<T>>>>,
+}
+
+impl<T> Default for SharedWork<T> {
+    fn default() -> Self {
+        SharedWork { waiting: Mutex::default() }
+    }
 }
 
 impl<T: Clone + Send + 'static> SharedWork<T> {

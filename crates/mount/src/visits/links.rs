@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ pub(crate) struct Link {
     pub(super) writer: Writer,
     /// That of its side.
     pub(crate) dir: u64,
+    /// Its side belongs to another of the machine's mounts, which may be of another cluster.
+    pub(crate) is_foreign: bool,
     pub(crate) path: PathBuf,
 }
 
@@ -33,9 +36,29 @@ impl Link {
         };
         let own = root.join(writer.to_string());
         let link = |name: String| {
-            Some(Link { writer, dir: name.split_once('.')?.0.parse().ok()?, path: own.join(name) })
+            Some(Link {
+                writer,
+                dir: name.split_once('.')?.0.parse().ok()?,
+                is_foreign: false,
+                path: own.join(name),
+            })
         };
         Ok(names_in(&own)?.into_iter().filter_map(link).collect())
+    }
+
+    /// Those of `writer` below the other roots. `root` itself `has_some`, or else may be missing.
+    pub(super) fn beside(root: &Path, writer: Writer, has_some: bool) -> io::Result<Vec<Link>> {
+        let (top, mut links) = (root.parent().expect("it has one"), Vec::new());
+        // A directory with three links has one subdirectory. That spares most workers a listing.
+        if has_some && fs::metadata(top).is_ok_and(|it| it.nlink() == 3) {
+            return Ok(links);
+        }
+        for other in names_in(top)?.into_iter().map(|name| top.join(name)).filter(|it| it != root) {
+            links.extend(
+                Link::all(&other, Some(writer))?.into_iter().map(|it| Link { is_foreign: true, ..it }),
+            );
+        }
+        Ok(links)
     }
 
     /// For one whose side has not saved on request: whether `thread` may remove things all the same. It may block.

@@ -151,10 +151,16 @@ impl Writers {
         Ok(Some(Change(self, writer)))
     }
 
-    /// The other sides that may have unsaved changes by `writer`. One that is not known may be any.
+    /// The other sides that may have unsaved changes by `writer`. One that is not known may be any. A job's may be on any of the machine's mounts.
     pub(crate) fn elsewhere(&self, writer: Option<Writer>) -> io::Result<Vec<Link>> {
         let Some(side) = self.side() else { return Ok(Vec::new()) };
-        Ok(Link::all(&side.root, writer)?.into_iter().filter(|it| it.dir != side.dir).collect())
+        let mut links = Link::all(&side.root, writer)?;
+        let has_some = links.iter().any(|it| it.dir == side.dir && it.path.ends_with(&side.name));
+        links.retain(|it| it.dir != side.dir);
+        if let Some(job @ Writer::Job(_)) = writer {
+            links.extend(Link::beside(&side.root, job, has_some)?);
+        }
+        Ok(links)
     }
 
     pub(crate) fn now(&self) -> Moment {

@@ -165,6 +165,7 @@ impl Scheduler {
                 | Notice::Purge(_)
                 | Notice::PurgeOver { .. }
                 | Notice::Resize(_)
+                | Notice::SaveSides(_)
                 | Notice::CheckLock(_),
             ) => {}
             // The call that uses it says so.

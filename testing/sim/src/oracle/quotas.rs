@@ -132,6 +132,13 @@ impl Oracle {
                 false
             }
             (&Call::SetQuota { dir, .. }, Err(FsError::NotEmpty)) => use_below(tree, dir).files > 0,
+            (&Call::SetQuota { dir, .. }, Err(FsError::TooManyLinks)) => {
+                self.quotas.cut_short.insert(dir);
+                let is_deepest = |top| self.quotas.over(tree, top).len() == deputy_proto::MAX_NESTED_QUOTAS;
+                self.quotas
+                    .all()
+                    .any(|(top, _)| is_deepest(top) && (tree.is_within(top, dir) || tree.is_within(dir, top)))
+            }
             // Scripts know what these must show.
             (Call::QuotasOver { .. } | Call::ListQuotas | Call::Locate { .. }, Ok(_)) => true,
             _ if pending.recorded.is_some() => false,

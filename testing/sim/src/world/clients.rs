@@ -487,6 +487,7 @@ impl World {
                 let now = self.now();
                 self.drive_mount(client, |mount| mount.begin_resize(now, resize));
             }
+            SaveSides(_) => unreachable!("no simulated writer takes a lock"),
             CheckLock(_) => unreachable!("no simulated client closes late"),
             DescriptorFailed { .. } | Evicted { .. } => trace!(self, "{client:?} {event:?}"),
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),

@@ -244,3 +244,19 @@ fn clones_of_clones_keep_their_bytes_through_removals_and_faults() {
         world.audit();
     }
 }
+
+/// As `cat f f` does, which would otherwise double the extents each time.
+#[test]
+fn many_short_extents_are_not_shared() {
+    let (mut world, a, _) = cluster();
+    let outcomes = must(&mut world, a, async |fs| {
+        let mut outcomes = Vec::new();
+        for len in (0..6).map(|doublings| 3 << doublings) {
+            outcomes.push(share(&fs, ("d/old", 0), ("d/old", len), len).await?);
+        }
+        Ok(outcomes)
+    });
+    let shared = [3, 6, 12, 24, 48].map(Shared::Copied);
+    assert_eq!(outcomes, [&shared[..], &[Shared::AtMost(0)]].concat());
+    world.audit();
+}

@@ -149,11 +149,10 @@ async fn double(fs: &Fs, shares: bool) -> FsResult<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no quota counts extents")]
 fn doubling_a_small_file_takes_little_of_the_servers_memory() {
     assert!(memory_under_a_quota(async |fs| double(fs, false).await) < LITTLE_MEMORY);
     let memory = memory_under_a_quota(async |fs| double(fs, true).await);
-    assert!(memory < LITTLE_MEMORY, "known issue: no quota counts extents");
+    assert!(memory < LITTLE_MEMORY, "{memory}");
 }
 
 /// How many files fit under the innermost of so many `nested` quotas, which allows ten, once a job above them has asked for one more.
@@ -177,12 +176,9 @@ fn files_under_nested_quotas(nested: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a 17th quota")]
 fn a_quota_above_sixteen_nested_ones_switches_none_off() {
     assert_eq!(files_under_nested_quotas(15), 10);
-    let is_passed =
-        is_objected_to("was carried out, though", || assert_eq!(files_under_nested_quotas(16), 10));
-    assert!(!is_passed, "known issue: a 17th quota");
+    assert_eq!(files_under_nested_quotas(16), 10);
 }
 
 #[test]
