@@ -13,6 +13,7 @@ use deputy_store::Store;
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, loss, succeed, syncfs};
 use crate::overrides::{admit, start};
+use crate::revocation::is_shut_out;
 
 /// What `status` prints for the cluster that `file` describes, healthy or not.
 fn status_of(cluster: &TestCluster, file: &str) -> String {
@@ -307,6 +308,21 @@ fn the_guides_backup_follows_links_and_its_restore_spares_another_cluster_in_the
     bash(root, "rm -r aside backup");
     cluster.revive();
     assert_eq!(bash(root, "cat mnt1/* store/other/pack"), "early\ntheirs\n");
+}
+
+/// The guide has the operator revoke it again.
+#[test]
+#[should_panic(expected = "known issue: a full restore undoes revocations")]
+fn a_worker_that_was_revoked_after_a_backup_stays_out_after_its_restore() {
+    let cluster = backed_up();
+    succeed(&mut cluster.command("revoke mount-1 --force"));
+    eventually("it is shut out", || is_shut_out(&cluster, 1));
+    cluster.kill(&[cluster.servers(), vec![Mount(0), Mount(1)]].concat());
+    restore_by_the_guide(&cluster);
+    succeed(cluster.up_command().arg("--no-wait"));
+    let reads = || fs::read(cluster.mount(1).join("early")).is_ok();
+    eventually("it has had an answer", || reads() || is_shut_out(&cluster, 1));
+    assert!(is_shut_out(&cluster, 1), "known issue: a full restore undoes revocations");
 }
 
 #[test]

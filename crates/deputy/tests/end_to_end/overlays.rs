@@ -23,9 +23,13 @@ const PRELUDE: &str = r#"
 "#;
 
 fn assert_everywhere(lower: &str, merged: &str, expected: &str) {
+    assert_eq!(everywhere(lower, merged), expected.repeat(3));
+}
+
+fn everywhere(lower: &str, merged: &str) -> String {
     let cluster = TestCluster::up("--mounts 1 --shards 1");
     let script = format!("{PRELUDE}\nlower() {{ {lower}\n}}\nmerged() {{ {merged}\n}}\neverywhere");
-    assert_eq!(on_another_machine(&cluster, &script), expected.repeat(3));
+    on_another_machine(&cluster, &script)
 }
 
 #[test]
@@ -82,4 +86,14 @@ fn capabilities_can_be_removed_only_once() {
     let merged = "touch f; setcap cap_kill+p f
         for _ in 1 2; do setfattr -x security.capability f 2>/dev/null && echo removed || echo absent; done";
     assert_everywhere("true", merged, "removed\nabsent\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hard link in an overlay goes stale")]
+fn a_hard_link_in_an_overlay_outlives_its_first_name() {
+    let said = everywhere(":", "echo data >a; ln a b; cat b >/dev/null; rm a; LC_ALL=C cat b 2>&1 || :");
+    let (on_tmpfs, on_mounts) = said.split_once('\n').unwrap();
+    assert_eq!(on_tmpfs, "data");
+    assert!(!on_mounts.contains("Stale file handle"), "known issue: a hard link in an overlay goes stale");
+    assert_eq!(on_mounts, "data\ndata\n");
 }

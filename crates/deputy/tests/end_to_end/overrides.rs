@@ -11,7 +11,7 @@ use deputy_local::Node::{Mount, Server};
 use deputy_proto::ServerId;
 
 use crate::backups::{await_new_stamps, server};
-use crate::harness::{PATIENCE, TestCluster, accept_loss, bash, eventually, list, loss, succeed};
+use crate::harness::{PATIENCE, TestCluster, accept_loss, bash, eventually, list, loss, succeed, syncfs};
 use crate::shared_packs::shared_bytes;
 
 pub(crate) fn start(cluster: &TestCluster, servers: &[u32]) {
@@ -284,4 +284,36 @@ fn a_second_override_that_goes_further_back_is_another_loss() {
         eventually("the mount has a loss", || cluster.metric(Mount(0), "deputy_mount_lost_records") > 0.0);
         accept_loss(&cluster.mount(0));
     }
+}
+
+/// The first gives up all of the mount's second session, and the second a part of its first.
+#[test]
+#[should_panic(expected = "known issue: a second override's loss is not told")]
+fn so_is_one_that_gives_up_work_of_an_earlier_session() {
+    let cluster = TestCluster::up("--servers 1 --mounts 1 --shards 1");
+    let (root, mount) = (cluster.layout.root(), cluster.mount(0));
+    for backup in ["older", "newer"] {
+        bash(root, &format!("mkdir mnt0/{backup}; sync -f mnt0"));
+        cluster.pause_every_thread(Server(0));
+        cluster.snapshot("server-0", backup);
+        cluster.resume(&[Server(0)]);
+    }
+    succeed(&mut cluster.command("evict --label mount-0"));
+    eventually("the mount has heard", || cluster.log(Mount(0)).contains("evicted"));
+    bash(root, "mkdir mnt0/newest; sync -f mnt0");
+    await_new_stamps(&cluster);
+    let go_back_to = |backup: &str| {
+        cluster.kill(&[Server(0)]);
+        bash(root, &format!("rm -r server-0; mv {backup} server-0"));
+        start(&cluster, &[0]);
+        override_until_it_serves(&cluster, "");
+    };
+    let has_a_loss = || cluster.metric(Mount(0), "deputy_mount_lost_records") > 0.0;
+    go_back_to("newer");
+    eventually("the mount has a loss", has_a_loss);
+    accept_loss(&mount);
+    assert_eq!(list(&mount), ["newer", "older"]);
+    go_back_to("older");
+    eventually("the mount has met the shard", || has_a_loss() || list(&mount) == ["older"]);
+    assert!(syncfs(&mount).is_err(), "known issue: a second override's loss is not told");
 }

@@ -9,7 +9,7 @@ use nix::libc;
 use crate::harness::{DEPUTY, TestCluster, bash, eventually, fail, list, succeed, syncfs};
 use crate::loss::without_store;
 
-fn is_shut_out(cluster: &TestCluster, mount: u32) -> bool {
+pub(crate) fn is_shut_out(cluster: &TestCluster, mount: u32) -> bool {
     fs::read_dir(cluster.mount(mount)).is_err_and(|error| error.raw_os_error() == Some(libc::EKEYREVOKED))
 }
 

@@ -13,7 +13,9 @@ use rustix::fs::statvfs;
 use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
-use crate::harness::{Cover, DEPUTY, TestCluster, bash, eventually, fail, list, succeed, syncfs};
+use crate::harness::{
+    Cover, DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, succeed, syncfs,
+};
 use crate::loss::assert_stores_are_lost;
 use crate::open_files::{Mapping, open_both_ways};
 use crate::tree::{Tree, contents};
@@ -150,6 +152,25 @@ fn a_server_is_not_full_of_small_files_until_they_take_half_of_its_memory() {
     }
     job.kill().and_then(|()| job.wait()).unwrap();
     assert!(trees_when_full() >= Some(LIMIT / 2), "{:?}", trees_when_full());
+}
+
+#[test]
+#[should_panic(expected = "known issue: remove-server asks for no room")]
+fn remove_server_gives_no_server_a_shard_that_is_larger_than_its_memory() {
+    const LIMIT: usize = 64 << 20;
+    let cluster = TestCluster::up(&format!("--servers 2 --replicas 1 --shards 1 --no-start {NO_TIMEOUTS}"));
+    let file = cluster.layout.environment_file(Node::Server(1));
+    fs::create_dir_all(file.parent().unwrap()).unwrap();
+    fs::write(file, format!("DEPUTY_TEST_SMALL_MEMORY=true\nDEPUTY_MEMORY_BYTES={LIMIT}\n")).unwrap();
+    cluster.revive();
+    let keeper = || cluster.led_status()["shards"][0]["replicas"][0]["server"].clone();
+    assert_eq!(keeper(), 0);
+    for number in 0..=LIMIT / 4000 {
+        symlink(format!("{number:04000}"), cluster.mount(0).join(number.to_string())).unwrap();
+    }
+    syncfs(&cluster.mount(0)).unwrap();
+    cluster.command("remove-server 0").output().unwrap();
+    assert_eq!(keeper(), 0, "known issue: remove-server asks for no room");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deputy_proto::{Ino, Intent, Mode};
 use deputy_shard::{ConnId, Shard};
 
 use crate::rig::{Rig, SECOND};
@@ -70,4 +71,34 @@ fn a_backlog_that_never_ends_keeps_a_holder_for_six_timeouts() {
 fn a_leader_that_is_found_slow_spares_a_holder_until_it_has_been_silent_for_nearly_a_recall_timeout() {
     let lasts = |silence| lasts_with(|shard, _| shard.on_relieved(), silence, &[13]);
     assert_eq!([Duration::ZERO, SECOND, 3 * SECOND].map(lasts), [46 * STEP, 36 * STEP, 16 * STEP]);
+}
+
+/// How long a reader takes to get past two holders. The second dies as it is asked.
+fn wait_behind_two_holders(is_found_slow: bool) -> Duration {
+    let mut rig = Rig::new();
+    let [maker, first, second, reader] = [(); 4].map(|()| rig.join());
+    rig.take_root(maker);
+    let file = rig.create(maker, "file");
+    rig.leave(maker);
+    rig.take_root(first);
+    rig.ask(second, file, Intent::Whole(Mode::Write));
+    if is_found_slow {
+        rig.shard.on_relieved();
+    }
+    let began = rig.now;
+    for (evictions, ino, alive) in [(1, Ino::ROOT, &[second][..]), (2, file, &[])] {
+        rig.ask(reader, ino, Intent::Whole(Mode::Write));
+        while rig.shard.status().evictions < evictions {
+            assert!(rig.now.since(began) < 30 * SECOND);
+            rig.wait(STEP, alive);
+        }
+    }
+    rig.now.since(began)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow leader spares dead holders")]
+fn two_dead_holders_fit_in_the_recall_timeout_of_a_leader_that_has_just_been_found_slow() {
+    assert!(wait_behind_two_holders(false) <= 5 * SECOND);
+    assert!(wait_behind_two_holders(true) <= 5 * SECOND, "known issue: a slow leader spares dead holders");
 }

@@ -163,6 +163,36 @@ fn the_holds_of_a_client_that_dies_before_it_saves_end_with_its_session() {
     world.audit();
 }
 
+/// A mount clones a file, and dies at once or leaves. Another then clones other files into that shard, and all are removed.
+fn bytes_left_after_a_cloner(dies: bool) -> u64 {
+    let mut world = World::new(0, Settings { reconnect_window: secs(3600), ..Settings::default() });
+    let [cloner, other] = [(); 2].map(|()| world.add_client());
+    must(&mut world, cloner, async |fs| {
+        fs.mkdir("own").await.and(fs.put("own/f", "few bytes").await).and(fs.syncfs().await)
+    });
+    must(&mut world, other, async |fs| {
+        fs.mkdir("from").await.and(fs.mkdir("to").await).and(fs.syncfs().await)
+    });
+    assert!(must(&mut world, cloner, async |fs| clone(&fs, "own/f", "own/copy").await).is_some());
+    if dies {
+        world.crash_client(cloner)
+    } else {
+        world.unmount(cloner)
+    }
+    fill(&mut world, other, "from");
+    clone_first(&mut world, other, "from", "to");
+    ["from", "to"].into_iter().for_each(|dir| empty(&mut world, other, dir));
+    world.run_for(secs(120));
+    world.stored_bytes()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dead cloner keeps others' room")]
+fn a_mount_that_dies_just_after_a_clone_keeps_no_room_of_later_clones() {
+    assert!(bytes_left_after_a_cloner(false) < 100);
+    assert!(bytes_left_after_a_cloner(true) < 100, "known issue: a dead cloner keeps others' room");
+}
+
 #[test]
 fn a_clone_survives_a_restart_of_all_servers_before_it_is_saved() {
     let (mut world, [a, b], [from, to, _]) = three_shards(0, |config| config.linger = secs(30));

@@ -280,3 +280,23 @@ fn a_removal_asks_for_its_own_writers_stores_across_a_quotas_edge_and_follows_th
     worker.world.run_for(secs(5));
     assert_eq!(worker.die(), ["d/data"]);
 }
+
+/// The log is no copy of that file, but nothing shows that.
+#[test]
+#[should_panic(expected = "known issue: a removal waits for the other side")]
+fn a_job_removes_a_saved_file_without_the_store_though_it_has_written_a_log_outside() {
+    let removes = |has_logged: bool| {
+        let mut worker = Worker::new(Edge::Job, true);
+        let Side { dir, client } = worker.sides[1].clone();
+        worker.world.set_store_stalled(true);
+        if has_logged {
+            worker
+                .run(client, writer(1), async move |fs| fs.put(&format!("{dir}/log"), "removing").await)
+                .unwrap()
+                .unwrap();
+        }
+        worker.take_all(&[Remove("data")]).is_some()
+    };
+    assert!(removes(false));
+    assert!(removes(true), "known issue: a removal waits for the other side");
+}
