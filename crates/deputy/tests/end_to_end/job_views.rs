@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, bash, list};
 use crate::jobs::Job;
 use crate::loss::cluster_with;
 use crate::workspaces::{hears_all, on_the_worker, worker};
@@ -132,4 +132,17 @@ fn no_job_starts_on_a_read_only_view() {
         "$0" run view/job --files 1 --keep 0s -- true 2>&1 | grep -o 'mounted read-only' || :
         touch mnt1/job/{a,b,c}"#;
     assert_eq!(crate::jobs::on_another_machine(&cluster, script), "mounted read-only\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no job starts on a moved subdirectory")]
+fn a_job_starts_on_a_mount_of_a_subdirectory_after_a_rename_above_it() {
+    let cluster = TestCluster::up("--shards 1");
+    bash(&cluster.mount(0), "mkdir -p teams/a; sync -f .");
+    let part = crate::subdir::mount(&cluster, 1, "/teams/a");
+    let run = |name: &str| crate::jobs::job(&part.join(name), "true").output().unwrap().status.code();
+    assert_eq!(run("before"), Some(0));
+    bash(&cluster.mount(0), "mv teams groups; sync -f .");
+    assert_eq!(list(&part), ["before"]);
+    assert_eq!(run("after"), Some(0), "known issue: no job starts on a moved subdirectory");
 }

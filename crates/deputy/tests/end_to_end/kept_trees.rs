@@ -8,7 +8,7 @@ use std::process::Command;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, succeed};
 use crate::jobs::{Job, evict_job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
@@ -159,67 +159,6 @@ fn a_kept_tree_is_removed_after_its_dead_jobs_eviction_and_not_while_its_job_run
     alive.go_on();
     assert_eq!(alive.end().0, Some(0));
     eventually("the other has gone too", || list(&cluster.mount(1)).is_empty());
-}
-
-/// An `rm -rf` that is killed after its first file makes just these calls.
-#[test]
-#[should_panic(expected = "known issue: a part of a cache passes for a version")]
-fn a_job_gets_all_or_none_of_a_cache_whose_removal_was_cut_short() {
-    let cluster = cluster_with("mkdir caches");
-    let script = r#"
-        cached() { "$0" run mnt0/$1 --cache mnt0/caches/deps:deps -- sh -ec "$2"; }
-        cached first 'touch deps/1 deps/2 deps/3'
-        cached whole 'ls deps | wc -l; exit 1' || :
-        rm mnt0/caches/deps/1; sync -f mnt0
-        cached part 'ls deps | wc -l'"#;
-    let said = on_another_machine(&cluster, script);
-    assert_ne!(said, "3\n2\n", "known issue: a part of a cache passes for a version");
-    assert_eq!(said, "3\n0\n");
-}
-
-/// A paused mount holds one of the cache's files, and so holds the clone up. A slow worker is then overtaken again at each try.
-#[test]
-#[should_panic(expected = "known issue: a cache's old version goes under its clone")]
-fn a_replaced_version_of_a_cache_stays_while_a_job_is_cloning_it() {
-    let cluster = TestCluster::up(&format!("--servers 1 --mounts 3 --shards 1 {NO_TIMEOUTS}"));
-    bash(
-        &cluster.mount(1),
-        "mkdir -p caches/deps jobs; echo old >caches/deps/version; : >caches/deps/held; sync -f .",
-    );
-    let start = |name: &str, script: &str| {
-        let mut run = Command::new(DEPUTY);
-        run.arg("run").arg(cluster.mount(0).join("jobs").join(name));
-        run.arg("--cache").arg(cluster.mount(0).join("caches/deps:deps"));
-        Job::start(run.args(["--", "sh", "-ec", script]))
-    };
-    let mut publisher = start("publisher", "echo new >deps/version; echo; read _");
-    publisher.line();
-    let mut bash_there = Command::new("bash");
-    bash_there.args(["-ec", "exec 3>>$0; echo; read; echo unsaved >&3; echo; read"]);
-    let mut holder = Job::start(bash_there.arg(cluster.mount(2).join("caches/deps/held")));
-    holder.line();
-    // The holder keeps nothing that a publication needs.
-    bash(
-        &cluster.mount(1),
-        "chmod 755 . caches caches/deps; mv caches/deps caches/away; mv caches/away caches/deps; sync -f .",
-    );
-    holder.go_on();
-    holder.line();
-    cluster.pause(&[Node::Mount(2)]);
-    let mut slow = start("slow", "cat deps/version; exit 1");
-    let mut waits = 0;
-    eventually("the clone waits for that file", || {
-        waits =
-            if cluster.metric(Node::Server(0), "deputy_shard_open_recalls") > 0.0 { waits + 1 } else { 0 };
-        waits > 20
-    });
-    publisher.go_on();
-    assert_eq!(publisher.end().0, Some(0));
-    let began = std::time::Instant::now();
-    let is_there = || list(&cluster.mount(1).join("caches")).iter().any(|it| it.starts_with(".deputy-old-"));
-    eventually("its time has long passed", || !is_there() || began.elapsed().as_secs() >= 170);
-    cluster.resume(&[Node::Mount(2)]);
-    assert_eq!(slow.line(), "old", "known issue: a cache's old version goes under its clone");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod behind_the_store;
 mod bench;
 mod births;
 mod bulk;
+mod cache_versions;
 mod churn;
 mod claimed_answers;
 mod claimed_doubts;
