@@ -126,3 +126,16 @@ fn an_outsider_that_watches_files_while_their_job_ends_gets_no_answer_afterwards
     });
     assert_eq!((end.0, answers()), (Some(0), 0), "{}", end.1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a lock is given after its job's end")]
+fn an_outsider_gets_no_lock_through_a_descriptor_that_has_outlived_its_job() {
+    let cluster = cluster_with("mkdir job; touch job/f");
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), "echo $$; read"));
+    let file = File::open(format!("/proc/{}/cwd/f", job.line())).unwrap();
+    job.go_on();
+    assert_eq!(job.end().0, Some(0));
+    let rival = File::open(cluster.mount(1).join("job/f")).unwrap();
+    rival.lock().unwrap();
+    assert!(file.try_lock().is_err(), "known issue: a lock is given after its job's end");
+}
