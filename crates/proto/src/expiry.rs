@@ -68,6 +68,12 @@ impl Expiry {
         self.keep.saturating_sub(Duration::from_secs(self.spent_secs.into()))
     }
 
+    /// None of its time has been counted.
+    #[must_use]
+    pub fn restarted(self) -> Expiry {
+        Expiry { due: None, spent_secs: 0, ..self }
+    }
+
     /// The length of the current lap.
     pub fn lap(&self) -> Duration {
         let secs = (self.keep / Self::LAPS).as_secs().clamp(Self::SHORTEST_LAP_SECS, Self::LONGEST_LAP_SECS);

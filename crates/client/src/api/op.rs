@@ -151,9 +151,9 @@ operations! {
     /// Ends this client's claim, if it has one. It works after a loss too, and returns when that is saved.
     Unclaim -> ();
     /// The same for anybody's claim on `dir`. Another client's is revoked first, and stays for its [notice](deputy_proto::Claim::NOTICE)
-    /// unless that client ends it sooner.
+    /// unless that client ends it sooner. The tree's expiry begins anew.
     EndClaim { dir: Ino } -> ();
-    /// The same, unless another has taken its place.
+    /// The same, unless another has taken its place. The expiry goes on.
     EndClaimOf { volume: deputy_proto::Volume } -> ();
     /// Ends this client's claim if that has been revoked. Its kernel must have nothing of the tree. Its changes go on failing.
     Surrender -> ();

@@ -81,6 +81,8 @@ pub(crate) struct Retries {
     pub(crate) has_had_right_without_room: bool,
     pub(crate) has_lost_right_for_room: bool,
     pub(crate) shortage: Option<Shortage>,
+    /// It has waited for a revoked claim, and has not ended that itself.
+    pub(crate) awaits_notice: bool,
     /// The volume that a file to be locked is said to be in, and the one in which no other client's claim was found.
     pub(crate) lock_volume: Option<Volume>,
     pub(crate) cleared_volume: Option<Volume>,

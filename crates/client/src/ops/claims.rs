@@ -342,31 +342,46 @@ pub(super) fn surrender(at: &mut Attempt<'_>) -> OpResult<()> {
 
 /// Ends the claim on `top`, unless it is another than `only`.
 pub(super) fn end(at: &mut Attempt<'_>, top: Ino, only: Option<Volume>) -> OpResult<()> {
+    end_and(at, top, only, |xattrs| xattrs)
+}
+
+/// The same for a caller that wants the tree. Its expiry begins anew with each step, or it could come due during the notice.
+pub(super) fn force(at: &mut Attempt<'_>, top: Ino) -> OpResult<()> {
+    end_and(at, top, None, |xattrs| match Expiry::of(&xattrs).filter(|it| !it.has_struck) {
+        Some(expiry) => xattrs.with_expiry(Some(&expiry.restarted())),
+        None => xattrs,
+    })
+}
+
+/// Each change of the claim `also` makes that one.
+fn end_and(at: &mut Attempt<'_>, top: Ino, only: Option<Volume>, also: fn(Xattrs) -> Xattrs) -> OpResult<()> {
     if let Some(found) = at.claim_on(top)?.filter(|&found| only.is_none_or(|only| only == found)) {
         if at.wb.cache.claims().own != Some(found) {
-            give_notice(at, found)?;
+            give_notice(at, found, also)?;
         }
         at.ensure_held(top, Mode::Write)?;
-        at.wb.set_hidden(top, |xattrs| xattrs.with_claim(None));
+        at.wb.set_hidden(top, |xattrs| also(xattrs.with_claim(None)));
+        at.call.retries().awaits_notice = false;
     }
     at.ensure_inode_saved(top)
 }
 
 /// Revokes another client's claim, and waits until its kernel can have nothing of the tree. The revocation takes that client's right on
 /// the top, so no later check of its own finds the claim standing. If it hears of that, it ends the claim sooner by itself.
-fn give_notice(at: &mut Attempt<'_>, claim: Volume) -> OpResult<()> {
+fn give_notice(at: &mut Attempt<'_>, claim: Volume, also: fn(Xattrs) -> Xattrs) -> OpResult<()> {
     match Claim::is_revoked(at.wb.cache[claim.top].xattrs()) {
         None => return Ok(()),
         Some(true) => {}
         Some(false) => {
             at.ensure_held(claim.top, Mode::Write)?;
-            at.wb.set_hidden(claim.top, Xattrs::with_claim_revoked);
+            at.wb.set_hidden(claim.top, |xattrs| also(xattrs.with_claim_revoked()));
         }
     }
     at.ensure_inode_saved(claim.top)?;
     let now = at.wb.rt.now();
     let over_at = at.wb.cache.claims().first_seen_revoked(claim, now) + Claim::NOTICE;
     if now < over_at {
+        at.call.retries().awaits_notice = true;
         // Its answers would be old by then.
         at.call.clear_answers();
         at.call.also_wake_on(Wait::Inode(claim.top));

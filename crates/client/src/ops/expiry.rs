@@ -16,7 +16,7 @@ pub(super) fn put_off(at: &mut Attempt<'_>) -> OpResult<()> {
     let Some(own) = at.wb.cache.claims().own else { return Ok(()) };
     match at.expiry_of(own.top)? {
         Some(expiry @ Expiry { due: Some(_), .. }) if at.claim_on(own.top)? == Some(own) => {
-            set(at, own.top, Some(Expiry { due: None, spent_secs: 0, ..expiry }))
+            set(at, own.top, Some(expiry.restarted()))
         }
         _ => Ok(()),
     }
@@ -42,6 +42,10 @@ pub(super) fn expire(
     clock: [u8; 8],
     now: Timestamp,
 ) -> OpResult<Option<Place>> {
+    // Whoever has ended the claim meanwhile may be about to make another.
+    if at.call.retries().awaits_notice && at.claim_on(dir)?.is_none() {
+        return Ok(None);
+    }
     let aside = match at.expiry_of(dir)?.filter(|_| at.wb.cache[dir].attr().nlink > 0) {
         Some(expiry) if expiry.has_struck => match whereabouts(at, dir, &expiry)? {
             None => set(at, dir, None).map(|()| None)?,

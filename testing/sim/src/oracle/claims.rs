@@ -71,6 +71,7 @@ impl Claim {
         match pending.op.call {
             Call::Unclaim => pending.client == self.client,
             Call::EndClaim { dir } | Call::Expire { dir, .. } => dir == self.top,
+            Call::EndClaimOf { volume } => volume.top == self.top,
             _ => false,
         }
     }
@@ -138,7 +139,12 @@ impl Oracle {
         }
         matches!(
             pending.op.call,
-            Call::Claim { .. } | Call::CheckClaim | Call::Unclaim | Call::EndClaim { .. } | Call::Surrender
+            Call::Claim { .. }
+                | Call::CheckClaim
+                | Call::Unclaim
+                | Call::EndClaim { .. }
+                | Call::EndClaimOf { .. }
+                | Call::Surrender
         )
     }
 

@@ -329,12 +329,32 @@ fn a_kept_tree_expires_only_when_one_clock_has_counted_all_its_time() {
 }
 
 #[test]
+fn a_kept_tree_whose_time_runs_out_during_a_forced_claims_notice_is_left_to_the_next_job() {
+    let (mut world, user, remover, dir) = with_kept_tree();
+    must(&mut world, remover, async move |fs| expire(&fs, dir, 1, 0).await);
+    let retry = world.spawn(user, async move |fs| {
+        fs.call(op::EndClaim { dir }).await?;
+        fs.sleep(millis(100)).await;
+        claim(&fs, "d", 2).await
+    });
+    let removals = [5000, 10000].map(|at| {
+        world.run_for(secs(5));
+        world.spawn(remover, async move |fs| expire(&fs, dir, 1, at).await)
+    });
+    assert_eq!(world.join(retry), Ok(None));
+    assert_eq!(removals.map(|it| world.join(it)), [Ok(false); 2]);
+    assert_eq!(ls(&mut world, user, "d"), ["old"]);
+    world.audit();
+}
+
+#[test]
 fn a_new_claim_and_the_removal_of_a_kept_tree_never_both_succeed() {
     let mut winners = std::collections::BTreeSet::new();
     for delay in (0..40).map(|step| std::time::Duration::from_micros(step * step * step * 10)) {
         let (mut world, user, remover, dir) = with_kept_tree();
         must(&mut world, remover, async move |fs| expire(&fs, dir, 1, 0).await);
-        must(&mut world, user, async move |fs| fs.call(op::EndClaim { dir }).await);
+        let volume = deputy_proto::Volume { top: dir, token: 1, is_seal: false };
+        must(&mut world, user, async move |fs| fs.call(op::EndClaimOf { volume }).await);
         let removal = world.spawn(remover, async move |fs| expire(&fs, dir, 1, 1000).await);
         let is_claimed = world.run(user, async move |fs| {
             fs.sleep(delay).await;

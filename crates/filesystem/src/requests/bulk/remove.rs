@@ -60,7 +60,7 @@ impl<'a, H: Host> Remover<'a, H> {
     async fn remove(&self, place: Place) {
         let bulk = self.bulk.along(Default::default());
         if let Some(Some(top)) = bulk.conclude(unless_gone(bulk.look_up(&place).await), Vec::new) {
-            self.unswept.set(Some((place.clone(), top)));
+            self.unswept.set((top.kind == Kind::Dir).then(|| (place.clone(), top)));
             self.bulk.walk(self, Within { bulk, is_doomed: false, aside: None }, place, top).await;
         }
         self.bulk.report_stop();
