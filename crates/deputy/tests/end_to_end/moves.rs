@@ -350,7 +350,8 @@ fn three_mounts_that_shuffle_directories_get_only_true_answers() {
                 expect(!fs::exists(&old)?, "a file too early")?;
                 expect(fs::write(&new, "").is_ok(), "cannot create")?;
                 expect(fs::exists(&old)?, "a new file is missing")?;
-                expect(fs::remove_file(&old).is_ok(), "cannot remove")?;
+                let removal = fs::remove_file(&old);
+                expect(removal.is_ok(), &format!("cannot remove: {removal:?}"))?;
                 expect(!fs::exists(&new)?, "a removed file is there")?;
                 if dice >> 18 & 1 == 0 {
                     held[dir] = found;

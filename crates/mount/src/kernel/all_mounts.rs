@@ -10,23 +10,25 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat, openat2, statx};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-use super::mount_table::MountTable;
+use super::mount_table::{MountEntry, MountTable};
 
 const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+/// Each takes a descriptor. A namespace that can wait is often met later as a thread's, which is cheaper to read.
+const MAX_UNREAD: usize = 64;
 
 /// This may block, but sends no Deputy mount a request.
 pub(super) fn all_tables() -> Vec<MountTable> {
     let mut search = Search::default();
     for process in numbered("/proc".as_ref()) {
         numbered(&process.join("task")).for_each(|thread| _ = search.add_thread(&thread));
-        search.unread.extend(numbered(&process.join("fd")).filter_map(|link| {
-            let name = fs::read_link(&link).ok().filter(|it| names_namespace(it))?;
-            Some((name, reach(&link).ok()?))
-        }));
+        for link in numbered(&process.join("fd")) {
+            if let Some(name) = fs::read_link(&link).ok().filter(|it| names_namespace(it)) {
+                let _ = search.note(name, || reach(&link));
+                search.read_down_to(MAX_UNREAD);
+            }
+        }
     }
-    while let Some((name, namespace)) = search.unread.pop() {
-        let _ = search.add_namespace(name, &namespace);
-    }
+    search.read_down_to(0);
     search.tables
 }
 
@@ -35,7 +37,9 @@ struct Search {
     tables: Vec<MountTable>,
     /// The namespace and the root of each that is known. A table shows only what is below its root.
     views: FxHashSet<(PathBuf, PathBuf)>,
-    /// Namespaces by name, each with what was found in its place a moment later.
+    /// The names of the namespaces that have been opened. Another search's descriptors lead to the same ones.
+    opened: FxHashSet<PathBuf>,
+    /// Those of them that are still to be read.
     unread: Vec<(PathBuf, OwnedFd)>,
 }
 
@@ -48,7 +52,7 @@ impl Search {
                 return Ok(());
             }
             if view.1 != Path::new("/") {
-                self.unread.push((view.0.clone(), reach(&namespace)?));
+                self.note(view.0.clone(), || reach(&namespace))?;
             }
             self.add_table(&fs::read(thread.join("mountinfo"))?, Some(reach(&root)?));
             self.views.insert(view);
@@ -58,10 +62,30 @@ impl Search {
         Ok(())
     }
 
+    /// Keeps the namespace called `name` for later, unless it is known. `open` may find something else in its place by now.
+    fn note(&mut self, name: PathBuf, open: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<()> {
+        if self.opened.contains(&name) || self.views.contains(&(name.clone(), "/".into())) {
+            return Ok(());
+        }
+        let (found, how) = (open()?, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+        let number = statx(&found, "", how, StatxFlags::INO)?.stx_ino;
+        if name == Path::new(&format!("mnt:[{number}]")) {
+            self.opened.insert(name.clone());
+            self.unread.push((name, found));
+        }
+        Ok(())
+    }
+
+    fn read_down_to(&mut self, left: usize) {
+        while self.unread.len() > left
+            && let Some((name, namespace)) = self.unread.pop()
+        {
+            let _ = self.add_namespace(name, &namespace);
+        }
+    }
+
     fn add_namespace(&mut self, name: PathBuf, found: &OwnedFd) -> io::Result<()> {
-        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let number = statx(found, "", how, StatxFlags::INO)?.stx_ino;
-        if name == Path::new(&format!("mnt:[{number}]")) && self.views.insert((name, "/".into())) {
+        if self.views.insert((name, "/".into())) {
             let namespace = File::open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
             let visitor = std::thread::Builder::new().spawn(move || visit(&namespace))?;
             let (text, root) = visitor.join().expect("a panic ends the process")?;
@@ -72,13 +96,15 @@ impl Search {
 
     fn add_table(&mut self, text: &[u8], root: Option<OwnedFd>) {
         let table = MountTable::parse(text);
-        self.unread.extend(table.iter().filter(|it| names_namespace(&it.root)).filter_map(|bound| {
-            // The caller may have a lock that such a walk would need.
-            table.lineage(bound).all(|it| !it.is_deputy).then_some(())?;
-            let path = bound.mountpoint.strip_prefix("/").ok()?;
-            let found = openat2(root.as_ref()?, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS);
-            Some((bound.root.clone(), found.ok()?))
-        }));
+        // The caller may have a lock that a walk through a Deputy mount would need.
+        let is_in_reach = |bound: &&MountEntry| table.lineage(bound).all(|it| !it.is_deputy);
+        for bound in table.iter().filter(|it| names_namespace(&it.root)).filter(is_in_reach) {
+            let Some((root, path)) = root.as_ref().zip(bound.mountpoint.strip_prefix("/").ok()) else {
+                continue;
+            };
+            let open = || Ok(openat2(root, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS)?);
+            let _ = self.note(bound.root.clone(), open);
+        }
         self.tables.push(table);
     }
 }
@@ -110,4 +136,19 @@ fn numbered(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
         .flatten()
         .filter(move |it| is_number(&it.file_name()))
         .map(|it| it.path())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_opens_a_namespace_once_however_many_descriptors_lead_to_it() {
+        let (mut search, own) = (Search::default(), Path::new("/proc/self/ns/mnt"));
+        let name = fs::read_link(own).unwrap();
+        search.note(name.clone(), || reach("/".as_ref())).unwrap();
+        assert!(search.unread.is_empty(), "something else has taken that descriptor's place");
+        (0..3).for_each(|_| search.note(name.clone(), || reach(own)).unwrap());
+        assert_eq!(search.unread.len(), 1);
+    }
 }
