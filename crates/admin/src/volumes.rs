@@ -56,18 +56,27 @@ impl Admin {
         })
     }
 
-    /// Ends the expiries on a `shard` that has gone back, since the rescues of their trees may be among what it has lost. Those trees
-    /// can have later files on other shards. Returns their paths.
+    /// Ends the expiry of each tree that has a part on the shards that have `gone_back`. Its rescue, or that of something in it, may be
+    /// among what they have lost, and what was rescued can have later files on other shards. Returns the paths of those trees.
     pub(crate) fn keep_expiring_trees(
         &mut self,
-        shard: ShardId,
+        gone_back: &BTreeSet<ShardId>,
         timeout: Duration,
     ) -> Result<Vec<String>, AdminError> {
         let mut kept = BTreeSet::new();
+        // A walk gives each directory to one top. So of two nested trees, one may be found only once the other is kept.
         self.repair_until_done(timeout, |admin| {
-            let dirs: Vec<Ino> = admin.call_leader(shard, LeaderCall::Expiring)?;
-            kept.extend(dirs.iter().map(|&dir| (shard, dir)));
-            Ok(dirs.into_iter().map(|dir| (shard, Repair::Keep { dir })).collect())
+            let mut tops = Vec::new();
+            for shard in admin.shards()? {
+                let own: Vec<Ino> = admin.call_leader(shard, LeaderCall::Expiring)?;
+                tops.extend(own.into_iter().map(|dir| (shard, dir)));
+            }
+            let parts = admin.parts_below(tops.iter().map(|&(_, dir)| dir))?;
+            let behind = parts.iter().filter(|(shard, _)| gone_back.contains(shard));
+            let reaching = BTreeSet::from_iter(behind.flat_map(|(_, it)| it.inodes.keys().map(|key| key.0)));
+            tops.retain(|(shard, dir)| gone_back.contains(shard) || reaching.contains(dir));
+            kept.extend(tops.iter().copied());
+            Ok(tops.into_iter().map(|(shard, dir)| (shard, Repair::Keep { dir })).collect())
         })?;
         Ok(self.paths_of(&Vec::from_iter(kept))?.into_values().collect())
     }

@@ -122,7 +122,7 @@ fn repair(
             || has_repair_of_its_own(it) && !findings.violations.contains(it)
     };
     let mut mended = describe(admin, before.violations.iter().filter(is_mended), &[]);
-    let why = "it was to be removed after a time, which may have been cancelled since; it now stays until you remove it";
+    let why = "it was to be removed after a time, but it or a part of it may have been rescued since; it now stays until you remove it";
     mended.extend(kept.iter().map(|path| format!("{path}: {why}")));
     Ok((findings, mended))
 }
@@ -146,8 +146,8 @@ fn mend(
     admin.repair(findings, timeout)?;
     let mut kept = Vec::new();
     if admin.can_restore_all()? {
-        for &(shard, _) in setbacks {
-            kept.extend(admin.keep_expiring_trees(shard, timeout)?);
+        if !setbacks.is_empty() {
+            kept = admin.keep_expiring_trees(&setbacks.iter().map(|&(shard, _)| shard).collect(), timeout)?;
         }
         admin.restore_seals(timeout)?;
         admin.rescue_lost_jobs(timeout)?;

@@ -160,6 +160,30 @@ fn an_expiry_that_an_override_brings_back_removes_nothing() {
 }
 
 #[test]
+fn a_tree_on_an_intact_shard_stays_only_if_it_reaches_into_one_that_goes_back() {
+    let (cluster, victim) = one_shard_each(0);
+    let [job, apart] = ["job", "apart"].map(|prefix| {
+        let dir = dir_on(&cluster, 1, prefix);
+        bash(&cluster.mount(0), &format!("rm {dir}/first; {DEPUTY} run {dir} --keep 1h -- true"));
+        dir
+    });
+    let out = dir_on(&cluster, 0, &format!("{job}/out"));
+    let result = dir_on(&cluster, 0, &format!("{out}/result"));
+    cluster.back_up(&[Server(victim)]);
+    bash(&cluster.mount(0), &format!("mv {result} rescued; sync -f ."));
+    stop(&cluster, &[Mount(0), Mount(1), Mount(2)]);
+    take_back(&cluster, victim);
+    await_status(&cluster, "deputy override");
+    let said = succeed(&mut cluster.command("override --accept-data-loss"));
+
+    assert!(said.contains(&format!("/{job}: it was to be removed")), "{said}");
+    let mut admin = Admin::new(&cluster.description()).unwrap();
+    assert!(admin.resolve(result.as_ref()).is_ok(), "the rescue has been given up");
+    let apart = admin.resolve(apart.as_ref()).unwrap();
+    assert_eq!(admin.call_leader::<Vec<Ino>>(ShardId(1), LeaderCall::Expiring).unwrap(), [apart]);
+}
+
+#[test]
 fn a_repair_that_begins_before_an_overridden_shard_has_a_leader_opens_it() {
     let cluster = after_an_interrupted_override();
     succeed(&mut cluster.command("fsck --repair --timeout 3m"));
