@@ -135,11 +135,9 @@ impl Admin {
         timeout: Duration,
     ) -> Result<(), AdminError> {
         let check = |admin: &mut Admin| {
-            if !admin.can_restore_all()? {
-                return Ok(Vec::new());
-            }
             let unrevoked = admin.lacking_revocations(timeout)?.into_iter();
-            let mut violations = Misfit::violations(&admin.seal_misfits()?);
+            let misfits = if admin.can_restore_all()? { admin.seal_misfits()? } else { BTreeSet::new() };
+            let mut violations = Misfit::violations(&misfits);
             violations.extend(unrevoked.map(|(shard, who)| Violation::Unrevoked { who, shard }));
             Ok::<_, AdminError>(violations)
         };
@@ -154,7 +152,7 @@ impl Admin {
         }
     }
 
-    /// Whether every server knows how to check and restore seals and revocations. All do once any shard is in format 11.
+    /// Whether the shards can log the repairs of seals, claims and expiries.
     pub(crate) fn can_restore_all(&mut self) -> Result<bool, AdminError> {
         Ok(self.call_leader::<u16>(ShardId(0), LeaderCall::Format)? >= Format::V11.number())
     }

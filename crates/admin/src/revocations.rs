@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use deputy_proto::{Principal, ShardId};
+use deputy_proto::{Format, Principal, ShardId};
 
 use crate::scrub::RETRY_INTERVAL;
-use crate::{Admin, AdminError, Call, LeaderCall};
+use crate::{Admin, AdminError, Call, LeaderCall, Versions};
 
 type Revoked = BTreeSet<Principal>;
 
@@ -20,6 +20,9 @@ impl Admin {
         &mut self,
         timeout: Duration,
     ) -> Result<Vec<(ShardId, Principal)>, AdminError> {
+        if !self.are_revocations_known() {
+            return Ok(Vec::new());
+        }
         let mut all = self.add_to_record(Revoked::new(), timeout)?;
         let by_shard = self.revocations()?;
         all.extend(by_shard.iter().flat_map(|(_, own)| own));
@@ -49,11 +52,17 @@ impl Admin {
 
     /// Has the store's record cover all that any shard has.
     pub(crate) fn record_revocations(&mut self, timeout: Duration) -> Result<(), AdminError> {
-        if !self.can_restore_all()? {
+        if !self.are_revocations_known() {
             return Ok(());
         }
         let all = Revoked::from_iter(self.revocations()?.into_iter().flat_map(|(_, own)| own));
         if all.is_empty() { Ok(()) } else { self.add_to_record(all, timeout).map(drop) }
+    }
+
+    /// Whether the servers can tell of them. That goes by their builds, since an override may take every shard back to an older format.
+    fn are_revocations_known(&mut self) -> bool {
+        let mut versions = self.call_each::<Versions>(&Call::Versions, |_| true).into_values().flatten();
+        versions.all(|it| it.own.format >= Format::V11.number())
     }
 
     /// A shard that is still being added is left out. It opens no session before it has inherited the first shard's.

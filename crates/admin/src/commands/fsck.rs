@@ -109,6 +109,7 @@ fn repair(
     setbacks: &Setbacks,
     timeout: Duration,
 ) -> anyhow::Result<(Findings, Vec<String>)> {
+    super::upgrade::catch_up(admin).context(INCOMPLETE)?;
     let before = audit(admin)?;
     // An earlier run may have been cut short in `lost+found`, of which no violation tells.
     if !is_repairable(&before) && setbacks.is_empty() {

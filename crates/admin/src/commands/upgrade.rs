@@ -51,7 +51,7 @@ pub fn run(Args { cluster, finish }: Args) -> Result<()> {
     } else if finish {
         ensure!(obstacles.is_empty(), "nothing was done. Format {format} can't be used yet:\n  {obstacles}");
         survey
-            .finish(&mut admin)
+            .bring_to(&mut admin, format)
             .context("the upgrade may be partly finished; run this again, and don't go back")?;
         writeln!(out, "The cluster now uses format {format}, and refuses builds that lack it.")?;
     } else if obstacles.is_empty() {
@@ -63,6 +63,17 @@ pub fn run(Args { cluster, finish }: Args) -> Result<()> {
         writeln!(out, "Not all are known to be ready for format {format}:\n  {obstacles}")?;
     }
     Ok(())
+}
+
+/// Brings each shard to the newest format that any server or shard is bound to. An override may have taken one back to before an
+/// upgrade was finished. A server that does not answer follows its replicas later.
+pub(super) fn catch_up(admin: &mut Admin) -> Result<()> {
+    let survey = Survey::take(admin);
+    let Some(format) = survey.in_use().max().filter(|&format| survey.shards.keys().any(|&it| it < format))
+    else {
+        return Ok(());
+    };
+    survey.bring_to(admin, format).context("a shard is behind an upgrade, and can't follow it")
 }
 
 #[derive(Default)]
@@ -115,9 +126,12 @@ impl Survey {
         self.servers.values().map(|it| it.own.format).fold(Version::ours().format, u16::max)
     }
 
+    fn in_use(&self) -> impl Iterator<Item = u16> {
+        self.servers.values().map(|it| it.required).chain(self.shards.keys().copied())
+    }
+
     fn is_finished(&self) -> bool {
-        let mut in_use = self.servers.values().map(|it| &it.required).chain(self.shards.keys());
-        self.failures.is_empty() && in_use.all(|&format| format >= self.newest())
+        self.failures.is_empty() && self.in_use().all(|format| format >= self.newest())
     }
 
     fn obstacles(&self) -> Vec<String> {
@@ -153,9 +167,11 @@ impl Survey {
         })
     }
 
-    fn finish(&self, admin: &mut Admin) -> Result<()> {
-        let format = self.newest();
-        admin.call_each::<()>(&Call::RequireFormat(format), |_| true).into_values().try_for_each(|it| it)?;
+    /// The servers that have answered, and then the shards.
+    fn bring_to(&self, admin: &mut Admin, format: u16) -> Result<()> {
+        let answers =
+            admin.call_each::<()>(&Call::RequireFormat(format), |it| self.servers.contains_key(&it));
+        answers.into_values().try_for_each(|it| it)?;
         for &shard in self.shards.values().flatten() {
             let began = Instant::now();
             while !admin.call_leader::<bool>(shard, LeaderCall::Upgrade(format))? {

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use deputy_admin::{Admin, LeaderCall};
 use deputy_cluster::Cluster;
 use deputy_local::Node::{self, Mount, Server};
-use deputy_proto::{Ino, ShardId};
+use deputy_proto::{Format, Ino, ShardId};
 use rustix::io::Errno;
 
 use crate::backups::await_new_stamps;
@@ -107,6 +107,40 @@ fn a_revocation_outlasts_an_override_of_every_shard_that_is_interrupted_and_run_
     let cluster = after_an_interrupted_override();
     assert!(succeed(&mut cluster.command("override --accept-data-loss")).contains("The shards serve."));
     assert_cannot_mount(&cluster, 1, "mount-0");
+}
+
+/// One shard on each server. That of shard 0 is backed up in format 10, with a kept tree. Then the upgrade is finished,
+/// `mount-0` is revoked, and an override goes on with that backup. Returns what the override has said too.
+fn back_to_before_an_upgrade(servers: u32) -> (TestCluster, String) {
+    let options = format!("--servers {servers} --shards {servers} --replicas 1 --mounts 2 --no-start");
+    let cluster = TestCluster::up(&options);
+    for id in 0..servers {
+        deputy_replica_host::mark_format(&cluster.layout.disk(id), Format::V10).unwrap();
+    }
+    cluster.revive();
+    let victim = cluster.led_status()["shards"][0]["leader"].as_u64().unwrap() as u32;
+    let job = dir_on(&cluster, 0, "job");
+    bash(&cluster.mount(0), &format!("rm {job}/first; {DEPUTY} run {job} --keep 1h -- true"));
+    cluster.back_up(&[Server(victim)]);
+    assert!(succeed(&mut cluster.command("upgrade --finish")).contains("now uses format"));
+    stop(&cluster, &[Mount(0), Mount(1)]);
+    succeed(&mut cluster.command("revoke mount-0 --force"));
+    take_back(&cluster, victim);
+    await_status(&cluster, "deputy override");
+    let said = succeed(&mut cluster.command("override --accept-data-loss"));
+    (cluster, said)
+}
+
+#[test]
+fn a_shard_that_goes_back_to_before_an_upgrade_follows_it_again_and_is_repaired() {
+    let (cluster, said) = back_to_before_an_upgrade(2);
+    assert!(said.contains("shard 0 would let it in") && said.contains("it was to be removed"), "{said}");
+    assert!(succeed(&mut cluster.command("upgrade")).contains("nothing to finish"));
+}
+
+#[test]
+fn a_revocation_outlasts_an_override_of_every_shard_to_before_an_upgrade() {
+    assert_cannot_mount(&back_to_before_an_upgrade(1).0, 2, "mount-0");
 }
 
 #[test]
