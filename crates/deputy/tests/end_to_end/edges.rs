@@ -119,17 +119,24 @@ fn a_copy_that_was_lost_with_a_job_refuses_each_removal_by_its_writer_until_that
     assert_eq!(bash(&cluster.mount(1), "cat f"), "saved\n");
 }
 
+/// Loses the copy that `cp` has made of a saved file with a job. Returns the status of `rm` for the original. Each has a launcher.
+fn remove_after_a_lost_copy([copier, remover]: [&str; 2]) -> String {
+    let cluster = cluster_with("chmod 777 .; mkdir job; echo saved >f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
+    let status = without_store(&cluster, || {
+        on_the_worker(&cluster, &format!("{copier} 'cp mnt0/f mnt0/job'"));
+        kill_job_daemon(&cluster);
+        on_the_worker(&cluster, &format!("status {remover} 'rm -f mnt0/f'"))
+    });
+    on_the_worker(&cluster, "status deputy job finish mnt0/job");
+    status
+}
+
 #[test]
 fn a_removal_through_su_has_the_writer_of_its_caller() {
-    if !hears_all() {
-        return;
+    if hears_all() {
+        assert_eq!(remove_after_a_lost_copy(["sh -c", "su nobody -s /bin/sh -c"]), "1\n");
     }
-    let cluster = cluster_with("chmod 777 .; mkdir job; echo saved >f");
-    let script = "deputy job start mnt0/job; cp mnt0/f mnt0/job; su nobody -s /bin/sh -c 'rm -f mnt0/f'";
-    on_the_worker(&cluster, script);
-    kill_job_daemon(&cluster);
-    assert_eq!(bash(&cluster.mount(1), "cat job/f"), "saved\n");
-    on_the_worker(&cluster, "status deputy job finish mnt0/job");
 }
 
 #[test]
@@ -153,14 +160,7 @@ fn a_job_loses_no_file_that_it_moves_to_or_from_another_mount_of_its_machine() {
 #[should_panic(expected = "known issue")]
 fn a_copy_across_an_edge_is_saved_before_its_original_is_removed_from_another_session() {
     assert!(hears_all(), "known issue: it takes a public mount");
-    let cluster = cluster_with("mkdir job; echo saved >f");
-    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
-    let status = without_store(&cluster, || {
-        on_the_worker(&cluster, "setsid --wait cp mnt0/f mnt0/job");
-        kill_job_daemon(&cluster);
-        on_the_worker(&cluster, "status setsid --wait rm mnt0/f")
-    });
-    on_the_worker(&cluster, "status deputy job finish mnt0/job");
+    let status = remove_after_a_lost_copy(["setsid --wait sh -c"; 2]);
     assert_eq!(status, "1\n", "known issue: the only copy is removed");
 }
 
