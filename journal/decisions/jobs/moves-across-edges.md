@@ -22,7 +22,7 @@ The client core decides what is precious, in the same attempt that makes the cha
 - **At a quota's edge** both sides are in one core. The discard is answered at once, and its batch is held behind the writer's last batch on the other side. Each stream keeps two batch numbers for each writer, which is enough to tell that exactly. If the writer has a file open with `O_RDWR` over there, its stores are written back first.
 - **At a job's edge** the core refuses the attempt. The mount has the other sides save, and calls again. It sends each side one request at a time, which serves all who have asked before it.
 - **The renaming of a directory above a job's** waits in the same way for its writer's work in that job.
-- **If that work is lost, the discard gives `EIO` until its caller has heard of the loss.** Only `deputy job finish` tells anybody, and it tells only the processes above it and what they start later. So a `mv` that was running stays refused. For the machine's mount, the loss lasts until it is accepted. The evidence goes when the writer has no process left.
+- **If that work is lost, the discard gives `EIO` until its caller has heard of the loss.** Only `deputy job finish`, and a forced removal of the job's directory, tell anybody. They tell only the processes above it and what they start later. So a `mv` that was running stays refused. For the machine's mount, the loss lasts until it is accepted. The evidence goes when the writer has no process left.
 - **A look that fails counts as unsaved work,** and a side that can't be asked as a lost one.
 - `deputy remove --force` passes over only those jobs whose directories are in the tree that it removes.
 
@@ -42,6 +42,7 @@ Only a sync orders these.
   Nothing that a mount sees tells such a pair from two strangers: directories and links are moved unread, and the two sessions may share only `init`. So the removal would have to wait for everybody's work, and one job's loss would refuse everybody's removals.
   To go by the user would do that to a farm whose jobs all have one. To go by the sessions of all ancestors would join all that one runner or one login server has started. `sudo` and `su` are the part that can be told.
 - **Two mounts of one machine, for a writer that is no job.** That is a move between two file systems, which no other orders either. To order it would have a session wait for one cluster when it removes a file from another.
+- A move by one thread of a process whose other thread has finished the lost job. That process has been told, and nothing shows which of its threads have listened.
 - Overwriting bytes in place, which leaves a version.
 - Before Linux 6.18, what a job writes to the machine's mounts, since those keep no links there.
 

@@ -9,7 +9,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::claims::lose_during_move;
-use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, stop, succeed, syncfs};
 use crate::jobs::{Job, job};
 use crate::loss::{cluster_with, without_store};
 use crate::workspaces::{hears_all, on_the_worker, processes_of_job, processes_of_job_in, worker};
@@ -180,6 +180,50 @@ fn a_lock_outside_a_jobs_directory_is_handed_over_only_once_the_work_in_there_is
         kill_process(daemon, Signal::KILL).unwrap();
         assert_eq!(bash(&cluster.mount(1), "cat job/f"), "result\n", "{launcher}: {end}");
     }
+}
+
+#[test]
+fn a_session_whose_lost_job_has_been_removed_can_remove_other_things_again() {
+    if !hears_all() {
+        return;
+    }
+    let elsewhere = "deputy remove --force mnt1/job; [[ $(status rm mnt0/f) = 1 ]]; [[ $(status deputy job finish mnt0/job) = 125 ]]";
+    for cure in ["deputy remove --force mnt0/job", elsewhere] {
+        let cluster = cluster_with("mkdir job; touch f");
+        let mut job = start(&cluster, "deputy run mnt0/job -- sh -c 'echo; read line'");
+        job.line();
+        let mut sidecar = start(
+            &cluster,
+            &format!("exec 3<>mnt0/job/open; echo; read; exec 3>&-; {cure}; rm mnt0/f; echo"),
+        );
+        sidecar.line();
+        kill_job_daemon(&cluster);
+        assert_eq!(job.end().0, Some(125));
+        sidecar.go_on();
+        sidecar.line();
+    }
+}
+
+#[test]
+fn a_stopped_job_keeps_no_lock_that_its_sidecar_has_let_go() {
+    if !hears_all() {
+        return;
+    }
+    let cluster = cluster_with("mkdir job; touch lock");
+    let mut sidecar = start(
+        &cluster,
+        "deputy job start mnt0/job; (exec 3<>mnt0/job/open; echo; exec sleep 100) & read; flock mnt0/lock true; echo; read; kill $!",
+    );
+    sidecar.line();
+    let daemon = processes_of_job(&cluster)[1];
+    stop(&[daemon]);
+    sidecar.go_on();
+    sidecar.line();
+    let status = on_the_worker(&cluster, "status flock --wait 60 mnt1/lock true");
+    kill_process(daemon, Signal::CONT).unwrap();
+    sidecar.go_on();
+    assert_eq!(status, "0\n");
+    on_the_worker(&cluster, "status deputy job finish mnt0/job");
 }
 
 #[test]

@@ -86,7 +86,8 @@ pub(crate) enum Request {
     /// From a command that is about to report the loss of the job in that directory, or that there is no job. Answered with whether its
     /// own job or session had unsaved work there.
     HearOfLoss {
-        dir: u64,
+        /// `None` if that has gone.
+        dir: Option<u64>,
     },
 }
 

@@ -22,7 +22,8 @@ use crate::{control, link};
 
 pub(super) const KEEPER_HAS_DIED: &str = "the job's keeper has died, and its work is not known to be saved";
 pub(super) const NO_JOB: &str = "no job has been started there on this mount";
-const OWN_WORK_IS_LOST: &str = "a job there has ended, and what you wrote in it is not known to be saved";
+const OWN_WORK_IS_LOST: &str =
+    "a job has ended, and what you wrote in its directory is not known to be saved";
 /// A keeper that is just ending takes a connection, and drops it.
 const ATTEMPTS: usize = 100;
 
@@ -63,16 +64,30 @@ pub(super) fn run(args: &Args) -> Result<ExitCode> {
 }
 
 fn finish(dir: &Path, has_failed: bool) -> Result<Verdict> {
-    let (device, record) = match Whereabouts::of(dir).map(|it| (it.device, it.record)) {
-        Ok(found) if found.1.exists() => found,
-        other => whereabouts::of_removed(dir).map_or(other, Ok)?,
+    let found = match Whereabouts::of(dir).map(|it| (it.device, it.record)) {
+        Ok(found) if found.1.exists() => Ok(found),
+        other => whereabouts::of_removed(dir).map_or(other, Ok),
     };
-    let verdict = hear_verdict(device, &record, has_failed)?;
     // That lets the caller remove things again. A mount that does not answer goes on refusing it.
-    let had_work = verdict.as_ref().is_none_or(|it| it.loss.is_some())
-        && control::ask_device(device, &control::Request::HearOfLoss { dir: record.dir }).unwrap_or(false);
-    let lost = || Verdict { loss: Some(OWN_WORK_IS_LOST.into()), ..Verdict::default() };
-    verdict.or(had_work.then(lost)).context(NO_JOB)
+    let hear_of_loss = |device, dir| {
+        let had_work = control::ask_device(device, &control::Request::HearOfLoss { dir }).unwrap_or(false);
+        had_work.then(|| Verdict { loss: Some(OWN_WORK_IS_LOST.into()), ..Verdict::default() })
+    };
+    let (device, record) = match found {
+        Ok(found) => found,
+        Err(error) => {
+            return whereabouts::mount_of_missing(dir).and_then(|it| hear_of_loss(it, None)).ok_or(error);
+        }
+    };
+    match hear_verdict(device, &record, has_failed)? {
+        Some(verdict) if verdict.loss.is_none() => Ok(verdict),
+        Some(verdict) => {
+            hear_of_loss(device, Some(record.dir));
+            Ok(verdict)
+        }
+        // Another directory may have taken the name of the job's.
+        None => hear_of_loss(device, None).context(NO_JOB),
+    }
 }
 
 fn hear_verdict(device: DeviceNumber, record: &Record, has_failed: bool) -> Result<Option<Verdict>> {

@@ -31,6 +31,12 @@ pub(super) fn of_removed(path: &Path) -> Option<(DeviceNumber, Record)> {
     Some((home.device, Record::of(worker.key, dir?)))
 }
 
+/// The device of the mount that a directory would be on, if it is missing.
+pub(super) fn mount_of_missing(path: &Path) -> Option<DeviceNumber> {
+    let Destination { dir, existing } = Destination::find(path, true).ok()?;
+    Some(MountEntry::of(&existing).ok()?.filter(|_| dir != existing)?.device)
+}
+
 impl Whereabouts {
     pub(super) fn of(path: &Path) -> Result<Whereabouts> {
         let dir = open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;

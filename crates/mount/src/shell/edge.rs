@@ -32,6 +32,9 @@ const SWEEPING_INTERVAL: Duration = Duration::from_secs(4);
 /// For a look that has failed, as for lack of descriptors.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PATIENCE_WITH_SILENCE: Duration = Duration::from_secs(3);
+
 /// What a request is called in the other connection's client core.
 pub(super) fn sibling_call(id: CallId) -> CallId {
     CallId(id.0 | 1 << 61)
@@ -104,7 +107,12 @@ pub(crate) async fn before_command(
     for link in mount.host().edge.links(writer)? {
         // Such a job may be dead or paused, and its work goes in any case.
         let goes = is_below(mount, mount.origin(id, [0, 0], process), &link, forced.as_slice()).await?;
-        links.extend((!goes).then_some(link));
+        if goes {
+            // Nothing could report its loss once its directory has gone.
+            mount.host().edge.writers.wait().hear_of_loss(Some(link.dir), process.0).or(Err(Errno::IO))?;
+        } else {
+            links.push(link);
+        }
     }
     write_own_stores_back(mount, id, process, writer).await?;
     save_beyond(mount, id, process, links).await
@@ -150,15 +158,30 @@ pub(crate) fn before_handover(mount: &'static Mount, SaveSides { number, writers
     });
 }
 
-/// Whether all of its work on other sides is now known to be saved or lost.
+/// Whether all of its work on other sides is now known to be saved or lost, or is with a side that has failed.
 async fn has_ended_elsewhere(mount: &Mount, writer: Option<WriterId>, thread: Tid) -> bool {
     let Ok(links) = mount.host().edge.links(writer) else { return false };
     for link in links {
-        if !matches!(ask_to_save(mount, &link, thread).await, Ok(Outcome::Saved | Outcome::Unsaved(_))) {
+        let outcome = pin!(ask_to_save(mount, &link, thread));
+        if let Either::Left((Ok(Outcome::Unasked(_)) | Err(_), _)) =
+            select(outcome, pin!(until_silent(mount, &link))).await
+        {
             return false;
         }
     }
     true
+}
+
+/// A side whose process is stopped has failed, as a lock's holder has that is silent for so long.
+async fn until_silent(mount: &Mount, link: &Link) {
+    let host = mount.host();
+    loop {
+        host.sleep(PROBE_INTERVAL).await;
+        let Ok(peer) = host.edge.peer(link) else { continue };
+        if Arc::clone(&peer.probes).ask(&host.pool, move || peer.is_silent(PATIENCE_WITH_SILENCE)).await {
+            return;
+        }
+    }
 }
 
 /// Fails if `thread` is being killed.

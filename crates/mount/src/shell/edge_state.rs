@@ -1,11 +1,14 @@
 //! What a connection keeps for moves across its edges. The rule is in `edge.rs`.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use deputy_client::{CallId, Handle, WriterId};
 use deputy_filesystem::{Errno, Result};
@@ -15,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::warn;
 
 use super::tasks::SharedWork;
+use crate::link;
 use crate::visits::Writer;
 use crate::visits::links::Link;
 use crate::visits::writers::{Change, Writers};
@@ -41,6 +45,8 @@ pub(super) struct Peer {
     /// It outlasts the link by which it was found.
     socket: File,
     pub(super) saves: Arc<SharedWork<Outcome>>,
+    /// Each tells whether it [`is_silent`](Peer::is_silent).
+    pub(super) probes: Arc<SharedWork<bool>>,
 }
 
 /// What has come of asking a side to save, and why.
@@ -55,7 +61,21 @@ pub(super) enum Outcome {
 impl Peer {
     /// It waits while that side's queue is full.
     pub(super) fn connect(&self) -> io::Result<UnixStream> {
-        UnixStream::connect(format!("/proc/self/fd/{}", self.socket.as_raw_fd()))
+        UnixStream::connect(self.path())
+    }
+
+    /// Whether its process is stopped, as far as `patience` shows. One that runs refuses an empty request at once, whatever it waits for.
+    pub(super) fn is_silent(&self, patience: Duration) -> bool {
+        let answer = link::connect_at_once(&self.path()).and_then(|mut stream| {
+            stream.set_read_timeout(Some(patience))?;
+            stream.shutdown(Shutdown::Write)?;
+            stream.read(&mut [0])
+        });
+        answer.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.socket.as_raw_fd()).into()
     }
 }
 
@@ -112,7 +132,7 @@ impl Edge {
         let (key, mut peers) = (socket.metadata()?.ino(), self.peers.lock());
         peers.retain(|_, it| it.strong_count() > 0);
         Ok(peers.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let peer = Arc::new(Peer { socket, saves: Arc::default() });
+            let peer = Arc::new(Peer { socket, saves: Arc::default(), probes: Arc::default() });
             peers.insert(key, Arc::downgrade(&peer));
             peer
         }))

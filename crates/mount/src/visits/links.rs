@@ -14,7 +14,7 @@ use super::lineage::{self, Writer};
 
 /// The machine's mount has it in place of a job's directory.
 pub(super) const MACHINE: u64 = 0;
-/// Held by whoever rewrites a lost link. Only the machine's mount does.
+/// Held by whoever rewrites a lost link.
 static REWRITING: Mutex<()> = Mutex::new(());
 
 pub(crate) struct Link {
@@ -88,18 +88,18 @@ impl Link {
     }
 }
 
-/// `process` has been told that the job in `dir` has lost work. So it and its ancestors know, but not a `mv` that runs beside it.
+/// `process` has been told that the job in `dir` has lost work, or else some job that has ended. So it and its ancestors know, but not a `mv` that runs beside it.
 /// Returns whether its writer had work there. It may block.
-pub(super) fn hear(root: &Path, dir: u64, process: u32) -> io::Result<bool> {
+pub(super) fn hear(root: &Path, dir: Option<u64>, process: u32) -> io::Result<bool> {
     let (writer, aware, _lock) = (Writer::of(process)?, lineage::ancestry(process)?, REWRITING.lock());
     let mut links = Link::all(root, Some(writer))?;
-    links.retain(|it| it.dir == dir && dir != MACHINE);
+    links.retain(|it| dir.map_or_else(|| it.is_lost(), |dir| it.dir == dir && dir != MACHINE));
     for link in &links {
         let unaware = Vec::from_iter(link.refused()?.filter(|it| !aware.contains(it)));
         if unaware.is_empty() {
             remove(&link.path);
         } else {
-            let draft = link.path.with_file_name("draft");
+            let draft = link.path.with_file_name(format!("draft-{process}"));
             fs::write(&draft, serde_json::to_vec(&unaware)?)?;
             fs::rename(draft, &link.path)?;
         }

@@ -206,8 +206,8 @@ impl Writers {
         self.state.lock().linked.values().any(|it| it.under_way == 0 && it.last_ended <= then.0)
     }
 
-    /// For the machine's mount: see [`links::hear`].
-    pub(crate) fn hear_of_loss(&self, dir: u64, process: u32) -> io::Result<bool> {
+    /// See [`links::hear`].
+    pub(crate) fn hear_of_loss(&self, dir: Option<u64>, process: u32) -> io::Result<bool> {
         self.side().map_or(Ok(false), |side| links::hear(&side.root, dir, process))
     }
 
