@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_users_commands_beyond_a_mounts_limit_wait_for_their_turn`.
+
+**The first fix missed paths from the root,** as a tester of whole trees found. Such a command first asks the mount for its cluster, was turned away there, and took the path for a local one. That question now waits in the same way: `a_users_command_with_a_path_from_the_root_waits_for_its_turn_too`.

@@ -219,6 +219,20 @@ fn roots_keep_for_another_user_empties_only_that_users_directories() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: expiry removes what a sandbox has read-only")]
+fn a_users_keep_spares_what_that_user_has_mounted_read_only() {
+    let cluster = cluster_with("mkdir -p mine/project/fixed; touch mine/project/fixed/f; chown -R 4321 mine");
+    let script = r#"
+        chmod 755 ..; keep job 0s --user 4321; mount --bind -o ro mine/project/fixed{,}
+        as_user() { setpriv --reuid 4321 --regid 4321 --clear-groups "$@"; }
+        as_user rm mine/project/fixed/f 2>&1 | grep -c Read-only || :
+        as_user mv mine/project job"#;
+    assert_eq!(with_kept_trees(&cluster, script), "1\n");
+    let left = bash(&cluster.mount(1), "find -path '*/fixed/f'");
+    assert!(!left.is_empty(), "known issue: expiry removes what a sandbox has read-only");
+}
+
+#[test]
 fn a_tree_is_removed_though_its_name_for_that_is_taken() {
     let cluster = cluster_with("mkdir -p kept sealed/x sealed/y; touch sealed/{x,y}/f");
     let script = r#"

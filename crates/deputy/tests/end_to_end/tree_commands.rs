@@ -119,6 +119,31 @@ fn a_users_commands_beyond_a_mounts_limit_wait_for_their_turn() {
     assert_eq!(run(&cluster(), script), "40\n");
 }
 
+/// The mount hangs up on the silent connections after a moment.
+#[test]
+fn a_users_command_with_a_path_from_the_root_waits_for_its_turn_too() {
+    let script = r#"
+        as_user mkdir mnt0/w/old; mv mnt0/w mnt0/not-on-this-machine
+        as_user python3 - /run/deputy-mounts/$(mountpoint -d mnt0) <<'END'
+import socket, subprocess, sys
+def connect():
+    one = socket.socket(socket.AF_UNIX); one.connect(sys.argv[1]); return one
+others = [connect() for _ in range(32)]
+subprocess.run(['/proc/self/fd/9', 'remove', '/not-on-this-machine/old'], cwd='mnt0', pass_fds=[9], check=True)
+END
+        ls mnt1/not-on-this-machine"#;
+    assert_eq!(run(&cluster(), script), "");
+}
+
+#[test]
+fn a_cache_is_published_though_the_directory_that_its_path_leads_out_of_is_gone() {
+    let script = r#"
+        mkdir mnt0/step; export TOP=$PWD; cd mnt0/step
+        deputy run $TOP/mnt0/job --cache ../caches/uv:uv -- bash -ec 'touch uv/new; rmdir $TOP/mnt1/step'
+        ls $TOP/mnt1/caches/uv"#;
+    assert_eq!(run(&cluster(), script), "new\n");
+}
+
 #[test]
 fn a_cache_whose_directory_has_been_moved_is_not_replaced() {
     let script = r#"
@@ -152,6 +177,19 @@ fn a_caches_new_version_has_the_quota_of_the_old() {
         fill 1000; fill 6M; stat -c 'size %s' mnt1/caches/uv/blob; deputy quota mnt1/caches/uv --json";
     let parts = ["quota exceeded", "status 125", "size 1000", "\"bytes_limit\":1048576"];
     assert_says(&run(&cluster(), script), &parts);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a quota within a cache is lifted")]
+fn a_quota_on_a_directory_within_a_cache_outlasts_a_publication() {
+    let script = "
+        mkdir -p mnt0/cache/wheels; touch -d 2000-01-01 mnt0/cache{,/wheels}
+        deputy quota mnt0/cache/wheels --bytes 1M --json
+        deputy run mnt0/job --cache mnt0/cache:cache -- true; echo afterwards; deputy quota mnt1/cache/wheels --json";
+    let (said, limit) = (run(&cluster(), script), "\"bytes_limit\":1048576");
+    let (before, after) = said.split_once("afterwards").unwrap();
+    assert_says(before, &[limit]);
+    assert!(after.contains(limit), "known issue: a quota within a cache is lifted");
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Which cluster a mount is of. The id alone does not tell, since the trial of a backup has that of its original.
 
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use deputy_cluster::{Address, Cluster, Store};
 use serde::{Deserialize, Serialize};
 
-use super::Request;
+use super::{Request, read_reply, socket_of, turns};
 use crate::kernel::DeviceNumber;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,12 +37,15 @@ impl Identity {
     }
 
     pub(crate) fn of_mount(device: DeviceNumber, patience: Duration) -> Result<Identity> {
-        let terms: String = super::ask_within(device, &Request::ShowTerms, patience)?;
+        let connect = || {
+            let stream = UnixStream::connect(socket_of(device)).context("its mount is not running")?;
+            Ok(stream.set_read_timeout(Some(patience)).map(|()| stream)?)
+        };
+        let ask = |request| turns::send(connect, &request, &[]);
+        let terms: String = read_reply(ask(Request::ShowTerms)?)?.map_err(Error::msg)?;
         let id = terms.split(',').next().and_then(|it| it.strip_prefix("cluster="));
         let id = id.context("the mount does not name its cluster")?.to_owned();
-        let stream = std::os::unix::net::UnixStream::connect(super::socket_of(device))?;
-        let answer = super::try_exchange(stream, &Request::ShowIdentity, Some(patience))?;
-        Ok(answer.unwrap_or(Identity { id, parts: None }))
+        Ok(read_reply(ask(Request::ShowIdentity)?)?.unwrap_or(Identity { id, parts: None }))
     }
 
     pub(crate) fn is_complete(&self) -> bool {

@@ -7,6 +7,7 @@ pub(crate) mod bulk;
 pub(crate) mod identity;
 mod listener;
 pub mod loss;
+mod turns;
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
@@ -26,6 +27,7 @@ use crate::visits::writers::Side;
 pub(crate) const SOCKETS: &str = "/run/deputy-mounts";
 /// A mount that is running answers at once.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+const NO_ANSWER: &str = "the mount does not answer; is its process paused?";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -134,23 +136,19 @@ fn connect(path: &Path) -> Result<UnixStream> {
 }
 
 fn exchange<T: DeserializeOwned>(
-    stream: UnixStream,
-    request: &Request,
-    patience: Option<Duration>,
-) -> Result<T> {
-    try_exchange(stream, request, patience)?.map_err(|refusal| anyhow!(refusal))
-}
-
-/// The inner error is the mount's refusal.
-fn try_exchange<T: DeserializeOwned>(
     mut stream: UnixStream,
     request: &Request,
     patience: Option<Duration>,
-) -> Result<Result<T, String>> {
+) -> Result<T> {
     stream.set_read_timeout(patience)?;
     stream.write_all(&serde_json::to_vec(request)?)?;
+    read_reply(stream)?.map_err(|refusal| anyhow!(refusal))
+}
+
+/// The inner error is the mount's refusal.
+fn read_reply<T: DeserializeOwned>(mut stream: impl Read) -> Result<Result<T, String>> {
     let mut reply = Vec::new();
-    stream.read_to_end(&mut reply).context("the mount does not answer; is its process paused?")?;
+    stream.read_to_end(&mut reply).context(NO_ANSWER)?;
     serde_json::from_slice(&reply).context("cannot read the mount's answer")
 }
 

@@ -68,6 +68,14 @@ impl CacheOption {
         Ok(())
     }
 
+    /// A directory that the path only leads out of again may be gone when the job ends. Any later symbolic link stays in it.
+    fn without_steps_up(&self) -> Result<CacheOption> {
+        let parent = Path::new(&self.parent);
+        let Some(detour) = parent.ancestors().find(|it| it.ends_with("..")) else { return Ok(self.clone()) };
+        let parent = detour.canonicalize()?.join(parent.strip_prefix(detour)?).into();
+        Ok(CacheOption { parent, ..self.clone() })
+    }
+
     pub(super) fn src(&self) -> PathBuf {
         Path::new(&self.parent).join(&self.name)
     }
@@ -118,10 +126,11 @@ impl Cache {
             ensure!(DeviceNumber::of_file(parent.as_fd())? == device, "it has left its mount meanwhile");
             ensure_replaceable(parent.as_fd(), &option.name)
                 .context("the job's user could not replace it")?;
-            Ok(parent)
+            Ok((option.without_steps_up()?, parent))
         };
-        let parent = acting(user, find).with_context(|| format!("--cache {}", option.src().display()))?;
-        Ok(Cache { option: option.clone(), parent, user: user.cloned() })
+        let (option, parent) =
+            acting(user, find).with_context(|| format!("--cache {}", option.src().display()))?;
+        Ok(Cache { option, parent, user: user.cloned() })
     }
 
     pub(super) fn parent(&self) -> BorrowedFd<'_> {

@@ -1,28 +1,20 @@
 //! Giving a mount an order, and hearing its news.
 
 use std::ffi::OsStr;
-use std::io::{BufRead, BufReader, IoSlice};
-use std::mem::MaybeUninit;
+use std::io::{BufRead, BufReader};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_filesystem::Errno;
 use indicatif::ProgressBar;
 use rustix::fs::{Mode, OFlags};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::versions::{Alteration, Failures};
 use super::{News, Order};
-use crate::control::{self, Request};
-
-/// The bounds on the pause before a command that a busy mount has turned away tries again.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+use crate::control::{self, Request, turns};
 
 pub(super) struct Conversation {
     pub(super) stream: BufReader<UnixStream>,
@@ -36,29 +28,14 @@ impl Conversation {
         Conversation::with(path, &Request::Bulk(order), &descriptors)
     }
 
-    /// A mount that has too many commands of this user hangs up before it answers. The command then waits for its turn.
     pub(super) fn with(
         path: &Path,
         request: &Request,
         descriptors: &[BorrowedFd<'_>],
     ) -> Result<Conversation> {
-        let (request, mut pause) = (serde_json::to_vec(request)?, FIRST_PAUSE);
-        loop {
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-            let mut rights = SendAncillaryBuffer::new(&mut space);
-            rights.push(SendAncillaryMessage::ScmRights(descriptors));
-            let mut stream = BufReader::new(control::connect(path)?);
-            match sendmsg(stream.get_ref(), &[IoSlice::new(&request)], &mut rights, SendFlags::NOSIGNAL) {
-                Ok(_) | Err(Errno::PIPE | Errno::CONNRESET) => {}
-                Err(error) => bail!("the mount takes no command: {error}"),
-            }
-            if stream.fill_buf().is_ok_and(|news| !news.is_empty()) {
-                let mut conversation = Conversation { stream, alteration: None };
-                return conversation.next().map(|_| conversation);
-            }
-            thread::sleep(pause);
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
+        let stream = turns::send(|| control::connect(path), request, descriptors)?;
+        let mut conversation = Conversation { stream, alteration: None };
+        conversation.next().map(|_| conversation)
     }
 
     pub(super) fn next(&mut self) -> Result<News> {
