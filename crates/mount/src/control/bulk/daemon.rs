@@ -23,15 +23,13 @@ use futures_executor::block_on;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::mount::MountFlags;
-use rustix::net::UCred;
-use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, geteuid};
 
 use super::versions::Alteration;
 use super::{Ids, News, Order, Purpose, QuotaReport, frames};
 use crate::control;
 use crate::control::identity::Identity;
-use crate::kernel::{DeviceNumber, MountEntry, MountTable};
+use crate::kernel::{DeviceNumber, MountEntry, MountTable, Peer};
 use crate::loss::ledger::Ledger;
 use crate::shell::{Linux, Mount, before_command, save_for_command};
 use crate::task::Task;
@@ -44,6 +42,7 @@ const NEWS_INTERVAL: Duration = Duration::from_millis(50);
 const TIME_TO_FLUSH: Duration = Duration::from_secs(60);
 /// A cache whose directories have been changed in place must be left alone for this long before a copy of it counts as whole.
 const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
+const UNSEEN: &str = "the mount cannot see the command's process";
 
 /// The mount that takes an order.
 #[derive(Clone, Copy)]
@@ -126,17 +125,18 @@ impl Site {
         stream: &UnixStream,
         tell: &(impl Fn(News) -> bool + Sync),
     ) -> Result<()> {
-        let peer = socket_peercred(stream)?;
-        let mut who = identify(peer, if let Order::Unpack { umask } = order { umask } else { 0 })?;
+        let peer = Peer::of(stream)?;
+        let pid = peer.pid.context(UNSEEN)?;
+        let mut who = identify(peer, pid, if let Order::Unpack { umask } = order { umask } else { 0 })?;
         if let Some(Ids { uid, gid, groups }) = user {
             ensure!(peer.uid.is_root(), "only root may act for another user");
             let credentials =
                 Credentials { groups: Some(groups), protects_links: true, ..Credentials::default() };
             (who.uid, who.gid, who.credentials) = (uid, gid, Arc::new(credentials));
         }
-        let (process, table) = (who.process, MountTable::of(peer.pid)?);
+        let (process, table) = (who.process, MountTable::of(pid)?);
         let shown =
-            descriptors.into_iter().map(|it| Shown::by(it, &table, peer.pid)).collect::<Result<Vec<_>>>()?;
+            descriptors.into_iter().map(|it| Shown::by(it, &table, pid)).collect::<Result<Vec<_>>>()?;
         let dir = shown
             .first()
             .filter(|it| it.mount.device == self.device)
@@ -249,7 +249,7 @@ impl Site {
                 Order::Warm => warm(bulk, dir.ino, &self.mount.host().driver.packs()),
                 Order::Unpack { .. } => {
                     block_on(before_command(self.mount, process, writer, None))?;
-                    unpack(bulk, dir.ino, stream, peer.pid)?;
+                    unpack(bulk, dir.ino, stream, pid)?;
                 }
                 Order::Quota { limits, lists_all } => {
                     let is_owner = peer.uid.is_root() || peer.uid == geteuid();
@@ -304,10 +304,10 @@ fn alteration(bulk: &Bulk<'_, Linux>, cloned: &Cloned) -> Result<Option<Alterati
     Ok(if found.has_shrunk { Some(Alteration::Shrunk) } else { pause.map(|_| Alteration::Changed) })
 }
 
-fn identify(UCred { pid, uid, gid }: UCred, umask: u16) -> Result<Commander> {
+fn identify(Peer { uid, gid, .. }: Peer, pid: Pid, umask: u16) -> Result<Commander> {
     let (uid, gid, process) = (uid.as_raw(), gid.as_raw(), Tid(pid.as_raw_pid().cast_unsigned()));
     let mut credentials = Task::from(process).credentials(uid);
-    ensure!(credentials.groups.is_some(), "the mount cannot see the command's process");
+    ensure!(credentials.groups.is_some(), UNSEEN);
     // It may have run a program with capabilities of its own since it connected.
     if uid != 0 && credentials.is_of_machine() {
         credentials.capabilities = 0;
