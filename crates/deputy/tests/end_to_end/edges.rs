@@ -194,13 +194,15 @@ fn a_session_whose_lost_job_has_been_removed_can_remove_other_things_again() {
         job.line();
         let mut sidecar = start(
             &cluster,
-            &format!("exec 3<>mnt0/job/open; echo; read; exec 3>&-; {cure}; rm mnt0/f; echo"),
+            &format!(
+                "exec 3<>mnt0/job/open; echo; read; exec 3>&-; {cure}; rm mnt0/f; status deputy job finish mnt0/job"
+            ),
         );
         sidecar.line();
         kill_job_daemon(&cluster);
         assert_eq!(job.end().0, Some(125));
         sidecar.go_on();
-        sidecar.line();
+        assert_eq!(sidecar.line(), "1", "a loss is reported once");
     }
 }
 

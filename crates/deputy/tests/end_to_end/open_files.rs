@@ -762,6 +762,18 @@ fn a_users_lost_store_keeps_no_other_user_from_writing() {
     assert_eq!(as_user(publish), None);
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_users_lost_store_keeps_another_user_from_publishing_the_directory_above_it() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let paths = shared_file(&cluster);
+    bash(cluster.layout.root(), "chmod 755 .; chmod 777 mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
+    let outcomes = as_user(|| store_to_pages_of_readers(&paths));
+    let loser = (0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0;
+    let said = bash(&cluster.mount(loser), "setpriv --reuid 4321 mv dir published 2>&1 || :");
+    assert!(said.contains("Input/output"), "known issue: it is published without the store");
+}
+
 /// Returns what `msync` gives on each mount.
 fn store_to_pages_of_readers(paths: &[PathBuf; 2]) -> [Result<(), Errno>; 2] {
     let mappings = paths.each_ref().map(|it| Mapping::new(&open_both_ways(it), ProtFlags::WRITE).unwrap());

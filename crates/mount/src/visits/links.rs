@@ -89,11 +89,12 @@ impl Link {
 }
 
 /// `process` has been told that the job in `dir` has lost work, or else some job that has ended. So it and its ancestors know, but not a `mv` that runs beside it.
-/// Returns whether its writer had work there. It may block.
+/// Returns whether its writer had work there, and it had yet to hear. It may block.
 pub(super) fn hear(root: &Path, dir: Option<u64>, process: u32) -> io::Result<bool> {
     let (writer, aware, _lock) = (Writer::of(process)?, lineage::ancestry(process)?, REWRITING.lock());
     let mut links = Link::all(root, Some(writer))?;
     links.retain(|it| dir.map_or_else(|| it.is_lost(), |dir| it.dir == dir && dir != MACHINE));
+    links.retain(|it| !it.is_settled_for(process).unwrap_or(false));
     for link in &links {
         let unaware = Vec::from_iter(link.refused()?.filter(|it| !aware.contains(it)));
         if unaware.is_empty() {
