@@ -10,7 +10,7 @@
 
 Linux has no flag for a mount that does not propagate. So the view becomes a slave of its own peer group for that moment, and joins it again by `MOVE_MOUNT_SET_GROUP`. The machine's daemon does that, and counts who needs it, so a killed or frozen keeper leaves no view cut off and holds up no other job.
 
-The unmount must not propagate either. It takes whatever a follower has at that place, and with no copy there, that would be the sandbox's own tmpfs.
+The unmount [may propagate only at times](sandbox-keeps-a-dead-public-mount.md). It takes whatever a follower has at that place, and with no copy there, that would be the sandbox's own tmpfs.
 
 A user's job is refused from a sandbox with mounts of its own below the directory, since the keeper would work beneath them, as for `--cache`.
 

@@ -53,6 +53,8 @@ pub struct Args {
     /// The job's name
     #[arg(value_parser = |text: &str| JobName::parse(text).ok_or("no job has such a name"))]
     name: JobName,
+    /// The path from the root of the file system to the top of the machine's mount
+    shown: PathBuf,
 }
 
 enum Event {
@@ -89,7 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let start = |is_claimed| {
         let (on_loss, on_end) = (sender.clone(), sender.clone());
         let setting = Setting {
-            view: View::new(&home.mountpoint, Some(&home.root))?,
+            view: View::new(&home.mountpoint, Some(&args.shown))?,
             label: label.clone(),
             restrictions: Restrictions::default(),
             is_secluded: true,
@@ -106,8 +108,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (orders, on_order) = (link::receive(&link)?, sender.clone());
     let pass_on = move || orders.map(Some).chain([None]).for_each(|it| _ = on_order.send(Event::Order(it)));
     let keeper = thread::Builder::new().name("orders".into()).spawn(pass_on)?;
-    let machines = home.clone();
-    put_in_place(&shared, None, &link, &sender, move |root| graft::replace(&machines, root, is_nested))?;
+    let (machines, shown) = (home.clone(), args.shown.clone());
+    put_in_place(&shared, None, &link, &sender, move |root| {
+        graft::replace(&machines, &shown, root, is_nested)
+    })?;
     let claimed = start(true)?;
     // The keeper waits for that as for the job's save: until the servers answer, or a signal ends it.
     claimed.departure.await_end_of_claim_while(move || !keeper.is_finished());
@@ -118,7 +122,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _ = have_guarded(home.device, [&shared, &claimed].map(|it| it.connection.device()));
     let reporter = Reporter::start(home.device, &shared, &claimed).ok();
 
-    let path = home.root.join(args.dir.strip_prefix(&home.mountpoint)?);
+    let path = args.shown.join(args.dir.strip_prefix(&home.mountpoint)?);
     let daemon = Daemon { shared, claimed, path, name: args.name, link, sender };
     let served = daemon.serve(&events);
     daemon.claimant().give_up();

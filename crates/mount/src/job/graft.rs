@@ -25,10 +25,11 @@ struct Graft<'a> {
     is_stale: bool,
 }
 
-/// `root` is the job's mount, not yet attached. `home` is the machine's mount that has the job's directory. Waits for the servers.
+/// `root` is the job's mount, not yet attached. `home` is the machine's mount that has the job's directory, and `shown` the present
+/// path of its top from the root of the file system. Waits for the servers.
 ///
 /// If the job `is_nested`, `home` is another job's. That is only covered, since it marks that job's [processes](super::processes).
-pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) -> Result<()> {
+pub(super) fn replace(home: &MountEntry, shown: &Path, root: BorrowedFd<'_>, is_nested: bool) -> Result<()> {
     let table = MountTable::own()?;
     let is_replaced = |mount: &MountEntry| mount.device == home.device;
     let is_affected = |mount: &&MountEntry| {
@@ -65,7 +66,9 @@ pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>, is_nested: bool) 
                 is_stale: false,
             })
         };
-        let graft = match is_replaced(old).then(|| counterpart(old, top.as_fd(), root)) {
+        let path =
+            old.root.strip_prefix(&home.root).map_or(old.root.clone(), |it| shown.iter().chain(it).collect());
+        let graft = match is_replaced(old).then(|| counterpart(&path, top.as_fd(), root)) {
             None => keep(None),
             // When the machine unmounts its own, that propagates and takes the lower of the two.
             Some(Ok(new)) => [clone(new.as_fd(), false), clone(new.as_fd(), false)]
@@ -183,13 +186,13 @@ pub(super) fn open_top(mount: &MountEntry) -> Result<Option<OwnedFd>> {
     }
 }
 
-/// What `top`, the top of `old`, is in the job's mount.
-fn counterpart(old: &MountEntry, top: BorrowedFd<'_>, root: BorrowedFd<'_>) -> Result<OwnedFd> {
-    let path = old.root.strip_prefix("/")?;
+/// What `top`, which has the path `shown` from the root of the file system, is in the job's mount.
+fn counterpart(shown: &Path, top: BorrowedFd<'_>, root: BorrowedFd<'_>) -> Result<OwnedFd> {
+    let path = shown.strip_prefix("/")?;
     if path.as_os_str().is_empty() {
         return Ok(root.try_clone_to_owned()?);
     }
-    let moved = || format!("what it shows is no longer at {}", old.root.display());
+    let moved = || format!("what it shows is no longer at {}", shown.display());
     let found = find(root, path).with_context(moved)?;
     ensure!(inode(found.as_fd())? == inode(top)?, moved());
     Ok(found)

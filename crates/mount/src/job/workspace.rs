@@ -30,7 +30,7 @@ use super::supervisor::{Supervisor, say};
 use super::user::User;
 use super::workplace::{Destination, Workplace, enter, parent_if_empty};
 use super::{listener, namespace};
-use crate::control::bulk::paths::either_form;
+use crate::control::bulk::paths::{either_form, with_present_root};
 use crate::control::{self, Request};
 use crate::kernel::{
     DeviceNumber, MountEntry, MountNamespace, MountTable, Purpose, choose_transport_after, request_syncfs,
@@ -144,9 +144,13 @@ impl Plan {
         let worker = control::ask::<Worker>(existing, &Request::ShowWorker);
         let worker = if must_be_finished { Some(worker?) } else { worker.ok() };
         let home = MountEntry::of(existing)?.context("the machine's mount has gone")?;
-        let is_read_only =
-            MountTable::own()?.walk(dir).is_some_and(|it| it.flags.contains(MountFlags::RDONLY));
+        let table = MountTable::own()?;
+        let is_read_only = table.walk(dir).is_some_and(|it| it.flags.contains(MountFlags::RDONLY));
         ensure!(!is_read_only, "{}: the file system is mounted read-only", self.options.dir.display());
+        // The kernel never learns of a move above the top of a subdirectory's mount. A mount of an older build can't tell of one.
+        let is_of_subdir = table.iter().all(|it| it.device != home.device || it.root != Path::new("/"));
+        let present = (is_of_subdir && home.is_for(Purpose::Machine)).then(|| with_present_root(&home));
+        let shown = present.and_then(Result::ok).map_or(home.root.clone(), |it| it.root);
         self.mount.environment.limits.grant().context("cannot take the limits of the machine's mount")?;
         let spelling =
             self.guest.is_none().then(|| std::path::absolute(&self.options.dir)).transpose()?.map(Into::into);
@@ -168,7 +172,7 @@ impl Plan {
             say(format_args!("cannot install a seccomp filter for syncfs: {error}"));
         }
         let mut daemon = own_program();
-        daemon.arg("job-mount").args(logging).arg(existing).arg(dir).arg(name.to_string());
+        daemon.arg("job-mount").args(logging).arg(existing).arg(dir).arg(name.to_string()).arg(shown);
         // How it logs is for the job to say.
         let variables = self.mount.environment.variables.iter().cloned();
         daemon

@@ -126,6 +126,16 @@ impl MountNamespace {
         Box::new(fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(namespace))
     }
 
+    /// A new one, whose mounts are peers of this one's where those are shared.
+    #[allow(unsafe_code)]
+    pub(crate) fn copy(&self) -> Result<MountNamespace> {
+        self.visit(|inside| {
+            // SAFETY: the table of descriptors stays shared.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+            Ok(MountNamespace(openat(&inside.0, "ns/mnt", OFlags::CLOEXEC, Mode::empty())?))
+        })
+    }
+
     pub(crate) fn try_clone(&self) -> io::Result<MountNamespace> {
         self.0.try_clone().map(MountNamespace)
     }

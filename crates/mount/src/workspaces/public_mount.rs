@@ -3,17 +3,22 @@
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, fadvise};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 
 use crate::kernel::{
-    Inside, MountEntry, MountNamespace, MountTable, Seclusion, Tag, is_dead_mount, mount_id,
+    DeviceNumber, Inside, MountEntry, MountNamespace, MountTable, Seclusion, Tag, is_dead_mount, mount_id,
 };
 
 /// How many other mounts may lie on a public mount that is to be closed.
 const MAX_LAYERS: usize = 16;
+/// Another job may have the view secluded just when an unmount is to propagate from it.
+const ATTEMPTS: usize = 20;
+const PAUSE: Duration = Duration::from_millis(5);
 
 /// Secludes the mount that has this top, in this namespace.
 type Seclude = fn(&MountNamespace, BorrowedFd<'_>) -> Result<Seclusion>;
@@ -34,10 +39,12 @@ impl PublicMount {
 
     /// Unmounts a job's `public_mounts`, and those on the views that follow theirs. Whoever uses one keeps it, until its connection ends.
     ///
-    /// An unmount that propagated would take whatever another view has mounted in that place.
+    /// An unmount that propagates takes whatever another view has mounted in that place, so it does that only if none has anything else.
     pub(crate) fn close_all(public_mounts: &[PublicMount], seclude: Seclude) {
         let mut followed = None;
         for public in public_mounts {
+            // The rest takes all that this leaves, but for locked copies.
+            followed = followed.or(public.close_everywhere(seclude).unwrap_or_default());
             match public.close(seclude) {
                 Ok(entry) => followed = followed.or(entry),
                 Err(error) => tracing::warn!("cannot unmount a job's directory: {error:#}"),
@@ -46,12 +53,7 @@ impl PublicMount {
         let Some(model) = followed else { return };
         for namespace in MountNamespace::all() {
             let Ok(table) = namespace.visit(Inside::table) else { continue };
-            let is_copy = |it: &&MountEntry| {
-                (it.device, Tag::of(it), &it.root) == (model.device, Tag::of(&model), &model.root)
-                    && table.is_public(it)
-                    && table.iter().all(|other| other.parent != it.id)
-            };
-            for copy in table.iter().filter(is_copy) {
+            for copy in table.iter().filter(|it| is_copy(it, &model, &table) && is_bare(it, &table)) {
                 let close = || {
                     let mount = namespace.open_top(copy)?;
                     let _seclusion = seclude_parent(copy, &table, &namespace, seclude)?;
@@ -61,6 +63,44 @@ impl PublicMount {
                 let _ = close();
             }
         }
+    }
+
+    /// Has an unmount propagate, and returns its entry, if its view is shared and that would take only the job's mounts.
+    ///
+    /// Nothing else takes the copy in a user's sandbox that has started during the job, since the kernel has locked that.
+    fn close_everywhere(&self, seclude: Seclude) -> Result<Option<MountEntry>> {
+        let table = self.namespace.visit(Inside::table)?;
+        let entry = table.get(mount_id(self.mount.as_fd())?).context("it has been unmounted")?;
+        let (device, place) = place_of(entry, &table).context("it lies on nothing")?;
+        let may_follow = |it: &MountEntry| it.propagation.group.or(it.propagation.master).is_some();
+        let is_shared = table.get(entry.parent).is_some_and(may_follow)
+            && seclude_parent(entry, &table, &self.namespace, seclude)?
+                .is_some_and(|it| it.propagation.group.is_some());
+        let has_other_mount = |table: &MountTable| {
+            table.iter().any(|it| {
+                table.get(it.parent).is_some_and(|view| view.device == device && may_follow(view))
+                    && place_of(it, table).is_some_and(|(_, its)| its == place)
+                    && !is_copy(it, entry, table)
+            })
+        };
+        let is_in_the_way =
+            |it: MountNamespace| it.visit(Inside::table).ok().is_none_or(|it| has_other_mount(&it));
+        if !is_shared || !is_bare(entry, &table) || MountNamespace::all().any(is_in_the_way) {
+            return Ok(None);
+        }
+        for _ in 0..ATTEMPTS {
+            // It starts from a copy, so that the original shows whether it has propagated.
+            let scratch = self.namespace.copy()?;
+            let table = scratch.visit(Inside::table)?;
+            let copy = table.walk(&entry.mountpoint).filter(|it| is_copy(it, entry, &table));
+            let top = scratch.open_top(copy.context("it has been moved or covered")?)?;
+            scratch.visit(|inside| inside.detach(top.as_fd()))?;
+            if !self.is_open() {
+                break;
+            }
+            thread::sleep(PAUSE);
+        }
+        Ok(Some(entry.clone()))
     }
 
     /// Returns its entry if its view is shared.
@@ -103,6 +143,22 @@ impl PublicMount {
     fn is_in(&self, inside: &Inside) -> Result<bool> {
         Ok(inside.table()?.get(mount_id(self.mount.as_fd())?).is_some())
     }
+}
+
+/// Whether `mount` is a public mount of the same job as `model`.
+fn is_copy(mount: &MountEntry, model: &MountEntry, table: &MountTable) -> bool {
+    (mount.device, Tag::of(mount), &mount.root) == (model.device, Tag::of(model), &model.root)
+        && table.is_public(mount)
+}
+
+fn is_bare(mount: &MountEntry, table: &MountTable) -> bool {
+    table.iter().all(|other| other.parent != mount.id)
+}
+
+/// The file system that `mount` lies on, and the path from its root.
+fn place_of(mount: &MountEntry, table: &MountTable) -> Option<(DeviceNumber, PathBuf)> {
+    let view = table.get(mount.parent).filter(|it| it.id != mount.id)?;
+    Some((view.device, view.root.join(mount.mountpoint.strip_prefix(&view.mountpoint).ok()?)))
 }
 
 /// `None` if the view beneath `mount` is covered, and is not shared anyway.
