@@ -36,6 +36,14 @@ impl KernelCache {
         self.gates.revisions(thread, self.ino(node)).is_some()
     }
 
+    /// What `thread` was last told of `node`, unless that is known to have changed since. An overlay asks for an ACL with no getattr
+    /// before it, so that may have been long ago.
+    pub fn standing_gate(&self, thread: Tid, node: NodeId) -> Option<deputy_client::Gate> {
+        let ino = self.ino(node);
+        let is_standing = self.gates.revisions(thread, ino) == Some(self.inodes.revisions(node));
+        self.gates.passed(thread, ino).filter(|_| is_standing)
+    }
+
     pub fn begin_check(&mut self, now: Instant, request: Request, node: NodeId, stat: &Stat) -> Check {
         self.has_had_checks = true;
         self.reply(now, request).observe(node, stat);

@@ -28,7 +28,7 @@ struct Checks {
 }
 
 /// How often each part of an inode's [`Gate`] has been seen to change. They wrap.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Revisions {
     pub(crate) modes: u16,
     pub(crate) owners: u16,

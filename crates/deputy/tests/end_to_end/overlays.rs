@@ -97,3 +97,17 @@ fn a_hard_link_in_an_overlay_outlives_its_first_name() {
     assert!(!on_mounts.contains("Stale file handle"), "known issue: a hard link in an overlay goes stale");
     assert_eq!(on_mounts, "data\ndata\n");
 }
+
+/// No path is walked, so the overlay's check is the first that the mount hears of that thread since the `chmod`.
+#[test]
+fn an_overlay_goes_by_the_new_mode_when_a_file_is_opened_again_through_its_descriptor() {
+    let merged = r#"
+        echo old >f; chmod 666 f
+        python3 -I -c "
+import os, subprocess
+os.seteuid(4321); file = os.open('f', os.O_RDONLY); os.seteuid(0)
+subprocess.run(['chmod', '444', f'/proc/{os.getpid()}/fd/{file}'], check=True, cwd='/'); os.seteuid(4321)
+try: os.open(f'/proc/self/fd/{file}', os.O_WRONLY); print('opened')
+except PermissionError: print('refused')""#;
+    assert_everywhere("true", merged, "refused\n");
+}

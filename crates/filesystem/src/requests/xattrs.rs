@@ -58,7 +58,7 @@ impl<H: Host> Filesystem<H> {
     /// The kernel joins an ACL with the mode from the caller's getattr, and with whatever owners it has
     /// when the caller next runs. So for a check of access it gets one that decides alone, and is of one moment.
     async fn acl_for_check(&self, origin: Origin, node: NodeId, xattrs: Xattrs) -> Result<Bytes> {
-        let gate = self.inspect_cache(|it| it.gate_passed(origin.request.thread, it.ino(node)));
+        let gate = self.inspect_cache(|it| it.standing_gate(origin.request.thread, node));
         let (Gate { perm, uid, gid, .. }, xattrs) = match gate.filter(|it| it.acl == xattrs.acl_digest()) {
             Some(gate) => (gate, xattrs),
             None => {
