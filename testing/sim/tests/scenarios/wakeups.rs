@@ -142,7 +142,7 @@ fn a_trickle_of_changes_is_sent_within_a_second_however_long_the_recall_timeout(
 
 /// How long a `stat` on a shard that serves takes, beside so many `calls` for one that has gone down.
 fn stat_beside_calls_for_a_dead_shard(calls: usize) -> Duration {
-    let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+    let (mut world, a, b) = cluster_with(Settings { servers: 6, has_homes: false, ..sharded(2) }, |_| ());
     let far = [3, 4, 5].map(deputy_proto::ServerId);
     world.place(ShardId(0), [0, 1, 2].map(deputy_proto::ServerId).into());
     world.place(ShardId(1), far.into());
