@@ -485,10 +485,10 @@ fn crashed_in_todays_format() -> TestCluster {
     cluster
 }
 
-fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
+fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster, format: Format) {
     let snapshots = [0, 1, 2].map(|shard| checkpoint_of(cluster, shard));
     assert!(snapshots.len() > cluster.description().shards.into());
-    assert!(snapshots.iter().all(|it| it.format() >= Format::V10));
+    assert!(snapshots.iter().all(|it| it.format() == format));
     assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
 
     let trees = snapshots.each_ref().map(Snapshot::namespace);
@@ -507,13 +507,13 @@ fn assert_checkpoints_hold_what_is_new_in_format_10(cluster: &TestCluster) {
 
 #[test]
 fn a_crashed_cluster_of_todays_format_opens_whole_and_its_claims_quotas_and_revocations_still_bind() {
-    opens_whole_and_still_binds(&crashed_in_todays_format());
+    opens_whole_and_still_binds(&crashed_in_todays_format(), Format::NEWEST);
 }
 
 #[test]
 fn a_crashed_format_10_cluster_keeps_its_claims_seals_quotas_and_revocations_and_removes_its_expired_tree() {
     let cluster = recorded("10.tar.xz");
-    opens_whole_and_still_binds(&cluster);
+    opens_whole_and_still_binds(&cluster, Format::V10);
     assert_eq!(list(&cluster.mount(1).join("expiring")), ["tree"]);
     // The time of a dead job's tree begins at its eviction. A server removes it as a client, and must not dial the recorded roster's ports.
     succeed(&mut cluster.command("evict --worker mount-0"));
@@ -533,8 +533,8 @@ fn the_recorded_format_10_cluster_has_a_prepared_transaction_bundles_lanes_and_m
     assert!(cluster.description().servers.iter().map(|it| it.id.0).eq([0, 2, 4]));
 }
 
-fn opens_whole_and_still_binds(cluster: &TestCluster) {
-    assert_checkpoints_hold_what_is_new_in_format_10(cluster);
+fn opens_whole_and_still_binds(cluster: &TestCluster, format: Format) {
+    assert_checkpoints_hold_what_is_new_in_format_10(cluster, format);
     start(cluster);
     assert_is_whole(cluster, &cluster.mount(0), &[]);
     succeed(&mut cluster.command("fsck"));
