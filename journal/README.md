@@ -20,6 +20,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [The promises of format 10, checked from outside](measurements/new-promises-under-faults.md)
 - [The farm under overload, with homes](measurements/overload.md)
 - [Which S3 services keep what they confirm](measurements/power-cuts-of-s3-services.md)
+- [The promises at efacf328, with a fourth load](measurements/promises-at-format-10.md)
 - [On separate machines](measurements/separate-machines.md)
 - [Why two farms are slower than at 46539c7](measurements/slower-farms.md)
 - [Why `tar` is slow under `deputy run`](measurements/tar-under-run.md)
@@ -41,6 +42,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Collecting packs by mark and sweep](decisions/contents/collection.md)
 - [A cache on the worker's disk](decisions/contents/disk-cache.md)
 - [The index under a whole farm](decisions/contents/index-under-a-whole-farm.md)
+- [A second copy of each shared pack](decisions/contents/mirrors.md)
 - [One index, with a copy at each shard](decisions/contents/one-index-with-copies.md)
 - [One key for each try](decisions/contents/one-key-for-each-try.md)
 - [A store that is too slow](decisions/contents/pacing.md)
@@ -59,13 +61,18 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 
 - [A job claims its directory](decisions/jobs/claims.md)
 - [Doubts in a claim](decisions/jobs/doubts-in-a-claim.md)
+- [The cluster deletes only what was asked, and no tree holds up another](decisions/jobs/expiry.md)
+- [In a claim, the kernel's word counts only for a mode and owners that it is known to have](decisions/jobs/gates-in-a-claim.md)
 - [`deputy run`, and `syncfs` on old kernels](decisions/jobs/jobs.md)
 - [Hard links, small reads, and a program that leaves the reader's core](decisions/jobs/links-loads-and-following.md)
+- [A move loses no synced file, across any edge](decisions/jobs/moves-across-edges.md)
 - [Quotas: shards count, and clients refuse](decisions/jobs/quotas.md)
+- [A tree command acts only where its caller could go by name](decisions/jobs/routes.md)
 - [A sealed tree is a volume, and the right on its top covers what kernels keep](decisions/jobs/sealed-trees.md)
 - [Seeing the jobs](decisions/jobs/seeing-jobs.md)
 - [The speed of unmodified tools in a job](decisions/jobs/speed-of-plain-tools.md)
 - [Jobs of many steps, without root](decisions/jobs/steps.md)
+- [What a kernel keeps of a claim or a seal runs out](decisions/jobs/terms-of-claims-and-seals.md)
 - [Unpacking what GNU tar unpacks](decisions/jobs/unpacking-like-tar.md)
 - [Whole trees in one step](decisions/jobs/whole-trees.md)
 
@@ -204,11 +211,15 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 
 - [A SeaweedFS node that was away gave EIO for healthy files](bugs/contents/absent-node-passes-for-damage.md)
 - [W4: an acknowledgement passed a batch that then bounced](bugs/contents/acknowledgement-passes-a-bounce.md)
+- [The leader refused to relay an advance](bugs/contents/advance-is-never-relayed.md)
 - [A distant mount was evicted while its batches bounced in turn](bugs/contents/batches-bounce-in-turn.md)
 - [A bundled log kept memory for every sync](bugs/contents/bundled-log-keeps-every-sync.md)
 - [A census of a history that was given up deleted live shared packs](bugs/contents/census-outlives-its-history.md)
 - [A damaged shared pack was never mended after an election, or a refused write](bugs/contents/damaged-pack-is-never-mended.md)
+- [Doubling a small file with `cat` filled the servers](bugs/contents/doubling-fills-the-servers.md)
+- [A synced file gave `EIO` where the reader's listings lagged](bugs/contents/eio-on-a-store-that-lists-late.md)
 - [An empty bucket in the store's place took uploads](bugs/contents/empty-bucket-takes-uploads.md)
+- [An empty page token was followed for ever](bugs/contents/empty-page-token.md)
 - [An error with a status of 200 counted as a receipt, or as an empty listing](bugs/contents/error-page-counts-as-a-receipt.md)
 - [An I/O error in a compaction of the log aborted the server](bugs/contents/failed-compaction-panics.md)
 - [A failed repeat abandoned a slow read, over and over](bugs/contents/failed-repeat-ends-a-slow-read.md)
@@ -219,12 +230,15 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Garage loses confirmed objects at a power cut, without `chattr +S` (open)](bugs/contents/garage-loses-objects-at-a-power-cut.md)
 - [A listing that lagged made a saved file give EIO](bugs/contents/late-listing-hides-a-pack.md)
 - [A leader without the store kept readers waiting for five minutes](bugs/contents/leader-without-the-store-relays-nothing.md)
+- [A loan whose answer was lost kept the room of all later clones](bugs/contents/lost-loan-keeps-all-clones.md)
 - [On Garage 2.2, one refused write ended compaction](bugs/contents/missing-key-ends-compaction.md)
 - [A change of leader had known bytes stored again](bugs/contents/new-leader-stores-known-bytes-again.md)
 - [A paused leader trusted old reads of shared packs](bugs/contents/paused-leader-trusts-old-reads.md)
+- [An upload that waited in a queue for 30 s was cut off at every try](bugs/contents/queued-upload-is-cut-off.md)
 - [A reader waited for a minute after a full store had room again](bugs/contents/reader-outwaits-a-full-store.md)
 - [A batch that bounced twice could hang its stream](bugs/contents/second-bounce-hangs-a-stream.md)
 - [A batch that bounced twice stalled its stream](bugs/contents/second-bounce-stalls-a-stream.md)
+- [One silent name server cut every node off from the store](bugs/contents/silent-name-server.md)
 - [A second's stall had known bytes stored again](bugs/contents/slow-answer-stores-known-bytes-again.md)
 - [A checkpoint's chunks were asked for again each second](bugs/contents/slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bugs/contents/slow-store-gets-the-same-bytes-for-ever.md)
@@ -234,6 +248,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Small synced appends filled a disk of the planned size (P4)](bugs/contents/small-writes-fill-the-disk.md)
 - [After a stall of the store, the collector rested twenty times as long](bugs/contents/stall-earns-the-collector-a-rest.md)
 - [A mount that the store refused took writes, and was evicted](bugs/contents/store-refuses-a-healthy-mount.md)
+- [A sync succeeded for a file whose only bytes had rotted](bugs/contents/sync-over-a-rotten-shared-pack.md)
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bugs/contents/sync-rests-on-a-lost-shared-pack.md)
 - [Throttled reads made writers delete confirmed packs, and send them again](bugs/contents/throttled-checks-resend-packs.md)
 - [A shared pack counted as mended on a try that the store never confirmed](bugs/contents/unconfirmed-mend-counts.md)
@@ -241,49 +256,126 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 
 ### Jobs
 
+- [In a job, an ACL was not enforced just after its file had lost another name](bugs/jobs/acl-after-an-unlink.md)
+- [In a job, `setfacl` had no effect on a file that was being written](bugs/jobs/acl-beside-a-writer.md)
 - [Appends in a claim: in parts, and covered after a kill](bugs/jobs/appends-in-a-claim.md)
+- [A cache with `..` in its path was not published](bugs/jobs/cache-path-leads-through-a-removed-directory.md)
 - [A chrooted process outlived its killed job](bugs/jobs/chrooted-process-outlives-its-job.md)
 - [Another mount's rename detached a job's claim](bugs/jobs/claim-is-detached.md)
 - [A job can give 0 and leave its claim](bugs/jobs/claim-outlasts-a-job-that-succeeds.md)
 - [A directory kept its new name after another mount had taken it](bugs/jobs/claimed-directory-keeps-its-name.md)
+- [Root's clone gave a user a copy of root's private directory](bugs/jobs/clone-gives-a-directory-away.md)
+- [A clone of one large directory slowed down a hundredfold](bugs/jobs/clone-of-a-large-directory.md)
+- [A clone out of a job gave `ESTALE` after a move above the job](bugs/jobs/clone-out-of-a-moved-job.md)
+- [A clone that started over removed others' files](bugs/jobs/clone-undoes-too-much.md)
+- [`close` succeeded over a lost `flock` on a sealed file](bugs/jobs/close-hides-a-lost-lock-in-a-seal.md)
+- [The end of a container left a daemon that could not be killed](bugs/jobs/container-leaves-a-daemon.md)
 - [Ctrl-C missed a command that had left its process group](bugs/jobs/ctrl-c-misses-a-command.md)
 - [No job started while a dead FUSE mount had another below it](bugs/jobs/dead-fuse-mount-stops-jobs.md)
+- [One deep tree stopped all expiry on its server](bugs/jobs/deep-tree-stops-expiry.md)
 - [A sealed tree's removal could be refused for good, or have its batch refused](bugs/jobs/doom-of-a-sealed-tree.md)
+- [An edited file was lost in a move out of a job](bugs/jobs/edited-file-is-lost-at-an-edge.md)
 - [Another thread's exit left unwritten bytes in a mapping](bugs/jobs/exit-leaves-unwritten-bytes-in-a-page.md)
+- [`--force` lost a dead job's tree to its old `--keep`](bugs/jobs/expiry-during-a-notice.md)
+- [A user has expiry delete files that its sandbox has read-only](bugs/jobs/expiry-passes-a-read-only-mount.md)
+- [Expiry removed a file from a tree whose rescue was synced](bugs/jobs/expiry-removes-a-rescued-file.md)
+- [A look that failed counted as a safe answer](bugs/jobs/failed-looks-counted-as-safe.md)
+- [In a job, a failed `rmdir` froze a directory's permissions](bugs/jobs/failed-removal-freezes-permissions.md)
+- [`deputy remove --force` took memory by the square of the depth](bugs/jobs/forced-removal-of-a-deep-tree.md)
+- [In a job, a former owner could `chmod` a directory that `unpack` had given away](bugs/jobs/former-owner-after-unpack.md)
+- [Full servers removed no kept tree](bugs/jobs/full-servers-remove-no-kept-tree.md)
 - [What public mounts and overlays leave open](bugs/jobs/gaps-of-public-mounts.md)
 - [A guardian could be killed while it started](bugs/jobs/guardian-dies-as-it-starts.md)
 - [A job inside a job outlived the outer one, and notes were left behind](bugs/jobs/inner-job-outlives-the-outer.md)
 - [A job's `http_proxy` took its mount from the store](bugs/jobs/job-daemon-takes-the-jobs-proxy.md)
 - [A job's renames failed with `EXDEV`](bugs/jobs/job-directory-in-another-namespace.md)
+- [A job got a part of a cache that was being removed](bugs/jobs/job-gets-half-a-cache.md)
 - [`deputy run --user` could give that user root's directory](bugs/jobs/job-gives-away-anothers-directory.md)
 - [Another user's job could hand root's terminal to a process outside the job](bugs/jobs/job-hands-on-roots-terminal.md)
+- [A job in a PID namespace could not be finished from the machine](bugs/jobs/job-in-a-pid-namespace.md)
 - [A btrfs mount below the machine's vanished in a job](bugs/jobs/job-loses-a-btrfs-mount.md)
+- [Root's job on a read-only mount had a tree removed](bugs/jobs/job-on-a-read-only-mount.md)
 - [A job does not start if its directory expires at that moment](bugs/jobs/job-starts-as-its-directory-expires.md)
 - [A job gave status 0 over unsaved work in four unusual set-ups](bugs/jobs/job-succeeds-in-unusual-places.md)
 - [A job succeeded though another mount had lost its lock](bugs/jobs/job-succeeds-over-a-lost-lock.md)
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bugs/jobs/job-succeeds-over-work-elsewhere.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bugs/jobs/job-types-into-roots-terminal.md)
 - [A job that was started below an overlay uploaded into that](bugs/jobs/job-uploads-into-an-overlay.md)
+- [A job with `--cache` could not be run again](bugs/jobs/job-with-a-cache-cannot-run-again.md)
 - [A job's `ulimit` killed its daemon](bugs/jobs/jobs-limit-kills-its-daemon.md)
 - [The keeper can miss a caller of syncfs](bugs/jobs/keeper-misses-a-running-caller.md)
 - [A job that was killed with its cgroup left a daemon that could not be killed](bugs/jobs/killed-cgroup-leaves-a-daemon.md)
+- [A killed `deputy job finish` uncovered a lost job's directory](bugs/jobs/killed-finisher-hides-a-loss.md)
 - [A job succeeded over what its killed inner job had written elsewhere](bugs/jobs/killed-inner-job-leaves-work-unsaved.md)
+- [A killed step's processes lived on, and wrote into the next job](bugs/jobs/killed-steps-processes-live-on.md)
+- [A cgroup's limit on tasks aborted a mount](bugs/jobs/limit-on-tasks-aborts-a-mount.md)
+- [Under a quota, a linked `O_TMPFILE` gave `EIO`](bugs/jobs/linked-tmpfile-gives-eio.md)
+- [A listing in a job ended early](bugs/jobs/listing-ends-early.md)
 - [A job's listing did not show one moment](bugs/jobs/listings-in-a-claim.md)
+- [A job handed a lock over before its work in its directory was saved](bugs/jobs/lock-is-handed-over-ahead-of-the-claim.md)
+- [A sidecar's lock succeeds after its job's end](bugs/jobs/locks-outlive-their-job.md)
+- [A move through mappings lost a file](bugs/jobs/mapped-move-into-a-job.md)
+- [A job's limit on memory killed its daemon](bugs/jobs/memory-limit-kills-a-jobs-daemon.md)
 - [A move across a claim's edge lost a saved file](bugs/jobs/move-across-a-claims-edge.md)
-- [`deputy jobs` leaves out a job whose directory is moving](bugs/jobs/moving-job-is-not-listed.md)
+- [A move across a quota's edge lost a synced file](bugs/jobs/move-across-a-quotas-edge.md)
+- [A sidecar's move into a dying job lost the files](bugs/jobs/move-into-a-dying-job.md)
+- [A job's move to a second mount lost a synced file](bugs/jobs/move-to-a-second-mount.md)
+- [One moved mount point failed the tree commands all over a worker](bugs/jobs/moved-mount-point-fails-commands.md)
+- [`deputy jobs` left out a job whose directory was moving](bugs/jobs/moving-job-is-not-listed.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
+- [No job started on a subdirectory's mount after a rename above it](bugs/jobs/no-job-on-a-moved-subdirectory.md)
+- [A sidecar got old answers for good after its job's end](bugs/jobs/old-answers-after-a-jobs-end.md)
+- [Jobs left old versions of their cache behind](bugs/jobs/old-cache-versions-stay.md)
+- [In a job, an open FIFO with no name gave `ESTALE`](bugs/jobs/open-fifo-goes-stale.md)
 - [A job that was put out could change its successor's tree](bugs/jobs/ousted-job-changes-its-successors-tree.md)
+- [A job that had been put out replaced its successor's result](bugs/jobs/ousted-job-writes-outside.md)
 - [An outer job killed an inner job's daemon, and said that all was saved](bugs/jobs/outer-job-kills-an-inner-daemon.md)
+- [A job gave 0 though its inner job had lost work](bugs/jobs/outer-job-succeeds-over-an-inner-loss.md)
+- [Parallel unpacks removed each other's directories](bugs/jobs/parallel-unpacks.md)
+- [A path from the root led to another tree after a move above a mount's top](bugs/jobs/path-from-the-root-leads-elsewhere.md)
+- [A job's public mount allowed more than the view beneath it](bugs/jobs/public-mount-allows-more-than-its-view.md)
+- [Publishing a cache lifted its quota](bugs/jobs/publication-lifts-a-quota.md)
+- [A publication replaced a cache whose directory had been moved to safety](bugs/jobs/publication-replaces-a-moved-cache.md)
 - [A quota missed directories that had just moved](bugs/jobs/quota-misses-moved-directories.md)
+- [A refused tree command detached mounts in a job's directory](bugs/jobs/refused-command-detaches-mounts.md)
+- [One user's removals took all of a mount's descriptors](bugs/jobs/removals-take-a-mounts-threads.md)
+- [`deputy remove` emptied a directory that had been moved out of its tree](bugs/jobs/remove-empties-a-moved-directory.md)
+- [`deputy remove` went through a directory that its caller could not search](bugs/jobs/remove-passes-a-closed-directory.md)
+- [A removed seal, and a job that was put out, were still shown](bugs/jobs/removed-trees-are-still-shown.md)
+- [Beside `unpack`, a job's rename moved the wrong file](bugs/jobs/rename-beside-unpack.md)
+- [A kept tree that was renamed away and back was removed](bugs/jobs/renamed-tree-still-expires.md)
+- [Regular restarts put a tree's removal off for good](bugs/jobs/restarts-put-expiry-off.md)
+- [No job started beside a bind mount whose directory had gone](bugs/jobs/retired-bind-mount-stops-jobs.md)
 - [A user's overlay gave root's rights, and a run that was cut short published its cache](bugs/jobs/rights-and-caches-on-a-second-reading.md)
+- [A user's sandbox kept a job's dead public mount](bugs/jobs/sandbox-keeps-a-dead-public-mount.md)
+- [A seal cached almost nothing for a user who did not own the tree](bugs/jobs/seal-caches-nothing-for-others.md)
+- [A user's seal cancelled root's `--keep`](bugs/jobs/seal-cancels-roots-keep.md)
+- [A seal that was cut short froze files outside its tree](bugs/jobs/seal-cut-short-freezes-files-outside.md)
+- [A kept tree with a sealed one in it was never removed](bugs/jobs/seal-in-a-kept-tree.md)
+- [A user had the cluster delete files that its sandbox had read-only](bugs/jobs/sealed-tree-with-a-mount-point.md)
+- [A second `deputy warm` left the disk cache empty](bugs/jobs/second-warm-keeps-nothing.md)
+- [A 17th quota switched the innermost off](bugs/jobs/seventeenth-quota.md)
+- [In a job, `fstat` showed a copy's size before `read` could](bugs/jobs/stat-ahead-of-a-copy.md)
+- [After a `stat` beside `unpack`, a job read a whole file as empty](bugs/jobs/stat-beside-unpack.md)
+- [A clone whose mount ended gave 0 for a partial copy](bugs/jobs/stopped-command-gives-0.md)
 - [`syncfs` saved nothing for a process that had entered a job](bugs/jobs/syncfs-saves-nothing-after-nsenter.md)
+- [One user stopped all expiry on a shard, or made trees that root could not remove](bugs/jobs/taken-name-stops-expiry.md)
 - [The test of a killed copy waited for a fetch that clones had done away with](bugs/jobs/test-of-a-killed-copy.md)
+- [A tree command from outside a mount's PID namespace failed with "Success"](bugs/jobs/tree-command-from-outside-a-pid-namespace.md)
+- [`remove` and `clone` took the trial of a backup for the live cluster](bugs/jobs/trial-is-taken-for-its-original.md)
 - [An unknown `--user` gave status 2, like a failed `make`](bugs/jobs/unknown-user-gives-status-2.md)
+- [`deputy unpack` dropped the start of long paths](bugs/jobs/unpack-drops-the-start-of-paths.md)
+- [`deputy unpack` replaced files in a directory that had been moved out of DIR](bugs/jobs/unpack-writes-in-a-moved-directory.md)
 - [A job's unread output turned a warning into an eviction](bugs/jobs/unread-log-evicts-a-job.md)
+- [A user had the cluster delete root's private files](bugs/jobs/user-has-roots-files-expire.md)
 - [A user could trace a process whose real user was root](bugs/jobs/user-traces-the-namespaces-founder.md)
+- [A user's 33rd simultaneous tree command failed](bugs/jobs/users-33rd-command.md)
+- [A user's job could not be run again after its daemon had died](bugs/jobs/users-job-cannot-be-run-again.md)
+- [A user's job published a directory without its files](bugs/jobs/users-job-renames-ahead-of-its-files.md)
 
 ### Kernel
 
+- [`removexattr` succeeded for capabilities that a file lacked](bugs/kernel/absent-capabilities-are-removed.md)
 - [S7: an ACL's mask lets a group in](bugs/kernel/acl-mask-lets-a-group-in.md)
 - [L11: an append by flag overwrites another mount's](bugs/kernel/append-by-flag-overwrites.md)
 - [The kernel kept too large a size after an append beside another mount's cut](bugs/kernel/append-ends-where-it-was-to-begin.md)
@@ -291,6 +383,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [An append of many pieces was torn, and returned its full count](bugs/kernel/append-is-torn-with-a-full-count.md)
 - [An append of many pieces was torn](bugs/kernel/append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bugs/kernel/append-split-at-a-page.md)
+- [A lower limit on a request's pages split appends](bugs/kernel/append-under-a-lower-page-limit.md)
 - [Stores to a page that the mount had just appended were refused](bugs/kernel/appended-page-counts-as-stale.md)
 - [A mount that could not see its callers gave zeros to a `read`](bugs/kernel/blind-mount-reads-zeros.md)
 - [Callers outside the mount's PID namespace](bugs/kernel/callers-without-an-id.md)
@@ -302,11 +395,13 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A read gave `EIO` if its descriptor was closed meanwhile](bugs/kernel/closed-descriptor-fails-a-read.md)
 - [The kernel copies from old pages](bugs/kernel/copies-from-old-pages.md)
 - [A copy reserved its source](bugs/kernel/copy-reserves-its-source.md)
+- [An overlay's copy-up dropped setuid, setgid and capabilities](bugs/kernel/copy-up-drops-privileges.md)
 - [After another mount's cut, a synced write can be saved as zeros (open)](bugs/kernel/cut-zeroes-a-later-write.md)
 - [A traced program got `EINTR` from a call that had taken effect](bugs/kernel/debugger-gets-eintr.md)
 - [Open directories exhaust the mount's memory](bugs/kernel/descriptors-exhaust-the-mount.md)
 - [A mount that was started detached refused writable mappings](bugs/kernel/detached-mount-refuses-mappings.md)
 - [A direct read into a shared mapping is lost (nearly closed)](bugs/kernel/direct-read-into-a-mapping.md)
+- [Root's `DONE` was saved without a user's earlier store](bugs/kernel/done-is-saved-over-a-lost-store.md)
 - [`mkdir` gave `ESTALE` after a directory was moved back](bugs/kernel/estale-after-a-move-back.md)
 - [`open` with `O_CREAT` gave `ESTALE`](bugs/kernel/estale-after-two-lost-creates.md)
 - [A program that nobody had written got `SIGBUS` after two evictions](bugs/kernel/evicted-program-loses-its-pages.md)
@@ -350,6 +445,9 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A write behind another mount's cut left the size from before both](bugs/kernel/old-size-after-a-write.md)
 - [One user can exhaust a mount that others share](bugs/kernel/one-user-exhausts-a-mount.md)
 - [An open FIFO gave `ESTALE` soon after its removal](bugs/kernel/open-fifo-ends-with-its-name.md)
+- [Through an overlay, a user opened a file for writing after `chmod 444`](bugs/kernel/overlay-checks-by-an-old-gate.md)
+- [An overlay went on checking by the mode from before an ACL](bugs/kernel/overlay-ignores-a-new-acl.md)
+- [Through an overlay, a user's write kept setuid root](bugs/kernel/overlay-keeps-setuid.md)
 - [An old kernel's overlay gave `ESTALE` for each file that it had copied up](bugs/kernel/overlay-loses-its-copies.md)
 - [A library that was overwritten after an eviction kept its old pages](bugs/kernel/overwritten-library-keeps-its-pages.md)
 - [The mount's own `stat` gave a starved reader zeros](bugs/kernel/own-stat-brings-zeros.md)
@@ -368,10 +466,11 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A directory that its own mount had removed gave `ESTALE`](bugs/kernel/removed-directory-gives-estale.md)
 - [A rename gave `ESTALE` after two changes by another mount](bugs/kernel/rename-spends-its-second-pass.md)
 - [Root's `fallocate` took a setuid bit](bugs/kernel/roots-fallocate-drops-setuid.md)
+- [Searches for mounts used up a mount's descriptors, and a removal gave `EIO`](bugs/kernel/searches-of-namespaces-feed-each-other.md)
 - [After one killed write, the next could not be killed while the servers were away](bugs/kernel/second-write-cannot-be-killed.md)
 - [A paused mount that had seen a FIFO was evicted as a liar](bugs/kernel/silent-reader-of-a-fifo.md)
 - [A read went by a size that the file no longer had](bugs/kernel/size-raised-by-a-late-write.md)
-- [SQLite on two mounts dies of `SIGBUS` (open)](bugs/kernel/sqlite-dies-of-sigbus.md)
+- [SQLite on two mounts dies of `SIGBUS` (half open)](bugs/kernel/sqlite-dies-of-sigbus.md)
 - [W7: a name that was renamed away still resolved](bugs/kernel/stale-names.md)
 - [An override left a cycle of parents](bugs/kernel/stale-parents.md)
 - [P7: a `stat` of a saved file waits for the store, behind another program's call (half open)](bugs/kernel/stat-waits-behind-another-call.md)
@@ -389,6 +488,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [W1: two mounts both won one rename](bugs/kernel/two-mounts-win-one-rename.md)
 - [Two reads of resident bytes made a mount spin for ever (H1)](bugs/kernel/two-reads-spin-for-ever.md)
 - [A caller that could not be read got the bold answer](bugs/kernel/unseen-callers-get-the-bold-answer.md)
+- [In root's overlay, a user could not make a removed name again](bugs/kernel/user-cannot-replace-a-whiteout.md)
 - [32-bit programs without large-file support get `EOVERFLOW` (open)](bugs/kernel/wide-inode-numbers.md)
 - [A woken thread passed for one that had filed its reply](bugs/kernel/woken-thread-passes-for-asleep.md)
 - [A write-back undid another mount's truncation](bugs/kernel/write-back-undoes-a-cut.md)
@@ -398,7 +498,9 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bugs/operating/bad-roster-strands-a-server.md)
 - [After a bounce, readers of saved names waited for the store (mended for near mounts)](bugs/operating/bounce-holds-up-saved-names.md)
+- [Brackets in a directory's name passed for the job's worker](bugs/operating/brackets-name-a-worker.md)
 - [Two changes of servers that began together did not see each other](bugs/operating/changes-of-servers-at-once.md)
+- [`jobs` and `evict` skipped the added shards, and gave 0](bugs/operating/commands-skip-added-shards.md)
 - [An option could have no comma, and a long label could not be evicted](bugs/operating/commas-and-long-labels.md)
 - [`deputy down` succeeded over lost work](bugs/operating/down-is-silent-over-a-loss.md)
 - [`replace-server` fails when it is run again after its last step](bugs/operating/finished-replacement-is-refused.md)
@@ -406,6 +508,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A cluster could be formed twice (L5)](bugs/operating/formed-twice.md)
 - [A hang-up ended a mount under `nohup`](bugs/operating/hang-up-ends-a-mount-under-nohup.md)
 - [Huge pages filled small servers](bugs/operating/huge-pages-fill-small-servers.md)
+- [`jobs --dead` listed an idle job](bugs/operating/idle-job-is-called-dead.md)
 - [Idle threads kept so much memory that an empty file system was full](bugs/operating/idle-threads-keep-memory.md)
 - [`init` overwrote a live cluster's keys](bugs/operating/init-overwrites-keys.md)
 - [A first `deputy up` that was interrupted could not be run again](bugs/operating/interrupted-first-up.md)
@@ -416,16 +519,22 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [`add-server` with an old cluster.toml erased two replicas of three](bugs/operating/old-description-erases-replicas.md)
 - [A mount with an old cluster.toml read another cluster's bytes, and saved into its store](bugs/operating/old-description-reaches-another-cluster.md)
 - [H9: `--on-loss` leaves the mount read-only](bugs/operating/on-loss-runs-too-early.md)
+- [One kind of violation hid all others from `fsck`](bugs/operating/one-kind-of-violation-hides-the-rest.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bugs/operating/private-bytes-readable-on-disk.md)
 - [A server that logs only warnings ends as soon as it has started](bugs/operating/quiet-server-ends-at-once.md)
+- [`remove-server` chose a server that could not join, and never returned](bugs/operating/removal-chooses-a-server-that-stands-aside.md)
 - [A removed server's roster was accepted](bugs/operating/removed-server-brings-a-roster.md)
+- [A replaced mount lost stores and locks in silence](bugs/operating/replaced-mount-loses-stores-and-locks.md)
+- [`replace-server` undid edits of `cluster.toml`](bugs/operating/replacement-undoes-edits.md)
 - [A returning server took more than its memory](bugs/operating/returning-server-overruns-its-memory.md)
 - [A removed file keeps its room for up to 20 s after its last close (open)](bugs/operating/room-comes-back-late.md)
 - [`deputy down`, interrupted and run again, succeeded over lost work](bugs/operating/second-down-hides-a-loss.md)
 - [A second mount covered a live one, and `sync -f` missed its loss](bugs/operating/second-mount-covers-the-first.md)
+- [The guide's cluster never formed with Debian's hosts file](bugs/operating/server-listens-on-loopback.md)
 - [A server's own client dialled the servers' former addresses](bugs/operating/servers-own-client-dials-old-addresses.md)
 - [A shard that went down held up all that a distant mount had on others](bugs/operating/shard-outage-holds-up-a-distant-mount.md)
 - [S6: silent connections block `deputy loss`](bugs/operating/silent-connections-block-loss.md)
+- [`status` said that every shard served while all disks were full](bugs/operating/status-beside-full-disks.md)
 - [`status` forgot that clients could not reach a server](bugs/operating/status-forgets-an-unreachable-server.md)
 - [`status` was healthy beside a damaged pack](bugs/operating/status-misses-a-damaged-pack.md)
 - [`status` called a cluster healthy whose store took no writes](bugs/operating/status-misses-a-full-store.md)
@@ -476,6 +585,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 ### Restores
 
 - [A mount saved into the bucket that a restore had given up](bugs/restores/abandoned-store-is-ahead.md)
+- [A shard that was added again after a restore repeated its inode numbers](bugs/restores/added-shard-repeats-its-inodes.md)
 - [A backup that was started beside the live cluster deleted what that saved](bugs/restores/backup-beside-the-live-cluster.md)
 - [After an override from backups older than a move, a shard had no leader for good](bugs/restores/backup-from-before-a-move.md)
 - [The guide's backup lacked the credentials of a cluster that was started afresh](bugs/restores/backup-lacks-credentials.md)
@@ -485,36 +595,48 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Clones served beside originals that could not answer](bugs/restores/clones-serve-beside-their-originals.md)
 - [Names that an override leaves dangling could not be removed](bugs/restores/dangling-names-after-an-override.md)
 - [A disk without a stamp undid a restore](bugs/restores/disk-without-a-stamp-undoes-a-restore.md)
+- [The disk cache gave another file's bytes after a restore from before the first start](bugs/restores/first-era-comes-twice.md)
 - [A server that was frozen through a restore stopped the restored cluster](bugs/restores/frozen-server-outlives-a-restore.md)
+- [A clone that an override gave up kept its source for good](bugs/restores/given-up-clone-holds-its-source.md)
 - [The guide's backup and restore could destroy saved data](bugs/restores/guide-backup-destroys-data.md)
 - [Half of a rename outlived `fsck --repair`](bugs/restores/half-a-rename-outlives-the-repair.md)
 - [An override just after a restart ended all sessions](bugs/restores/hasty-override-ends-sessions.md)
 - [After an override, newly synced files gave EIO (L7)](bugs/restores/holes-are-shared-after-an-override.md)
+- [An interrupted override was refused, and nothing alerted](bugs/restores/interrupted-override.md)
+- [A large repair never ended, so its shard stayed shut](bugs/restores/large-repair-never-ends.md)
 - [A late upload replaced a saved file after servers and store were restored](bugs/restores/late-upload-after-a-restore.md)
 - [A late write put the marks back for good](bugs/restores/late-write-puts-the-marks-back.md)
 - [Listings starved a cold start](bugs/restores/listings-starve-a-cold-start.md)
+- [`lost+found` kept claims and expiries](bugs/restores/lost-and-found-keeps-claims.md)
 - [A disk from a time that a restore gave up replaced the good replicas](bugs/restores/lost-disk-joins-without-the-store.md)
 - [Beyond 64 waiters for locks, one was passed over](bugs/restores/many-lock-waiters-are-passed-over.md)
 - [A mount with no session was not told that an override had given up its work](bugs/restores/mount-without-a-session-misses-an-override.md)
 - [`mv` of the store to another disk loses synced files (open)](bugs/restores/mv-of-the-store.md)
 - [After an override, no tool could reach a saved tree that had lost its name](bugs/restores/nameless-trees-after-an-override.md)
 - [An old copy of the store took synced files](bugs/restores/old-copy-of-the-store.md)
+- [An old `lost+found` stopped all later repairs from naming anything](bugs/restores/old-lost-and-found-stops-repairs.md)
 - [Inode numbers repeated when one backup was started twice](bugs/restores/one-backup-started-twice.md)
 - [An override chose a disk that a restore had missed](bugs/restores/override-chooses-a-lost-disk.md)
 - [An override ended leases early if the recall timeout had been lowered](bugs/restores/override-cuts-leases-short.md)
+- [An override let a revoked worker back in](bugs/restores/override-forgets-a-revocation.md)
 - [`deputy override` gave up on a slow store](bugs/restores/override-gives-up-on-a-slow-store.md)
 - [After an override, the new garbage of every mount that stayed was kept too](bugs/restores/override-keeps-new-garbage.md)
+- [An override left a seal half undone](bugs/restores/override-leaves-a-seal-half-undone.md)
 - [An override gave up a connected mount's work, and the mount said "Nothing is lost"](bugs/restores/override-loses-work-in-silence.md)
 - [An override took an old backup, though a server without a vote had more](bugs/restores/override-passes-over-a-learner.md)
 - [An override was refused while a cold start recorded its era](bugs/restores/override-refused-while-an-era-is-recorded.md)
 - [A sync after an override succeeded for a file whose pack was gone](bugs/restores/override-revives-a-session.md)
+- [An override revived an expiry, which removed later files on intact shards](bugs/restores/override-revives-an-expiry.md)
+- [An override to before an upgrade skipped the newer repairs](bugs/restores/override-to-before-an-upgrade.md)
 - [With five replicas, overrides on both sides of a partition gave two leaders](bugs/restores/overrides-give-two-leaders.md)
 - [An override took the bytes of clones on other shards](bugs/restores/overrides-take-the-bytes-of-clones.md)
 - [The packs of a disk that was kept aside were collected](bugs/restores/packs-of-a-passed-over-disk.md)
 - [A disk that an override had passed over dropped the end of its log](bugs/restores/passed-over-disk-drops-its-tail.md)
 - [A running majority that an override had passed over went on confirming changes](bugs/restores/passed-over-majority-goes-on.md)
+- [The balancer chose a passed-over server as a replacement](bugs/restores/passed-over-server-is-chosen.md)
 - [Servers that an override had passed over did harm on their return (L6)](bugs/restores/passed-over-servers-return.md)
 - [After `fsck --repair`, a directory gave `ENOENT` or got its mount evicted](bugs/restores/removed-copy-outlives-the-repair.md)
+- [Two ways in which a repair left its shard shut](bugs/restores/repair-leaves-the-shard-shut.md)
 - [Restored disks took a shard back in time (L4)](bugs/restores/restored-disks-go-back-in-time.md)
 - [After a restore from snapshots, one missed disk stopped every shard for good](bugs/restores/restored-servers-vouch-for-a-missed-disk.md)
 - [A server took the right store for an old copy](bugs/restores/right-store-passes-for-a-copy.md)
@@ -524,6 +646,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A slow listing believed a server's lasting marks](bugs/restores/slow-listing-believes-lasting-marks.md)
 - [An old disk of a shard's only replica took that shard back](bugs/restores/sole-replicas-old-disk.md)
 - [Servers that were started elsewhere served beside those that were only cut off](bugs/restores/stand-ins-outwait-nothing.md)
+- [`statfs` hung after a restore from before `add-shards`](bugs/restores/statfs-hangs-after-a-restore.md)
 - [A store that lost its last marks needed an operator](bugs/restores/store-loses-its-last-marks.md)
 - [A thawed server voted without what its stand-in had saved (L12)](bugs/restores/thawed-server-votes.md)
 - [A store that throttled kept rebooted servers down](bugs/restores/throttling-keeps-rebooted-servers-down.md)
