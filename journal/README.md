@@ -7,6 +7,7 @@
 Each says what was run, on which machines, and what stopped it from going faster.
 
 - [Clones and sealed trees, in counts](measurements/clones-and-seals.md)
+- [What format 11 and its fixes cost](measurements/cost-of-format-11.md)
 - [What the fixes since af270e7 cost](measurements/cost-of-the-fixes.md)
 - [The farm's speed](measurements/farm-speed.md)
 - [Figures from before homes and packed inodes](measurements/figures-before-homes.md)
