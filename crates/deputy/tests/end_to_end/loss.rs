@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use deputy_local::{Condition, Node, Signal};
@@ -234,29 +235,55 @@ pub(crate) fn assert_stores_are_lost(mount: &Path, file: &Path) {
 }
 
 /// Mount 0 stores into the file `name`, after it was evicted and mount 1 has written there. It is stopped, or it would drop the page.
-fn store_into_a_stale_page(cluster: &TestCluster, name: &str) {
+///
+/// False if that could not be set up: the kernel may write the page back between the store's fault and the store, which then waits for the mount.
+#[must_use]
+fn store_into_a_stale_page(cluster: &TestCluster, name: &str) -> bool {
     let mapping = Mapping::new(&open_both_ways(&cluster.mount(0).join(name)), ProtFlags::WRITE).unwrap();
     mapping.store(0, 1);
     mapping.sync().unwrap();
     mapping.pause_with_first_page(cluster);
     let mut theirs = File::options().write(true).open(cluster.mount(1).join(name)).unwrap();
     theirs.write_all(b"theirs").and_then(|()| theirs.sync_all()).unwrap();
-    mapping.store(1, 2);
-    cluster.resume(&[Node::Mount(0)]);
-    assert_eq!(mapping.sync(), Err(Errno::IO));
+    let wchan = format!("/proc/self/task/{}/wchan", rustix::thread::gettid().as_raw_pid());
+    let waits =
+        || ["writeback", "folio_wait"].iter().any(|it| fs::read_to_string(&wchan).unwrap().contains(it));
+    let is_stored = AtomicBool::new(false);
+    let is_set_up = std::thread::scope(|scope| {
+        let waker = scope.spawn(|| {
+            eventually("the store is made, or waits", || is_stored.load(Ordering::SeqCst) || waits());
+            let is_set_up = is_stored.load(Ordering::SeqCst);
+            cluster.resume(&[Node::Mount(0)]);
+            is_set_up
+        });
+        mapping.store(1, 2);
+        is_stored.store(true, Ordering::SeqCst);
+        waker.join().unwrap()
+    });
+    if is_set_up {
+        assert_eq!(mapping.sync(), Err(Errno::IO));
+    }
+    is_set_up
 }
 
 #[test]
 fn stores_that_are_refused_after_an_eviction_are_a_loss() {
-    let cluster = cluster_with("head -c 8192 /dev/zero | tee f >g");
-    let mount = cluster.mount(0);
-    store_into_a_stale_page(&cluster, "f");
-    assert_stores_are_lost(&mount, &mount.join("f"));
+    eventually("both stores have been made on a stopped mount", || {
+        let cluster = cluster_with("head -c 8192 /dev/zero | tee f >g");
+        let mount = cluster.mount(0);
+        if !store_into_a_stale_page(&cluster, "f") {
+            return false;
+        }
+        assert_stores_are_lost(&mount, &mount.join("f"));
 
-    // The kernel keeps an error of its own for the next syncfs. Accepting leaves none for an innocent job.
-    store_into_a_stale_page(&cluster, "g");
-    assert!(accept_loss(&mount).contains("stores through a mapping"));
-    syncfs(&mount).unwrap();
+        // The kernel keeps an error of its own for the next syncfs. Accepting leaves none for an innocent job.
+        if !store_into_a_stale_page(&cluster, "g") {
+            return false;
+        }
+        assert!(accept_loss(&mount).contains("stores through a mapping"));
+        syncfs(&mount).unwrap();
+        true
+    });
 }
 
 /// The script that the operator's guide gives for `--on-loss`.
