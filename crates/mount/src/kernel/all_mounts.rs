@@ -85,10 +85,13 @@ impl Search {
     }
 
     fn add_namespace(&mut self, name: PathBuf, found: &OwnedFd) -> io::Result<()> {
-        if self.views.insert((name, "/".into())) {
+        let view = (name, "/".into());
+        if !self.views.contains(&view) {
             let namespace = File::open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
             let visitor = std::thread::Builder::new().spawn(move || visit(&namespace))?;
             let (text, root) = visitor.join().expect("a panic ends the process")?;
+            // Only now, since the table of one of its threads may yet be read if this has failed.
+            self.views.insert(view);
             self.add_table(&text, Some(root));
         }
         Ok(())
