@@ -161,17 +161,20 @@ fn a_kept_tree_is_removed_after_its_dead_jobs_eviction_and_not_while_its_job_run
     eventually("the other has gone too", || list(&cluster.mount(1)).is_empty());
 }
 
+/// Without credentials, a server says so as soon as it would look at a tree.
 #[test]
 fn no_server_takes_a_running_job_with_a_named_certificate_for_gone() {
     let cluster = cluster_with("true");
+    let _respite = NoRemovals::begin(&cluster);
     let mut job = start_kept(&cluster, "job", "read _");
     assert!(succeed(&mut cluster.command("who /job")).contains("certificate mount-0"));
-    let recalls = || cluster.metric(Node::Server(0), "deputy_shard_recalls_total");
-    let before = recalls();
+    let has_tried =
+        || cluster.servers().into_iter().any(|it| cluster.log(it).contains("cannot remove a job's tree"));
     std::thread::sleep(std::time::Duration::from_secs(4));
-    assert_eq!(recalls(), before);
+    assert!(!has_tried());
     job.go_on();
     assert_eq!(job.end(), (Some(0), String::new()));
+    eventually("a server tries once the job has gone", has_tried);
 }
 
 #[test]
