@@ -771,6 +771,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [No random seed caught a planted bug any more](bugs/testing/no-seed-caught-a-planted-bug.md)
 - [Seeds beyond the usual range failed](bugs/testing/oracle-false-alarms.md)
 - [The oracle refused a load of a store that a write then covered](bugs/testing/oracle-forgets-a-covered-store.md)
+- [A test counted a recall beside a running job](bugs/testing/recall-beside-a-running-job.md)
 - [A test's store waited for the mount that it had stopped](bugs/testing/store-waits-for-a-stopped-mount.md)
 - [Two test suites could choose the same port](bugs/testing/suites-share-ports.md)
 - [A test killed a server that had yet to answer](bugs/testing/test-killed-a-server-before-its-answer.md)
