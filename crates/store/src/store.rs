@@ -196,10 +196,12 @@ impl Threads {
 }
 
 /// `spawn_blocking` panics if it can start no thread, as at a cgroup's limit, unless its pool has one. So this work never ends, but keeps
-/// going to the back of the queue. If it finds itself on the `last` thread again, others may be waiting for that.
+/// going to the back of the queue. If it finds itself on the `last` thread again and no other can be started, work may be waiting for that.
+/// It hurries only then, since each of its turns wakes an idle thread and so keeps that alive.
 fn keep_a_thread(last: Option<ThreadId>) {
     let thread = Some(std::thread::current().id());
-    std::thread::sleep(if thread == last { SCARCE_THREAD_PAUSE } else { IDLE_THREAD_LIFE * 4 / 5 });
+    let is_scarce = thread == last && std::thread::Builder::new().spawn(|| ()).map(|it| it.join()).is_err();
+    std::thread::sleep(if is_scarce { SCARCE_THREAD_PAUSE } else { IDLE_THREAD_LIFE * 4 / 5 });
     tokio::task::spawn_blocking(move || keep_a_thread(thread));
 }
 
