@@ -19,4 +19,4 @@ The mount's unit has `TasksMax=infinity`. By reading, it also gave up after five
 
 **Cost.** Two more idle threads in each process that has a store, which wake 2.5 times a second. At the limit, the first call can wait 0.4 s.
 
-**A regression of the first fix.** The work that keeps a thread took its short pause whenever it found itself on the same thread again. On a busy machine that is usual, since the thread that queues it is the first to be free. It then woke an idle thread each millisecond, so a burst's threads never ended, and `a_trickle_of_calls_does_not_keep_the_threads_of_a_burst_alive` failed once. That is by reading. It now hurries only if it also fails to start a thread.
+**A regression of the first fix.** The work that keeps a thread took its short pause whenever it found itself on the same thread again. On a busy machine that is usual, since the thread that queues it is the first to be free. It then woke an idle thread each millisecond, so a burst's threads never ended, and `a_trickle_of_calls_does_not_keep_the_threads_of_a_burst_alive` failed once. It now hurries only if it also fails to start a thread. On one core under `chrt --batch`, that test failed 8 times of 8 before, and none of 8 after.
