@@ -25,6 +25,14 @@ pub(crate) enum Wait {
 /// How long a worker has waited for each cause.
 pub(crate) type Waited = BTreeMap<Wait, Duration>;
 
+pub(crate) fn total<'a>(parts: impl IntoIterator<Item = &'a Waited>) -> Waited {
+    let mut total = Waited::new();
+    for (&wait, &span) in parts.into_iter().flatten() {
+        *total.entry(wait).or_default() += span;
+    }
+    total
+}
+
 impl Wait {
     pub(crate) fn of(call: &Call) -> Wait {
         match call {

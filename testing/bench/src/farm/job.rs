@@ -16,9 +16,11 @@ use super::measurement::Counts;
 use super::phases::{Phase, Progress};
 use super::projects::Checkout;
 use super::scratch::{Imports, Scratch};
+use super::workers::Stint;
 use crate::executor::{Session, name};
 use crate::fault::Fault;
 use crate::source::{SOURCE_MTIME, Source};
+use crate::waits::{self, Waited};
 
 /// A build compiles one source file in this many.
 const FILES_PER_OBJECT: usize = 10;
@@ -30,7 +32,8 @@ const PACE: Duration = Duration::from_millis(50);
 /// What a worker did, and what it left when its time was up.
 pub(super) struct WorkerResult {
     pub(super) counts: Counts,
-    pub(super) progress: Option<Progress>,
+    pub(super) progress: Progress,
+    pub(super) stint: Stint,
     job: Name,
     temps: Vec<(Ino, Name)>,
 }
@@ -91,8 +94,11 @@ pub(super) struct Builder {
     job: Name,
     scratch: Scratch,
     counts: Counts,
-    /// Kept only in a farm whose workers run one job each.
-    progress: Option<Progress>,
+    progress: Progress,
+    /// When the job began, while it is the first whole one.
+    timed_since: Option<Instant>,
+    /// In the phases that have ended, of all jobs.
+    waited: Waited,
     /// With a capped rate, when the changes made so far should have taken until.
     paced: Instant,
 }
@@ -101,16 +107,16 @@ impl Builder {
     pub(super) fn new(session: Session, farm: Arc<Farm>, id: u64) -> Builder {
         let mut rng = Rng::with_seed(farm.seed.rotate_left(32) ^ id).fork();
         let (scratch, paced) = (Scratch::new(rng.fork()), farm.start);
-        let (job, counts) = Default::default();
-        Builder { session, farm, id, rng, job, scratch, counts, progress: None, paced }
+        let (job, counts, timed_since, waited) = Default::default();
+        let progress = Progress { worker: id, phases: Vec::new() };
+        Builder { session, farm, id, rng, job, scratch, counts, progress, timed_since, waited, paced }
     }
 
     pub(super) async fn work(mut self) -> WorkerResult {
         let farm = self.farm.clone();
         let stagger = (farm.end.since(farm.start) / 20).min(Duration::from_secs(2));
         self.session.sleep_until(farm.start + stagger.mul_f64(self.rng.f64())).await;
-        let began = self.session.recently().since(farm.start);
-        self.progress = farm.once.then(|| Progress { worker: self.id, began, phases: Vec::new() });
+        let began = self.session.recently();
         self.session.take_waited();
         for number in 0.. {
             let age = self.session.recently().since(farm.start) * farm.ageing;
@@ -118,6 +124,7 @@ impl Builder {
             let source = checkout.source();
             let is_cut = number == 0 && !farm.once;
             let dirs = if is_cut { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };
+            self.timed_since = (number == u64::from(!farm.once)).then(|| self.session.recently());
             self.job = name(format_args!("job{}.{number}", self.id));
             match self.run_job(checkout, dirs).await {
                 Ok(()) => {
@@ -134,7 +141,14 @@ impl Builder {
         self.session.report(self.session.sync().await);
         let Scratch { changes: scratch_changes, imports, .. } = self.scratch;
         let counts = Counts { scratch_changes, imports, ..self.counts };
-        WorkerResult { counts, progress: self.progress, job: self.job, temps: self.scratch.abandon() }
+        let stint = Stint {
+            worker: self.id,
+            lasted: self.session.recently().since(began),
+            changes: counts.private_changes + scratch_changes,
+            jobs: counts.jobs,
+            waited: waits::total([&self.waited, &self.session.take_waited()]),
+        };
+        WorkerResult { counts, progress: self.progress, stint, job: self.job, temps: self.scratch.abandon() }
     }
 
     /// Gives up on a job. What it leaves behind goes with the workspace.
@@ -176,9 +190,10 @@ impl Builder {
     }
 
     fn end_phase(&mut self) {
-        if let Some(progress) = &mut self.progress {
-            let ended = self.session.recently().since(self.farm.start);
-            progress.phases.push(Phase { ended, waited: self.session.take_waited() });
+        let waited = self.session.take_waited();
+        self.waited = waits::total([&self.waited, &waited]);
+        if let Some(began) = self.timed_since {
+            self.progress.phases.push(Phase { ended: self.session.recently().since(began), waited });
         }
     }
 

@@ -15,6 +15,7 @@ use serde_json::{Map, Value, json};
 use super::phases::{self, Progress};
 use super::projects::Unpacked;
 use super::storage::Reading;
+use super::workers::{self, Stint};
 use crate::contents::Seed;
 use crate::latency::Latencies;
 use crate::report::{self, Throughput};
@@ -65,6 +66,7 @@ pub(super) struct Measurement {
     pub(super) store: Vec<Reading>,
     pub(super) counts: Counts,
     pub(super) jobs: Vec<Progress>,
+    pub(super) stints: Vec<Stint>,
     pub(super) work: Option<Work>,
     pub(super) mishaps: Mishaps,
 }
@@ -103,8 +105,9 @@ struct Figures<'a> {
     /// The mean share of workers whose writes were waiting, by cause: in the whole run, and in each ten seconds.
     percent_in_writes: Map<String, Value>,
     percent_in_writes_by_10_s: Map<String, Value>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    phases: Option<Map<String, Value>>,
+    workers: Value,
+    /// Of each worker's first whole job.
+    phases: Map<String, Value>,
     store_by_second: &'a [Reading],
     #[serde(skip_serializing_if = "Option::is_none")]
     raw: Option<&'a Measurement>,
@@ -177,7 +180,8 @@ impl Measurement {
                     .map(|it| self.percent_waiting(cause, it).round() as u64)
                     .collect()
             }),
-            phases: (!self.jobs.is_empty()).then(|| phases::figures(&self.jobs)),
+            workers: workers::figures(&self.stints),
+            phases: phases::figures(&self.jobs),
             store_by_second: &self.store,
             raw: is_part.then_some(self),
         };
@@ -216,6 +220,7 @@ impl Measurement {
         self.store.extend(other.store);
         self.counts.merge(&other.counts);
         self.jobs.extend(other.jobs);
+        self.stints.extend(other.stints);
         self.work = self.work.take().or(other.work);
         self.mishaps.merge(other.mishaps);
     }

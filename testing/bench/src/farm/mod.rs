@@ -8,8 +8,10 @@ mod projects;
 mod scratch;
 mod separate;
 mod storage;
+mod workers;
 mod zipf;
 
+use std::mem;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -72,9 +74,9 @@ pub(crate) struct Args {
     /// Have one session make every job's directory
     #[arg(long)]
     scheduler: bool,
-    // Gains the times of a job's phases, and no speed. Off since a real farm's workers are not in step. Turn it on to
-    // see where the time goes. See journal/measurements/where-the-time-goes.md.
-    /// Have every worker run just one whole job, and report its phases; --seconds is then a time limit
+    // Gains the time for a set amount of work, and no speed. Off since a real farm's workers are not in step. Turn it on to
+    // see the long tail. See journal/measurements/where-the-time-goes.md.
+    /// Have every worker run just one whole job; --seconds is then a time limit
     #[arg(long)]
     once: bool,
     // Gains a short run that meets what a long one does, and no speed. Off since the farm's projects get a revision
@@ -211,7 +213,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     measurement.store = gauge.map(Gauge::finish).unwrap_or_default();
     for worker_result in &mut worker_results {
         measurement.counts.merge(&worker_result.counts);
-        measurement.jobs.extend(worker_result.progress.take());
+        measurement.jobs.push(mem::take(&mut worker_result.progress));
+        measurement.stints.push(mem::take(&mut worker_result.stint));
     }
     wait_for_all(inspecting)?;
     if args.start_at.is_some() && before.is_some() {

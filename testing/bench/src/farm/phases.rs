@@ -7,23 +7,22 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::rounding::{ratio, seconds};
-use crate::waits::{Wait, Waited};
+use crate::waits::{self, Wait, Waited};
 
 const PHASES: [&str; 5] = ["unpack", "first_sync", "build", "remove", "last_sync"];
 /// So many of the workers that end a phase last are named.
 const NAMED: usize = 8;
 
-/// One worker's job, as far as it has come.
+/// One worker's first whole job, as far as it has come.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Progress {
     pub(super) worker: u64,
-    /// Like the ends of the phases, this counts from the start of the farm.
-    pub(super) began: Duration,
     pub(super) phases: Vec<Phase>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Phase {
+    /// Since the start of the job.
     pub(super) ended: Duration,
     pub(super) waited: Waited,
 }
@@ -60,10 +59,7 @@ pub(super) fn figures(jobs: &[Progress]) -> Map<String, Value> {
 /// A worker that is in no wait is computing, or is waiting for a processor that it shares with others.
 fn spent(passes: &[Pass]) -> Value {
     let mean = |total: Duration| ratio(total.as_secs_f64(), passes.len() as f64);
-    let mut waited = Waited::new();
-    for (&wait, &span) in passes.iter().flat_map(|pass| &pass.phase.waited) {
-        *waited.entry(wait).or_default() += span;
-    }
+    let waited = waits::total(passes.iter().map(|pass| &pass.phase.waited));
     json!({
         "mean_s": mean(passes.iter().map(|pass| pass.phase.ended - pass.began).sum()),
         "waited_s": waited.into_iter().map(|(wait, total)| (wait, mean(total))).collect::<BTreeMap<Wait, _>>(),
@@ -73,7 +69,7 @@ fn spent(passes: &[Pass]) -> Value {
 impl Progress {
     fn pass(&self, index: usize) -> Option<Pass<'_>> {
         let phase = self.phases.get(index)?;
-        let began = self.phases[..index].last().map_or(self.began, |before| before.ended);
+        let began = self.phases[..index].last().map_or(Duration::ZERO, |before| before.ended);
         Some(Pass { worker: self.worker, began, phase })
     }
 }
@@ -88,7 +84,7 @@ mod tests {
             ended: Duration::from_secs(ended),
             waited: [(Wait::Write, Duration::from_millis(500))].into(),
         };
-        let job = |worker| Progress { worker, phases: vec![phase(worker), phase(20)], ..Progress::default() };
+        let job = |worker| Progress { worker, phases: vec![phase(worker), phase(20)] };
         let mut jobs: Vec<_> = (1..=10).map(job).collect();
         jobs[0].phases.pop();
         let figures = figures(&jobs);
