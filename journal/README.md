@@ -28,6 +28,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [Ten times the farm](measurements/ten-times-the-farm.md)
 - [The farm through failures](measurements/the-farm-through-failures.md)
 - [Where the time goes on one machine](measurements/the-time-on-one-machine.md)
+- [Twice the farm on the same servers](measurements/twice-the-farm.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Decisions
