@@ -10,8 +10,8 @@ use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Chunk, Extent, Format, Health, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, PackStamp,
-    Principal, Query, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span,
-    Stock, decode, encode,
+    Principal, Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space,
+    Spaces, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -19,6 +19,7 @@ use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark, Repair};
 use crate::leader::{Headroom, Leader, Load, View};
+use crate::name_waits::NameWaits;
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::pacer::Pacer;
@@ -44,6 +45,7 @@ pub struct Shard {
     /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
     outbox: Outbox,
+    name_waits: NameWaits,
     pacer: Pacer,
     is_between_beats: bool,
     audits: Audits,
@@ -75,6 +77,7 @@ impl Shard {
             lookout: Lookout::new(config.liveness()),
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
+            name_waits: NameWaits::default(),
             pacer: Pacer::default(),
             is_between_beats: false,
             audits: Audits::default(),
@@ -148,7 +151,7 @@ impl Shard {
         self.hint = leader;
         self.lookout.on_leader_changed();
         if let Some(former) = self.leader.take() {
-            self.outbox.take_in(&mut self.outputs);
+            self.fill_outbox();
             self.outbox.on_resigned();
             former.resign(leader, &mut self.outputs);
             self.state.end_surveys();
@@ -158,6 +161,9 @@ impl Shard {
 
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
         self.pacer.on_request(conn, &request);
+        if let Some(id) = query_for_name(&request).filter(|_| self.leader.is_some()) {
+            self.name_waits.on_query(now, conn, id);
+        }
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
             // No leader would welcome it.
@@ -408,16 +414,7 @@ impl Shard {
 
     /// Whether it may well answer `request` from memory, so that the beat would be all that its caller waited for.
     pub fn takes_between_beats(request: &Request) -> bool {
-        matches!(
-            request,
-            Request::Query {
-                query: Query::Right {
-                    intent: Intent::Change { .. } | Intent::Lookup { creating: Some(_), .. },
-                    ..
-                },
-                ..
-            }
-        )
+        query_for_name(request).is_some()
     }
 
     /// Between two beats, what it decides is logged in a few extra entries. Once those are in flight, it waits for one to be applied.
@@ -428,6 +425,7 @@ impl Shard {
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.lookout.tick(now);
+        self.name_waits.tick(now);
         self.pacer.tick(now, self.config.policy.crowd);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
@@ -440,6 +438,7 @@ impl Shard {
     /// The next log entry, if there is anything to say and room in the pipeline.
     pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
         let leader = self.leader.as_mut()?;
+        self.name_waits.set_time(now);
         let entry = leader.propose(now, self.is_between_beats, &self.state, &mut self.outputs);
         self.outbox.pace(now, self.pacer.beat(), leader.has_entries_in_flight());
         entry.map(|entry| encode(&entry))
@@ -462,8 +461,9 @@ impl Shard {
         self.surveys.after_entry(self.state.basis().entries, checked, has_commands);
         self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
+        self.name_waits.set_time(now);
+        self.fill_outbox();
         if let Some(leader) = &mut self.leader {
-            self.outbox.take_in(&mut self.outputs);
             self.outbox.on_checked(checked);
             if events.show_a_batch_taken() {
                 self.outbox.on_batch_taken(self.state.basis().entries);
@@ -535,9 +535,15 @@ impl Shard {
             .unwrap_or(Reachability::Unknown)
     }
 
-    pub fn poll_output(&mut self) -> Option<Output> {
+    fn fill_outbox(&mut self) {
+        self.outputs.iter().for_each(|output| self.name_waits.on_entering_outbox(output));
         self.outbox.take_in(&mut self.outputs);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.fill_outbox();
         let mut output = self.outbox.poll()?;
+        self.name_waits.on_leaving(&output);
         if let Output::Reply { reply: Reply::Answer { at, .. }, .. } = &mut output {
             *at = self.state.moment();
         }
@@ -570,10 +576,16 @@ impl Shard {
     }
 }
 
+/// Its id, if it asks for a name to change.
+fn query_for_name(request: &Request) -> Option<QueryId> {
+    let Request::Query { id, query: Query::Right { intent, .. } } = request else { return None };
+    matches!(intent, Intent::Change { .. } | Intent::Lookup { creating: Some(_), .. }).then_some(*id)
+}
+
 /// For operators and checkers.
 impl Shard {
     pub fn status(&self) -> Status {
-        Status::of(&self.state, self.leader.as_ref())
+        Status::of(&self.state, self.leader.as_ref(), self.name_waits.counts())
     }
 
     /// Only a leader knows of any.

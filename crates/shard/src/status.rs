@@ -8,6 +8,7 @@ use deputy_proto::{CertificateName, Claim, Ino, Mode, Seq, SessionId, ShardCount
 use serde::{Deserialize, Serialize};
 
 use crate::leader::Leader;
+use crate::name_waits::NameCounts;
 use crate::state::State;
 
 /// The totals are replicated, so they count from the cluster's first day and survive restarts.
@@ -55,6 +56,9 @@ pub struct Status {
     pub resident_bytes: u64,
     /// Zero unless this replica has the index.
     pub index: deputy_index::Counts,
+    /// Only for its own server's metrics.
+    #[serde(skip)]
+    pub names: NameCounts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +97,7 @@ pub struct Leftovers {
 }
 
 impl Status {
-    pub(crate) fn of(state: &State, leader: Option<&Leader>) -> Status {
+    pub(crate) fn of(state: &State, leader: Option<&Leader>, names: NameCounts) -> Status {
         let (usage, totals) = (state.tree().usage(), state.totals());
         Status {
             inodes: usage.inodes,
@@ -121,6 +125,7 @@ impl Status {
             resident_packs: state.residents().len() as u64,
             resident_bytes: state.residents().memory_bytes() as u64,
             index: leader.and_then(Leader::index_counts).unwrap_or_default(),
+            names,
         }
     }
 }

@@ -84,6 +84,11 @@ pub(crate) struct Args {
     /// Have the projects change this many times as fast
     #[arg(long, value_name = "N", default_value = "1")]
     ageing: NonZero<u16>,
+    // Gains a short run with the waits of a long one, and no speed. Off since a real farm's workers start cold. Turn it on
+    // to time names. See journal/decisions/shards/waits-for-shared-names.md.
+    /// Have each worker use every scratch directory once before the start
+    #[arg(long, requires = "start_at")]
+    warm: bool,
     /// The most changes that one worker makes in a second
     #[arg(long, value_name = "N")]
     rate: Option<NonZero<u32>>,
@@ -108,7 +113,7 @@ struct Farm {
     filling: Filling,
     /// The parent of every job's directory.
     jobs: Ino,
-    scratch: ScratchDirs,
+    scratch: Arc<ScratchDirs>,
     once: bool,
     ageing: u32,
     rate: Option<NonZero<u32>>,
@@ -170,6 +175,13 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 
     let (samples, sampled) = async_channel::bounded(inspector_count);
     let (mailbox, ordered) = async_channel::bounded(sessions);
+    let scratch = Arc::new(scratch);
+    if args.warm {
+        wait_for_all(workers.iter().zip(ids.clone()).map(|(worker, id)| {
+            let scratch = scratch.clone();
+            worker.start(move |it| async move { it.report(scratch.warm_up(&it, id).await) })
+        }))?;
+    }
     let start = wait_for_start(args.start_at)?;
     let before = (args.first_session == 0).then(|| testbed.servers.read()).flatten();
     let start = start.unwrap_or_else(|| now().instant);

@@ -11,6 +11,7 @@ use fastrand::Rng;
 use super::projects::Filling;
 use super::zipf::Zipf;
 use crate::churn::random_name;
+use crate::contents::Contents;
 use crate::executor::{Session, name};
 use crate::fault::Fault;
 
@@ -28,6 +29,16 @@ pub(super) struct ScratchDirs {
 impl ScratchDirs {
     pub(super) fn new(dirs: Vec<Ino>, percent: u8, filling: Filling) -> ScratchDirs {
         ScratchDirs { dirs: Zipf::new(dirs), percent: percent.into(), filling }
+    }
+
+    /// Uses each directory once, as a worker that has been up for a while has.
+    pub(super) async fn warm_up(&self, session: &Session, worker: u64) -> Result<(), Fault> {
+        let (dirs, temp) = (self.dirs.items(), name(format_args!("warm{worker}-")));
+        for &dir in dirs.iter().cycle().skip(worker as usize % dirs.len()).take(dirs.len()) {
+            session.create(dir, &temp, Contents::EMPTY).await?;
+            session.unlink(dir, &temp).await?;
+        }
+        session.sync().await
     }
 }
 
