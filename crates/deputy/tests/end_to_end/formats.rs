@@ -218,11 +218,18 @@ fn goes_on_with_new_numbers_and_checkpoints(cluster: TestCluster) {
     drop(respite);
     bash(&cluster.mount(0), "mkdir new; cp -r in-logs/tree* new; touch new/{1..2000}; sync -f .");
     assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
-    eventually("a checkpoint is in the format that an old cluster starts in", || {
+    let has_checkpoint_in = |format: Format| {
         let header = fs::read(cluster.layout.disk(0).join("checkpoints/0")).unwrap();
-        header[8..10] == Format::OLDEST_WRITTEN.number().to_le_bytes()
+        header[8..10] == format.number().to_le_bytes()
+    };
+    eventually("a checkpoint is in the format that an old cluster starts in", || {
+        has_checkpoint_in(Format::OLDEST_WRITTEN)
     });
     finish_upgrade(&cluster);
+    eventually("a checkpoint is in the newest format", || {
+        bash(&cluster.mount(0), "touch new{1..200}; sync -f .; rm new{1..200}; sync -f .");
+        has_checkpoint_in(Format::NEWEST)
+    });
     restart(&cluster);
     assert_is_whole(&cluster, &cluster.mount(1), &[r"\./new"]);
     bash(&cluster.mount(1), "for tree in in-logs/tree*; do diff -r $tree new/${tree#*/}; done");
