@@ -9,7 +9,7 @@ use deputy_admin::Admin;
 use deputy_local::Node;
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{DEPUTY, TestCluster, bash, list, stop, succeed};
+use crate::harness::{DEPUTY, TestCluster, bash, list, slowdown, stop, succeed};
 use crate::jobs::{Job, job, on_another_machine};
 use crate::loss::{cluster_with, without_store};
 
@@ -55,7 +55,7 @@ fn a_claim_outlasts_its_daemon_and_keeps_the_next_job_out_until_that_forces_it()
 }
 
 /// A job's first entry moves its directory, mostly to a shard that is asked earlier. Since a listing is always under way,
-/// about one move in four comes between the two shards' answers.
+/// about one move in four comes between the two shards' answers. An emulated machine has time for fewer jobs.
 #[test]
 fn a_job_is_listed_while_its_directory_moves_to_another_shard() {
     let cluster = TestCluster::up("--mounts 2 --shards 8");
@@ -64,7 +64,7 @@ fn a_job_is_listed_while_its_directory_moves_to_another_shard() {
     let parents = (0..64).map(|name| cluster.mount(0).join(name.to_string()));
     let parent = parents.max_by_key(|it| it.join("first").metadata().unwrap().ino()).unwrap();
     let mut admin = Admin::new(&cluster.description()).unwrap();
-    for name in 0..200 {
+    for name in 0..if slowdown().is_some() { 40 } else { 200 } {
         let script = "echo; read; touch first; sync -f .; echo; read";
         let mut job = Job::start(&mut job(&parent.join(name.to_string()), script));
         job.line();
