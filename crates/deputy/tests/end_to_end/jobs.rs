@@ -202,13 +202,14 @@ fn cluster_with_long_leases() -> TestCluster {
 }
 
 /// Returns once a job that has saved all has waited longer than its mount's `--save-timeout` for the end of its claim.
-fn end_job_without_servers(cluster: &TestCluster) -> Job {
+/// The job begins with `script`.
+fn end_job_without_servers(cluster: &TestCluster, script: &str) -> Job {
     let mut mount = cluster.command("mount --save-timeout 5s");
     fs::create_dir(cluster.mount(2)).unwrap();
     mount.arg(cluster.mount(2));
     cluster.start(Node::Mount(2), mount);
     eventually("it is mounted", || cluster.mount(2).join("job").exists());
-    let mut job = Job::start(&mut job(&cluster.mount(2).join("job"), "echo; read"));
+    let mut job = Job::start(&mut job(&cluster.mount(2).join("job"), &format!("{script}; echo; read")));
     job.line();
     cluster.kill(&cluster.servers());
     job.go_on();
@@ -220,16 +221,33 @@ fn end_job_without_servers(cluster: &TestCluster) -> Job {
 #[test]
 fn a_job_that_ends_while_the_servers_are_away_leaves_no_claim() {
     let cluster = cluster_with_long_leases();
-    let mut job = end_job_without_servers(&cluster);
+    let mut job = end_job_without_servers(&cluster, "true");
     cluster.revive();
     assert_eq!(job.end().0, Some(0));
     fs::write(cluster.mount(1).join("job/later"), "").unwrap();
 }
 
+/// The end of the claim recalls that right, which a connection that had left unheard would keep for all of the recall timeout.
+#[test]
+fn a_job_that_ends_while_the_servers_are_away_does_not_wait_for_its_own_right_on_its_directory() {
+    let cluster = cluster_with_long_leases();
+    let (view, description) = (cluster.scratch(), cluster.layout.cluster_file());
+    let script = format!(
+        r#"mount --bind .. {0}
+        until [[ $("$0" who --cluster {1} /job | grep -c 'for reading') == 2 ]]; do ls {0}/job; done"#,
+        view.display(),
+        description.display()
+    );
+    let mut job = end_job_without_servers(&cluster, &script);
+    cluster.revive();
+    eventually("the job has ended", watch(&[job.supervisor()]));
+    assert_eq!(job.end().0, Some(0));
+}
+
 #[test]
 fn a_signal_ends_the_wait_for_the_end_of_a_claim() {
     let cluster = cluster_with_long_leases();
-    let mut job = end_job_without_servers(&cluster);
+    let mut job = end_job_without_servers(&cluster, "true");
     kill_process(job.supervisor(), Signal::TERM).unwrap();
     let (_, said) = job.end();
     assert!(said.contains("the next job here may need --force"), "{said}");

@@ -205,6 +205,7 @@ impl Daemon {
 
     /// Returns whether both connections have saved all.
     fn leave(&self) -> bool {
+        self.shared.departure.outlast_claim_of(self.claimed.departure);
         let [shared, claimed] =
             [&self.shared, &self.claimed].map(|&Service { departure, visits, .. }| {
                 move || visits.writers.conclude(|| departure.leave()).is_ok()

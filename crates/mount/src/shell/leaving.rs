@@ -26,7 +26,9 @@ pub(crate) struct Departure {
     save_timeout: Duration,
     pub(super) creates: Creates,
     is_unmounted: AtomicBool,
-    has_ended_claim: AtomicBool,
+    /// It is set once this no longer tries.
+    has_ended_claim: OnceLock<bool>,
+    claimant: OnceLock<&'static Departure>,
     outcome: OnceLock<Result<(), String>>,
     tidy_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
     abort: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -35,7 +37,7 @@ pub(crate) struct Departure {
 
 impl Departure {
     pub(crate) fn new(fs: &'static Mount, save_timeout: Duration) -> Departure {
-        let (creates, is_unmounted, has_ended_claim, outcome, tidy_up, abort, is_awaited) =
+        let (creates, is_unmounted, has_ended_claim, claimant, outcome, tidy_up, abort, is_awaited) =
             Default::default();
         Departure {
             fs,
@@ -43,6 +45,7 @@ impl Departure {
             creates,
             is_unmounted,
             has_ended_claim,
+            claimant,
             outcome,
             tidy_up,
             abort,
@@ -65,9 +68,15 @@ impl Departure {
         self.is_awaited.get_or_init(|| Box::new(is_awaited));
     }
 
-    /// Whether the servers have confirmed that.
+    /// For a job's other connection, once `claimant` is sure to leave too. The end of the claim may recall a right from this one, so
+    /// this says goodbye only afterwards: a goodbye that is not heard would keep that right for all of the recall timeout.
+    pub(crate) fn outlast_claim_of(&self, claimant: &'static Departure) {
+        self.claimant.get_or_init(|| claimant);
+    }
+
+    /// Whether the servers have confirmed the end of the claim.
     pub(crate) fn has_ended_claim(&self) -> bool {
-        self.has_ended_claim.load(SeqCst)
+        self.has_ended_claim.get() == Some(&true)
     }
 
     /// The main thread reports the outcome.
@@ -93,8 +102,10 @@ impl Departure {
                     "the servers have not confirmed the end of the claim; the next job here may need --force"
                 );
             }
+            self.claimant.get().into_iter().for_each(|it| _ = it.has_ended_claim.wait());
             if !driver.shut_down(allowed.saturating_sub(began.elapsed()).max(GOODBYE_TIMEOUT)) {
-                tracing::warn!("not every shard heard goodbye; others may wait out the recall timeout");
+                // Nothing is lost, and a slow machine is cause enough. So it is kept out of a job's standard error.
+                tracing::info!("not every shard heard goodbye; others may wait out the recall timeout");
             }
             self.await_creates(began);
             saved
@@ -166,8 +177,7 @@ impl Departure {
         while must_wait(&outcome) {
             outcome = answer.recv_timeout(LOOK_INTERVAL);
         }
-        self.has_ended_claim.store(outcome == Ok(Ok(())), SeqCst);
-        self.has_ended_claim()
+        *self.has_ended_claim.get_or_init(|| outcome == Ok(Ok(())))
     }
 
     fn call(&self, call: impl Operation<Output = ()>, id: CallId) -> Receiver<Result<(), FsError>> {
