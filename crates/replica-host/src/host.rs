@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::disk::{self, Checkpoints, Copier, DiskError, Identity, Log};
 use crate::handle::Handle;
 use crate::inbox::Inbox;
+use crate::log_thread::{LogThread, Request};
 use crate::queue::spawn;
 use crate::runner::Runner;
 use crate::sink::Sink;
@@ -23,8 +24,8 @@ pub struct Host<M: Machine> {
     dir: PathBuf,
     identity: Identity,
     limits: Limits,
-    /// With what wakes the thread that purges it, which ends when nobody can.
-    disk: Option<(Log, mpsc::SyncSender<()>)>,
+    /// With the way to the thread that writes it, which ends when nobody has one. The thread that purges it then ends too.
+    disk: Option<(Log, mpsc::Sender<Request<M>>)>,
     copier: Arc<Mutex<Copier>>,
     inboxes: Arc<Mutex<Vec<Arc<Inbox<M>>>>>,
     handles: Vec<Handle<M>>,
@@ -44,14 +45,16 @@ impl<M: Machine> Host<M> {
         let log = disk::open(dir, identity, Format::OLDEST_WRITTEN)?;
         let copier = Arc::new(Mutex::new(Copier { disk: dir.to_owned(), identity }));
         let (trimmed, trims) = mpsc::sync_channel(1);
+        let (writer, (writes, requests)) = (LogThread::new(log.clone(), trimmed), mpsc::channel());
         let shards = identity.shards.max(log.shards());
         let (purged, inboxes) = (log.clone(), Arc::new(Mutex::new(Vec::new())));
-        let (watched, disk) = (inboxes.clone(), Some((log, trimmed)));
+        let (watched, disk) = (inboxes.clone(), Some((log, writes)));
         let (dir, handles, threads) = (dir.to_owned(), Vec::new(), Vec::new());
         let mut host = Host { dir, identity, limits, disk, copier, inboxes, handles, threads };
         for shard in (0..shards).map(ShardId) {
             host.add(servers.clone(), machine_config(shard), sink(shard));
         }
+        host.threads.push(spawn("log".to_owned(), move || writer.run(&requests)));
         host.threads.push(spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched)));
         Ok(host)
     }
@@ -63,11 +66,11 @@ impl<M: Machine> Host<M> {
         machine_config: M::Config,
         sink: Box<dyn Sink<M>>,
     ) -> Handle<M> {
-        let (log, trimmed) = self.disk.as_ref().expect("taken only on drop");
+        let (log, writes) = self.disk.as_ref().expect("taken only on drop");
         let shard = ShardId(self.handles.len() as u16);
         let (inbox, checkpoints) = (Arc::new(Inbox::new(shard)), Checkpoints::new(&self.dir, shard));
         let owner = Owner { cluster: self.identity.cluster, shard };
-        let workers = Workers::start(owner, log, &checkpoints, &inbox, trimmed.clone());
+        let workers = Workers::start(owner, log, &checkpoints, &inbox, writes.clone());
         let config =
             Config { shard, server: self.identity.server, servers, seed: seed(), limits: self.limits };
         let runner = Runner::new(inbox.clone(), workers, self.copier.clone(), sink);

@@ -1,13 +1,14 @@
 //! Runs one [`Replica`](deputy_replica::Replica) of every shard over a real disk.
 //!
-//! Each shard has a thread for its core, which never waits for anything but input, and three that wait for the disk
-//! on its behalf: one writes the log, one writes checkpoints, and one reads for followers that are behind.
+//! Each shard has a thread for its core, which never waits for anything but input, and two that wait for the disk
+//! on its behalf: one writes checkpoints, and one reads for followers that are behind. One more thread writes the log for all shards.
 
 mod clock;
 mod disk;
 mod handle;
 mod host;
 mod inbox;
+mod log_thread;
 mod queue;
 mod runner;
 mod sink;

@@ -14,9 +14,7 @@ pub(crate) struct Queue<T> {
     thread: Option<JoinHandle<()>>,
 }
 
-/// Takes the items that have come since.
-pub(crate) type More<'a, T> = &'a dyn Fn() -> Vec<T>;
-type Work<T> = Box<dyn FnMut(Vec<T>, More<T>) + Send>;
+type Work<T> = Box<dyn FnMut(Vec<T>) + Send>;
 
 struct Shared<T> {
     state: Mutex<State<T>>,
@@ -33,11 +31,7 @@ struct State<T> {
 
 impl<T: Send + 'static> Queue<T> {
     /// `work` gets all the items that have gathered. Its thread ends when none has come for `linger`.
-    pub(crate) fn new(
-        name: String,
-        linger: Duration,
-        work: impl FnMut(Vec<T>, More<T>) + Send + 'static,
-    ) -> Queue<T> {
+    pub(crate) fn new(name: String, linger: Duration, work: impl FnMut(Vec<T>) + Send + 'static) -> Queue<T> {
         let state = Mutex::new(State { items: Vec::new(), has_thread: false, is_closed: false });
         let shared = Shared { state, changed: Condvar::new(), work: Mutex::new(Box::new(work)), linger };
         Queue { name, shared: Arc::new(shared), thread: None }
@@ -68,7 +62,7 @@ impl<T> Shared<T> {
             }
             let items = std::mem::take(&mut state.items);
             drop(state);
-            self.work.lock()(items, &|| std::mem::take(&mut self.state.lock().items));
+            self.work.lock()(items);
         }
     }
 }
@@ -101,7 +95,7 @@ mod tests {
     #[test]
     fn items_keep_their_order_though_threads_come_and_go() {
         let (done, seen) = mpsc::channel();
-        let mut queue = Queue::new("test".to_owned(), Duration::ZERO, move |items: Vec<u32>, _| {
+        let mut queue = Queue::new("test".to_owned(), Duration::ZERO, move |items: Vec<u32>| {
             items.into_iter().for_each(|item| done.send((item, thread::current().id())).unwrap())
         });
         for item in 0..1000 {

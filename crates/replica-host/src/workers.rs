@@ -1,17 +1,18 @@
 //! The threads that wait for the disk. Their queues need no bound of their own: the replica limits what it asks for.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
-use std::thread;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
+use deputy_proto::ShardId;
 use deputy_replica::checkpoint::Owner;
 use deputy_replica::{Job, LogWrite, Machine, Role};
 use parking_lot::Mutex;
 
-use crate::disk::{self, Checkpoints, DiskError, FULL_DISK_PAUSE, Log, LogWriter};
+use crate::disk::{self, Checkpoints, DiskError, Log};
 use crate::inbox::{Event, Inbox};
-use crate::queue::{More, Queue};
+use crate::log_thread::Request;
+use crate::queue::Queue;
 
 const CROWDING_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica that has stopped saves no checkpoint, and its rotten entry must not let the log fill the disk.
@@ -23,7 +24,9 @@ const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 const LINGER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Workers<M: Machine> {
-    log: Queue<LogWrite>,
+    shard: ShardId,
+    inbox: Arc<Inbox<M>>,
+    writes: Sender<Request<M>>,
     saves: Queue<Task<M>>,
     reads: Queue<Task<M>>,
     _loading: Queue<()>,
@@ -44,12 +47,12 @@ impl<M: Machine> Workers<M> {
         log: &Log,
         checkpoints: &Checkpoints,
         inbox: &Arc<Inbox<M>>,
-        trimmed: SyncSender<()>,
+        writes: Sender<Request<M>>,
     ) -> Workers<M> {
         let parts = || (log.reader(shard), checkpoints.clone(), inbox.clone());
         let [saves, reads] = ["checkpoint", "read"].map(|name| {
             let (log, checkpoints, inbox) = parts();
-            Queue::new(format!("{name}-{shard}"), LINGER, move |tasks: Vec<Task<M>>, _| {
+            Queue::new(format!("{name}-{shard}"), LINGER, move |tasks: Vec<Task<M>>| {
                 for task in tasks.into_iter().take_while(|_| !inbox.is_closed()) {
                     match task {
                         Task::Job(job) => {
@@ -61,19 +64,16 @@ impl<M: Machine> Workers<M> {
             })
         });
         let (reader, checkpoints, loaded) = parts();
-        let mut loading = Queue::new(format!("load-{shard}"), Duration::ZERO, move |_, _| {
+        let mut loading = Queue::new(format!("load-{shard}"), Duration::ZERO, move |_| {
             loaded.answer(Event::Loaded(Box::new(disk::load(&reader, &checkpoints, owner))))
         });
         loading.push(());
-        let (mut writer, inbox) = (Some(log.writer(shard)), inbox.clone());
-        let write = move |writes, more: More<_>| write_log(&mut writer, writes, more, &inbox, &trimmed);
-        let (log, scrub_at) =
-            (Queue::new(format!("log-{shard}"), LINGER, write), Instant::now() + MIN_SCRUB_INTERVAL);
-        Workers { log, saves, reads, _loading: loading, scrub_at, scrubbing: Arc::default() }
+        let (inbox, scrub_at) = (inbox.clone(), Instant::now() + MIN_SCRUB_INTERVAL);
+        Workers { shard, inbox, writes, saves, reads, _loading: loading, scrub_at, scrubbing: Arc::default() }
     }
 
     pub(crate) fn write(&mut self, write: LogWrite) {
-        self.log.push(write);
+        self.writes.send((self.shard, write, self.inbox.clone())).expect("the log's thread outlasts this");
     }
 
     pub(crate) fn run(&mut self, job: Job<M>) {
@@ -99,32 +99,6 @@ fn scrub<M: Machine>(checkpoints: &Checkpoints, owner: Owner, inbox: &Inbox<M>) 
         .inspect_err(|error| tracing::error!(%error, "the checkpoint is damaged; another will be saved"))
         .ok();
     inbox.answer(Event::Closure(Box::new(move |replica| replica.on_checkpoint_verified(found))));
-}
-
-/// Once the host has stopped while the disk was full, there is no `writer`: a later write would leave a gap.
-fn write_log<M: Machine>(
-    writer: &mut Option<LogWriter>,
-    mut writes: Vec<LogWrite>,
-    more: More<LogWrite>,
-    inbox: &Inbox<M>,
-    trimmed: &SyncSender<()>,
-) {
-    let Some(log) = writer else { return };
-    while !log.has_room_for(&writes) {
-        if inbox.is_closed() {
-            *writer = None;
-            return;
-        }
-        thread::sleep(FULL_DISK_PAUSE);
-        writes.extend(more());
-    }
-    let last = writes[writes.len() - 1].id;
-    let frees_space = writes.iter().any(|write| write.clear || write.trim.is_some());
-    log.write(writes).unwrap_or_else(|error| error.stop());
-    inbox.answer(Event::Logged(last));
-    if frees_space {
-        trimmed.try_send(()).ok();
-    }
 }
 
 /// Purges after each trim, and again and again while dead files crowd the disk.

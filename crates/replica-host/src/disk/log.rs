@@ -1,4 +1,4 @@
-//! Every shard's log, in one `raft-engine`. Writers that arrive together share one sync.
+//! Every shard's log, in one `raft-engine`. The writes of a [`Group`] share one sync.
 //!
 //! The engine knows a log by a group number, and expects a number not to be used again once its log is
 //! deleted. So a shard moves to a new group whenever its log is cleared.
@@ -11,14 +11,13 @@ use std::sync::Arc;
 use deputy_proto::{ShardId, decode, encode};
 use deputy_replica::{Entry, HardState, LogWrite, Payload, Position, contain};
 use lz4::block::CompressionMode;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use raft_engine::Error::Corruption;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::{Entry as Record, EntryType};
 
 use super::error::{At, DiskError};
 use super::files;
-use super::group_commit::GroupCommit;
 use super::log_files::LogFiles;
 use super::salvage;
 
@@ -34,6 +33,8 @@ const UNPURGED_FILES: u64 = 4;
 const COPIED_BYTES: u64 = 4 << 20;
 /// Gives up sooner on bytes that do not compress, such as those of most small files.
 const COMPRESSION: CompressionMode = CompressionMode::FAST(8);
+/// No more writes join a group of this size, since reading any entry reads its whole group.
+const FULL_GROUP_BYTES: usize = 8 << 20;
 const STATE_KEY: &[u8] = b"standing";
 /// A group number is a shard's number, plus this for each time that its log was cleared.
 const GENERATION: u64 = 1 << 16;
@@ -51,17 +52,27 @@ impl MessageExt for RaftEntries {
     }
 }
 
+/// Writes of any shards, as one batch. The engine would write several batches one by one, and sync once. A power cut could then keep a
+/// later one without an earlier, which no start could tell from damage.
+#[derive(Default)]
+pub(crate) struct Group(LogBatch);
+
+impl Group {
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.approximate_size() >= FULL_GROUP_BYTES
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
 
 struct Shared {
     path: PathBuf,
     engine: Engine<LogFiles>,
-    writers: GroupCommit,
     /// The engine can panic if a read meets a purge, so a purge holds this for writing.
     reading: RwLock<()>,
-    /// A compaction could delete a batch that the engine has yet to index, so it holds this for writing. It is set if one has failed.
-    appending: RwLock<bool>,
+    /// Held for each write, and for a compaction, which could delete a batch that the engine has yet to index. It is set if either has failed.
+    appending: Mutex<bool>,
     /// The disk's directory, locked.
     disk: File,
 }
@@ -77,8 +88,8 @@ impl Log {
             mark_damaged(&engine).at(&path)?;
             files::remove_for_good(&partial)?;
         }
-        let (writers, reading, appending) = Default::default();
-        Ok(Log(Arc::new(Shared { path, engine, writers, reading, appending, disk: lock })))
+        let (reading, appending) = Default::default();
+        Ok(Log(Arc::new(Shared { path, engine, reading, appending, disk: lock })))
     }
 
     fn group(&self, shard: ShardId) -> Option<u64> {
@@ -104,6 +115,18 @@ impl Log {
         LogWriter { log: self.clone(), group: self.group(shard).unwrap_or(shard.0.into()) }
     }
 
+    /// Writes `group`, and syncs it. After an error nothing more is written.
+    pub(crate) fn commit(&self, Group(mut batch): Group) -> Result<(), DiskError> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let mut is_broken = self.0.appending.lock();
+        if *is_broken {
+            return Err(io::Error::other("a write or a compaction of the log has failed")).at(&self.0.path);
+        }
+        self.0.engine.write(&mut batch, true).map(drop).inspect_err(|_| *is_broken = true).at(&self.0.path)
+    }
+
     pub(crate) fn reader(&self, shard: ShardId) -> LogReader {
         LogReader { log: self.clone(), shard }
     }
@@ -127,7 +150,7 @@ impl Log {
         if !self.rotten_shards().is_empty() {
             return Err(DiskError::Rotten(self.0.path.clone()));
         }
-        let (_no_reads, mut is_broken) = (self.0.reading.write(), self.0.appending.write());
+        let (_no_reads, mut is_broken) = (self.0.reading.write(), self.0.appending.lock());
         // The engine panics if the disk fails here.
         let outcome = contain(|| {
             self.0.engine.purge_manager().must_rewrite_append_queue(None, None);
@@ -224,9 +247,15 @@ impl LogWriter {
 
     /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
     pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
-        let Shared { path, engine, writers, appending, .. } = &*self.log.0;
+        let mut group = Group::default();
+        self.add(writes, &mut group)?;
+        self.log.commit(group)
+    }
+
+    /// Makes `writes` part of a group, which must be committed before any other that has a later write of this shard.
+    pub(crate) fn add(&mut self, writes: Vec<LogWrite>, Group(batch): &mut Group) -> Result<(), DiskError> {
+        let path = &self.log.0.path;
         let Some(state) = writes.last().map(|write| write.state.encode()) else { return Ok(()) };
-        let mut batch = LogBatch::default();
         for write in writes {
             if write.clear {
                 batch.add_command(self.group, Command::Clean);
@@ -238,16 +267,7 @@ impl LogWriter {
                 batch.add_command(self.group, Command::Compact { index: trim + 1 });
             }
         }
-        batch.put(self.group, STATE_KEY.to_vec(), state).at(path)?;
-        writers
-            .commit(batch, |merged| {
-                let is_broken = appending.read();
-                if *is_broken {
-                    return Err(io::Error::other("a compaction of the log has failed").into());
-                }
-                engine.write(merged, true)
-            })
-            .at(path)
+        batch.put(self.group, STATE_KEY.to_vec(), state).at(path)
     }
 }
 
@@ -259,7 +279,7 @@ pub(crate) struct LogReader {
 
 impl LogReader {
     /// The hard state, and the entries from `first` on as far as they can be read.
-    pub(super) fn load(&self, first: u64) -> (HardState, Vec<Entry>) {
+    pub(crate) fn load(&self, first: u64) -> (HardState, Vec<Entry>) {
         let Some(group) = self.log.group(self.shard) else { return Default::default() };
         let engine = &self.log.0.engine;
         let mut state = hard_state(engine, group).unwrap_or_default();

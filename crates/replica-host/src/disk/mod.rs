@@ -16,7 +16,6 @@ mod checkpoints;
 mod claim;
 mod error;
 mod files;
-mod group_commit;
 mod identity;
 mod inspection;
 mod layout;
@@ -43,9 +42,11 @@ pub(crate) use self::checkpoints::Checkpoints;
 pub use self::claim::mark_format;
 pub use self::error::DiskError;
 pub use self::identity::Identity;
-pub(crate) use self::log::{Log, LogReader, LogWriter};
+pub(crate) use self::log::{Group, Log, LogReader, LogWriter};
 pub(crate) use self::passed_over::Copier;
 pub(crate) use self::patient::FULL_DISK_PAUSE;
+#[cfg(test)]
+pub(crate) use self::{log::tests::entry, steps::Step, steps::WATCHER, tmpfs::Tmpfs};
 
 /// The bytes that logs and checkpoints take on the disk in `dir`, as far as they can be read.
 pub fn disk_usage(dir: &Path) -> u64 {

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub(crate) enum Step {
     /// A file is about to be made, written, cut, renamed or removed.
     Change,
     /// A file or a directory is about to be synced.
@@ -21,7 +21,7 @@ type Watcher = Box<dyn FnMut(Step, &Path) -> io::Result<()>>;
 
 #[cfg(test)]
 thread_local! {
-    pub(super) static WATCHER: std::cell::Cell<Option<Watcher>> = const { std::cell::Cell::new(None) };
+    pub(crate) static WATCHER: std::cell::Cell<Option<Watcher>> = const { std::cell::Cell::new(None) };
 }
 
 /// The watcher's own steps are not watched.
