@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_client::WriteWait;
+use deputy_client::{SyncStage, WriteWait};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use crate::fault::Fault;
 use crate::latency::Latencies;
@@ -42,11 +43,15 @@ pub(crate) struct Second {
     pub(crate) syncs: Latencies,
     /// For how long all sessions' writes have waited, by cause.
     pub(crate) write_waits: WriteWaits,
+    /// The same for their syncs, by stage.
+    #[serde(default)]
+    pub(crate) sync_waits: SyncWaits,
 }
 
 pub(crate) type WriteWaits = [Duration; WriteWait::ALL.len()];
+pub(crate) type SyncWaits = [Duration; SyncStage::ALL.len()];
 
-pub(crate) fn add_waits(sum: &mut WriteWaits, more: WriteWaits) {
+pub(crate) fn add_waits<const CAUSES: usize>(sum: &mut [Duration; CAUSES], more: [Duration; CAUSES]) {
     sum.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
 }
 
@@ -65,6 +70,16 @@ impl Tally {
         all
     }
 
+    /// The mean milliseconds that a sync has spent in each stage.
+    pub(crate) fn sync_stages(&self) -> Map<String, Value> {
+        let syncs = self.syncs().count().max(1) as f64;
+        let mean = |stage: SyncStage| {
+            let waited: Duration = self.timeline.iter().map(|second| second.sync_waits[stage as usize]).sum();
+            (format!("{stage:?}").to_lowercase(), ((waited.as_secs_f64() * 1e4 / syncs).round() / 10.0).into())
+        };
+        SyncStage::ALL.into_iter().map(mean).collect()
+    }
+
     pub(crate) fn merge(&mut self, other: &Tally) {
         self.saved_changes += other.saved_changes;
         self.calls += other.calls;
@@ -81,6 +96,7 @@ impl Tally {
             ours.committed_changes += theirs.committed_changes;
             ours.syncs.merge(&theirs.syncs);
             add_waits(&mut ours.write_waits, theirs.write_waits);
+            add_waits(&mut ours.sync_waits, theirs.sync_waits);
         }
     }
 }

@@ -11,6 +11,7 @@ use super::error::FsError;
 use super::hashing::HashJob;
 use super::loss::{Loss, Losses};
 use super::results::{Done, Stat};
+use super::sync_stage::SyncStage;
 use super::write_wait::WriteWait;
 
 #[derive(Debug)]
@@ -114,6 +115,8 @@ pub struct Counters {
     pub sealed_bytes: u64,
     /// For how long any write has waited, by cause.
     pub write_waits: [Duration; WriteWait::ALL.len()],
+    /// For how long any `fsync` or `syncfs` has waited, by stage.
+    pub sync_waits: [Duration; SyncStage::ALL.len()],
     /// Lost, and not yet accepted. At least 1 while there is any loss.
     pub lost_records: u64,
     pub unsaved_records: u64,

@@ -11,6 +11,7 @@ pub mod op;
 mod pack_bytes;
 mod results;
 mod route;
+mod sync_stage;
 mod write_wait;
 
 pub use args::{
@@ -30,4 +31,5 @@ pub use results::{
 };
 pub use route::Route;
 pub(crate) use route::{Checked, Hop};
+pub use sync_stage::SyncStage;
 pub use write_wait::WriteWait;

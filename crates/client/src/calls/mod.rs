@@ -3,14 +3,14 @@
 mod stage;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
 
 pub(crate) use self::stage::{Announcement, Finishing, Stage, SyncPurpose, Syncing, Unasked};
 pub(crate) use self::state::{CallState, Shortage};
-use crate::api::{Call, CallId, Caller, Done, WriteWait};
+use crate::api::{Call, CallId, Caller, Done, SyncStage, WriteWait};
 use crate::runtime::{Runtime, Ticket, Wait};
 
 #[derive(Default)]
@@ -22,6 +22,10 @@ pub(crate) struct Calls {
     writes: BTreeMap<Ticket, bool>,
     /// What the oldest of them has waited for since the last input.
     write_wait: Option<(Instant, WriteWait)>,
+    /// Those that are an `fsync` or a `syncfs` under way.
+    syncs: BTreeSet<Ticket>,
+    /// The stage in which the oldest of them has been since the last input.
+    sync_wait: Option<(Instant, SyncStage)>,
 }
 
 pub(crate) struct PendingCall {
@@ -86,7 +90,22 @@ impl Calls {
         if matches!(call.call, Call::Write { .. }) {
             self.writes.insert(call.state.ticket(), wait == Wait::Ready);
         }
+        if call.state.sync().is_some() {
+            self.syncs.insert(call.state.ticket());
+        }
         self.waiting.insert(call.state.ticket(), call);
+    }
+
+    /// Counts the time for which syncs have waited. Call it after each input that may change the `stage` of any batch.
+    #[inline]
+    pub(crate) fn time_syncs(&mut self, rt: &mut Runtime, stage: impl Fn((ShardId, Seq)) -> SyncStage) {
+        if let Some((since, stage)) = self.sync_wait {
+            let waited = rt.now().since(since);
+            rt.counters_mut().sync_waits[stage as usize] += waited;
+        }
+        let oldest = self.syncs.first().and_then(|ticket| self.waiting[ticket].state.sync());
+        let earliest = |sync: &Syncing| sync.awaited.iter().copied().map(&stage).min();
+        self.sync_wait = oldest.map(|sync| (rt.now(), earliest(sync).unwrap_or(SyncStage::Finishing)));
     }
 
     /// Counts the time for which writes have waited. Call it after each input that may change what the `backlog` waits for.
@@ -104,6 +123,7 @@ impl Calls {
     pub(crate) fn take(&mut self, rt: &mut Runtime, ticket: Ticket) -> (Box<PendingCall>, Vec<Wait>) {
         let call = self.waiting.remove(&ticket).expect("it is waiting");
         self.writes.remove(&ticket);
+        self.syncs.remove(&ticket);
         if call.state.is_clearing_the_way() {
             rt.waiters_mut().wake(Wait::Relocation);
         }

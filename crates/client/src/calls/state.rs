@@ -9,7 +9,7 @@ use deputy_proto::{
 };
 use smallvec::SmallVec;
 
-use super::stage::{Stage, SyncPurpose};
+use super::stage::{Stage, SyncPurpose, Syncing};
 use crate::api::{CallId, Caller, Done, FsError};
 use crate::runtime::{Ticket, Wait};
 
@@ -162,6 +162,14 @@ impl CallState {
         self.is_clearing_the_way = false;
         self.fetching = None;
         std::mem::take(&mut self.stage)
+    }
+
+    /// If it is an `fsync` or a `syncfs` that is under way.
+    pub(crate) fn sync(&self) -> Option<&Syncing> {
+        match &self.stage {
+            Stage::Syncing(sync) if !matches!(sync.purpose, SyncPurpose::Return(_)) => Some(sync),
+            _ => None,
+        }
     }
 
     pub(crate) fn set_stage(&mut self, stage: Stage) {

@@ -44,16 +44,18 @@ impl Client {
                 break;
             }
         }
-        self.time_writes();
+        self.time_waits();
     }
 
-    fn time_writes(&mut self) {
+    fn time_waits(&mut self) {
         self.calls.time_writes(&mut self.base.rt, || self.base.sessions.backlog_wait());
+        let sessions = &self.base.sessions;
+        self.calls.time_syncs(&mut self.base.rt, |(shard, seq)| sessions[shard].stream().stage_of(seq));
     }
 
     pub(super) fn sleep(&mut self, call: Box<PendingCall>, wait: Wait) {
         self.calls.sleep(&mut self.base.rt, call, wait);
-        self.time_writes();
+        self.time_waits();
     }
 
     /// For inputs that unblock no recall by themselves.

@@ -11,7 +11,7 @@ use deputy_net::ClientKey;
 use deputy_proto::Instant;
 
 use crate::numbers::Numbers;
-use crate::tally::{Mishaps, Tally, WriteWaits, add_waits};
+use crate::tally::{Mishaps, SyncWaits, Tally, WriteWaits, add_waits};
 use crate::waits::{Wait, Waited};
 
 pub(super) struct Scheduler {
@@ -58,6 +58,7 @@ struct Totals {
     wire_bytes: u64,
     packets: u64,
     write_waits: WriteWaits,
+    sync_waits: SyncWaits,
 }
 
 impl Scheduler {
@@ -184,6 +185,7 @@ impl Scheduler {
             let counters = self.pool.core(client).counters();
             totals.committed_changes += counters.saved_changes;
             add_waits(&mut totals.write_waits, counters.write_waits);
+            add_waits(&mut totals.sync_waits, counters.sync_waits);
             totals.sealed_bytes += counters.sealed_bytes;
             totals.resident_bytes += counters.resident_bytes;
             totals.blocking_round_trips += counters.blocking_round_trips;
@@ -195,6 +197,7 @@ impl Scheduler {
             &mut second.write_waits,
             std::array::from_fn(|at| totals.write_waits[at] - before.write_waits[at]),
         );
+        add_waits(&mut second.sync_waits, std::array::from_fn(|at| totals.sync_waits[at] - before.sync_waits[at]));
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
         self.tally.sealed_bytes += totals.sealed_bytes - before.sealed_bytes;
         self.tally.resident_bytes += totals.resident_bytes - before.resident_bytes;
