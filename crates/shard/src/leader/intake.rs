@@ -29,6 +29,9 @@ const BULK_MEMORY: Duration = Duration::from_secs(1);
 /// A client keeps a batch with contents open for 3 s. If its credit were cut meanwhile, its calls would have to wait until that
 /// batch is saved. So the senders of this long share the total too, apart, so as to take nothing from those of the last second.
 const LONG_BULK_MEMORY: Duration = Duration::from_secs(4);
+/// Thousands of workers bring a little bulk to the shard of a busy scratch directory, which leaves each a tiny share. So those that
+/// send this many records within two seconds are *heavy* senders, and share the total once more among themselves.
+const HEAVY_RECORDS: usize = 128;
 
 /// Each with when it came.
 type Lane = VecDeque<(Instant, Command)>;
@@ -44,19 +47,28 @@ pub(crate) struct Intake {
     in_bulk: FxHashMap<SessionId, usize>,
     latest_senders: BulkSenders,
     recent_senders: BulkSenders,
+    heavy_senders: BulkSenders,
 }
 
 /// The sessions that have sent bulk in this period or the one before.
 #[derive(Default)]
 struct BulkSenders {
-    current: FxHashSet<SessionId>,
-    previous: FxHashSet<SessionId>,
+    /// Each with the number of its records.
+    current: FxHashMap<SessionId, usize>,
+    previous: FxHashMap<SessionId, usize>,
     since: Instant,
 }
 
 impl BulkSenders {
+    /// Returns how many records the session has sent in both periods.
+    fn add(&mut self, session: SessionId, records: usize) -> usize {
+        let current = self.current.entry(session).or_default();
+        *current += records;
+        *current + self.previous.get(&session).unwrap_or(&0)
+    }
+
     fn contains(&self, session: SessionId) -> bool {
-        self.current.contains(&session) || self.previous.contains(&session)
+        self.current.contains_key(&session) || self.previous.contains_key(&session)
     }
 
     /// Each one's part of the total credit.
@@ -111,15 +123,20 @@ impl Intake {
             Some(session) => {
                 *self.in_bulk.entry(session).or_default() += 1;
                 // A small file's bytes use no credit, and all workers bring some to the shard of a scratch directory.
-                if has_many_records
-                    || command.batch().is_some_and(|(_, batch)| batch.tree_bytes() > EXPRESS_BYTES)
-                {
-                    self.latest_senders.current.insert(session);
-                    self.recent_senders.current.insert(session);
+                let batch = command.batch().map(|(_, batch)| batch);
+                if let Some(batch) = batch.filter(|it| has_many_records || it.tree_bytes() > EXPRESS_BYTES) {
+                    self.note_sender(session, batch.count());
                 }
                 self.bulk.push_back((self.now, command));
             }
             None => self.express.push_back((self.now, command)),
+        }
+    }
+
+    fn note_sender(&mut self, session: SessionId, records: usize) {
+        self.recent_senders.add(session, records);
+        if self.latest_senders.add(session, records) >= HEAVY_RECORDS {
+            self.heavy_senders.add(session, records);
         }
     }
 
@@ -158,14 +175,16 @@ impl Intake {
     pub(crate) fn credit(&self, session: SessionId, sessions: usize) -> u32 {
         let idle_share =
             (TOTAL_CREDIT / sessions.max(1)).max(STARTING_CREDIT).min(self.latest_senders.share());
-        let groups =
-            [&self.latest_senders, &self.recent_senders].into_iter().filter(|it| it.contains(session));
+        let groups = [&self.latest_senders, &self.recent_senders, &self.heavy_senders]
+            .into_iter()
+            .filter(|it| it.contains(session));
         groups.map(BulkSenders::share).fold(idle_share, usize::max).min(MAX_CREDIT) as u32
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
         self.latest_senders.tick(now, BULK_MEMORY);
         self.recent_senders.tick(now, LONG_BULK_MEMORY);
+        self.heavy_senders.tick(now, LONG_BULK_MEMORY);
     }
 }
 
@@ -244,6 +263,33 @@ mod tests {
         send_bulk(&mut intake, SessionId(1));
         let credits = [1, 2, 513].map(|session| intake.credit(SessionId(session), 4000) as usize);
         assert_eq!(credits, [MAX_CREDIT, TOTAL_CREDIT / 512, STARTING_CREDIT]);
+    }
+
+    fn send_records(intake: &mut Intake, session: u32, records: usize) {
+        let records = encode_records(&vec![Record::Downgrade { ino: Ino(2) }; records]);
+        intake.push(Command::Batch { session: SessionId(session), batch: Batch { seq: Seq(1), records } });
+    }
+
+    /// The workers whose trees are on the shard of a busy scratch directory.
+    #[test]
+    fn a_crowd_that_sends_a_few_dozen_records_each_leaves_the_heavy_senders_their_credit() {
+        let mut intake = Intake::default();
+        (1..=4000).for_each(|session| send_records(&mut intake, session, 40));
+        let crowds_share = intake.credit(SessionId(1), 4000) as usize;
+        assert_eq!(crowds_share, TOTAL_CREDIT / 4000);
+        // That share makes batches of half its size, and they are enough to leave it.
+        for session in 1..=100 {
+            (0..3).for_each(|_| send_records(&mut intake, session, crowds_share / 2));
+        }
+        let credits = [1, 101].map(|session| intake.credit(SessionId(session), 4000) as usize);
+        assert_eq!(credits, [TOTAL_CREDIT / 100, crowds_share]);
+    }
+
+    #[test]
+    fn a_crowd_of_heavy_senders_shares_one_total() {
+        let mut intake = Intake::default();
+        (1..=4000).for_each(|session| send_records(&mut intake, session, HEAVY_RECORDS));
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, TOTAL_CREDIT / 4000);
     }
 
     #[test]
