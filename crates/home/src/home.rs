@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{
-    ConnId, DecodeError, Instant, MAX_SHARDS, Principal, ROUND, ROUTINE_WAIT, Refusal, Reply, Request,
-    RouteNews, ServerId, ShardId, Spaces, decode, decode_next, encode, probe, stable_hash,
+    Attendance, ConnId, DecodeError, Instant, MAX_SHARDS, Principal, ROUND, ROUTINE_WAIT, Refusal, Reply,
+    Request, RouteNews, ServerId, ShardId, Spaces, decode, decode_next, encode, probe, stable_hash,
 };
 
 use crate::bulletins::{Bulletin, Bulletins, Lead};
@@ -482,6 +482,7 @@ fn read(mut frame: &[u8]) -> Result<(ShardId, Option<Request>), Refusal> {
 fn urgency(request: &Request) -> Urgency {
     use Request::{Attend, Batch, BatchToVet, Find, Handback, Offer, RoutineRenew, StillUploading};
     match request {
+        Attend(Attendance::Waiting) => Urgency::Now,
         RoutineRenew { .. } | Attend(_) | StillUploading { .. } => Urgency::NextTick,
         Batch(_) | BatchToVet(_) | Handback(_) | Find { .. } | Offer { .. } => Urgency::Soon,
         _ => Urgency::Now,

@@ -58,6 +58,11 @@ pub enum ReplyKind {
 }
 
 impl ReplyKind {
+    /// For a mount that has said that it is waiting.
+    pub fn awaited(self) -> ReplyKind {
+        if let ReplyKind::Progress(shard) = self { ReplyKind::ForSession(shard) } else { self }
+    }
+
     /// Whether it may be kept for a moment in a crowd, to share a packet.
     pub fn can_wait(self) -> bool {
         matches!(self, ReplyKind::Progress(_) | ReplyKind::Renewed { .. })

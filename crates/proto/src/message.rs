@@ -157,6 +157,8 @@ pub enum Request {
 
 /// The time between two of a leader's heartbeats.
 pub const ROUTINE_WAIT: Duration = Duration::from_millis(100);
+/// For how long after [`Attendance::Waiting`] the replies to that client are kept for nothing. A transaction takes three commits.
+pub const AWAITED_FOR: Duration = Duration::from_millis(300);
 /// The longest that a home keeps a routine renewal, so that those of all its mounts leave together.
 pub const ROUND: Duration = Duration::from_millis(100);
 
@@ -177,7 +179,8 @@ pub enum Attendance {
     Sentry,
     /// It is quiet no longer, because it has lost touch with the shard where it was renewing.
     Astray,
-    /// Its routine renewal should have been answered. This is only a packet, whose loss shows a cut to the client's transport.
+    /// It is waiting for the replies to what it has sent, so neither should be kept to share a packet. A client with a home says so
+    /// for a sync. One without says so if a routine renewal is late, since the loss of that packet shows a cut to its transport.
     Waiting,
 }
 

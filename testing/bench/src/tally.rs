@@ -75,7 +75,10 @@ impl Tally {
         let syncs = self.syncs().count().max(1) as f64;
         let mean = |stage: SyncStage| {
             let waited: Duration = self.timeline.iter().map(|second| second.sync_waits[stage as usize]).sum();
-            (format!("{stage:?}").to_lowercase(), ((waited.as_secs_f64() * 1e4 / syncs).round() / 10.0).into())
+            (
+                format!("{stage:?}").to_lowercase(),
+                ((waited.as_secs_f64() * 1e4 / syncs).round() / 10.0).into(),
+            )
         };
         SyncStage::ALL.into_iter().map(mean).collect()
     }

@@ -108,6 +108,10 @@ impl Calls {
         self.sync_wait = oldest.map(|sync| (rt.now(), earliest(sync).unwrap_or(SyncStage::Finishing)));
     }
 
+    pub(crate) fn has_sync(&self) -> bool {
+        !self.syncs.is_empty()
+    }
+
     /// Counts the time for which writes have waited. Call it after each input that may change what the `backlog` waits for.
     #[inline]
     pub(crate) fn time_writes(&mut self, rt: &mut Runtime, backlog: impl FnOnce() -> WriteWait) {

@@ -1,5 +1,6 @@
 //! The core as its caller sees it: one of each part, and the inputs that drive them.
 
+mod awaited;
 mod replies;
 mod schedule;
 
@@ -36,6 +37,8 @@ pub struct Client {
     closes_late: bool,
     /// From when a renewal has all waiting calls retried, if ever.
     retries_all_from: Option<Instant>,
+    /// The shards that are to hear that a sync waits for them.
+    due_marks: Vec<ShardId>,
 }
 
 /// The parts that a [`Writeback`] borrows.
@@ -75,6 +78,7 @@ impl Client {
             abandoned_calls: 0,
             closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
+            due_marks: Vec::new(),
         }
     }
 
@@ -276,12 +280,13 @@ impl Client {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        let event = self.base.rt.poll_event()?;
+        let event = self.base.rt.poll_event().or_else(|| self.next_mark())?;
         if let Event::Send { server, shard, request } = &event {
             if matches!(request, Request::Query { .. } | Request::Renew { .. } | Request::RoutineRenew { .. })
             {
                 self.base.writeback().send_riders(*server);
             }
+            self.mark_if_awaited(*shard, request);
             self.base.sessions.expect_home(&mut self.base.rt, (*server, *shard), request);
             let due = self.base.sessions.on_leaving(self.base.rt.now(), *shard, request);
             due.into_iter().for_each(|shard| self.renew_if_due(shard));

@@ -54,6 +54,7 @@ impl Client {
     }
 
     pub(super) fn sleep(&mut self, call: Box<PendingCall>, wait: Wait) {
+        call.state().sync().into_iter().for_each(|sync| self.mark_earlier_requests(sync));
         self.calls.sleep(&mut self.base.rt, call, wait);
         self.time_waits();
     }

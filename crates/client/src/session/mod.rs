@@ -218,6 +218,10 @@ impl Sessions {
         self.servers = servers;
     }
 
+    pub(crate) fn has_home(&self) -> bool {
+        self.homes.is_some()
+    }
+
     pub(crate) fn is_any_open(&self) -> bool {
         self.sessions.iter().any(|session| session.id().is_some())
     }

@@ -118,3 +118,15 @@ fn a_request_that_is_malformed_or_for_no_possible_shard_is_refused() {
     assert!(matches!(refusal(&[0, 0xff]), Refusal::Malformed(_)));
     assert_eq!(refusal(&encode(&(MAX_SHARDS, Request::Ping))), Refusal::NoSuchShard(ShardId(MAX_SHARDS)));
 }
+
+#[test]
+fn what_a_mount_says_that_it_is_waiting_for_is_kept_in_neither_direction() {
+    let home = &mut home();
+    send(home, SHARD, batch(1));
+    send(home, SHARD, Request::Attend(Attendance::Waiting));
+    let urgency = |output| if let Output::ToLeader { urgency, .. } = output { Some(urgency) } else { None };
+    let urgencies = Vec::from_iter(std::iter::from_fn(|| home.poll_output()).filter_map(urgency));
+    assert!(matches!(urgencies[..], [Urgency::Soon, Urgency::Now]));
+    let progress = ReplyKind::Progress(SHARD);
+    assert_eq!([progress, progress.awaited()].map(ReplyKind::can_wait), [true, false]);
+}

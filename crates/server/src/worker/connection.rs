@@ -9,8 +9,8 @@ use std::io;
 use deputy_home::{Home, Renewals};
 use deputy_net::{Link, LinkError, Scratch, ToClient, ToServer, Traffic};
 use deputy_proto::{
-    CertificateName, EarlyGrant, Instant, MAX_REQUEST_BYTES, Principal, ROUTINE_WAIT, Refusal, Reply,
-    Request, RouteNews, ShardId, decode,
+    AWAITED_FOR, Attendance, CertificateName, EarlyGrant, Instant, MAX_REQUEST_BYTES, Principal,
+    ROUTINE_WAIT, Refusal, Reply, Request, RouteNews, ShardId, decode,
 };
 use deputy_replica::ShardInput;
 use deputy_replica_host::now;
@@ -41,6 +41,8 @@ pub(super) struct Connection {
     pub(super) listed_to_read: bool,
     pub(super) listed_to_flush: bool,
     pub(super) gathering: Gathering,
+    /// Its client has said that it is waiting, so until then no reply is kept to share a packet.
+    pub(super) awaits_until: Instant,
     shards: BTreeMap<ShardId, PerShard>,
     held_bytes: usize,
     renewals: Renewals<ToClient>,
@@ -81,6 +83,7 @@ impl Connection {
             listed_to_read: false,
             listed_to_flush: false,
             gathering: Gathering::default(),
+            awaits_until: Instant::default(),
             shards: BTreeMap::new(),
             held_bytes: 0,
             renewals: Renewals::default(),
@@ -185,6 +188,9 @@ impl Connection {
         encoded_bytes: usize,
         feeds: &mut [Feed],
     ) {
+        if request == Request::Attend(Attendance::Waiting) {
+            self.awaits_until = now() + AWAITED_FOR;
+        }
         let (feed, bytes) = (&mut feeds[usize::from(shard.0)], weight(&request, encoded_bytes));
         let PerShard { held, is_known } = self.shards.entry(shard).or_default();
         // If anything is held, this connection is waiting at the feed, so the feed is not open.

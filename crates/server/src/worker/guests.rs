@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use deputy_home::{Guests, Passage, ReplyKind, ToHome, ToLeader};
 use deputy_net::{Link, LinkError, StoreNews, ToClient};
 use deputy_proto::{Principal, Refusal, RouteNews, ServerId, decode_next};
+use deputy_replica_host::now;
 use deputy_shard::ConnId;
 use mio::Token;
 use tracing::{debug, warn};
@@ -138,6 +139,7 @@ impl Worker {
     pub(super) fn send_to_guest(&mut self, slot: usize, (trunk, mount): (usize, ConnId), message: ToClient) {
         let kind = match &message {
             ToClient::Reply(shard, reply) => match Passage::of(*shard, reply) {
+                Passage::Send(kind) if now() < self.connections[slot].awaits_until => kind.awaited(),
                 Passage::Send(kind) => kind,
                 Passage::Answer(request) => {
                     return self.connections[slot].pass_on(*shard, request, 0, &mut self.feeds);

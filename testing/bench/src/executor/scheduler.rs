@@ -197,7 +197,10 @@ impl Scheduler {
             &mut second.write_waits,
             std::array::from_fn(|at| totals.write_waits[at] - before.write_waits[at]),
         );
-        add_waits(&mut second.sync_waits, std::array::from_fn(|at| totals.sync_waits[at] - before.sync_waits[at]));
+        add_waits(
+            &mut second.sync_waits,
+            std::array::from_fn(|at| totals.sync_waits[at] - before.sync_waits[at]),
+        );
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
         self.tally.sealed_bytes += totals.sealed_bytes - before.sealed_bytes;
         self.tally.resident_bytes += totals.resident_bytes - before.resident_bytes;

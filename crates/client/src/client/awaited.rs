@@ -1,0 +1,105 @@
+//! Telling servers which requests a sync waits for.
+//!
+//! In a crowd, homes and leaders keep batches, handbacks, questions for the index and the replies to those for a moment, to share
+//! packets. While a sync waits, a *mark* follows such requests to each shard, and ends those pauses. It changes nothing but timing.
+
+use deputy_proto::{Attendance, Request, ShardId};
+
+use super::Client;
+use crate::api::{Event, SyncStage};
+use crate::calls::Syncing;
+
+impl Client {
+    /// What has been sent before the `sync` began may still be waiting, and so may the replies.
+    pub(super) fn mark_earlier_requests(&mut self, sync: &Syncing) {
+        for &(shard, seq) in &sync.awaited {
+            if matches!(
+                self.base.sessions[shard].stream().stage_of(seq),
+                SyncStage::Index | SyncStage::Held | SyncStage::Saving
+            ) {
+                self.mark(shard);
+            }
+        }
+    }
+
+    /// `request` is leaving.
+    pub(super) fn mark_if_awaited(&mut self, shard: ShardId, request: &Request) {
+        use Request::{Batch, BatchToVet, Find, Handback};
+        if self.calls.has_sync() && matches!(request, Batch(_) | BatchToVet(_) | Handback(_) | Find { .. }) {
+            self.mark(shard);
+        }
+    }
+
+    fn mark(&mut self, shard: ShardId) {
+        if self.base.sessions.has_home() && !self.due_marks.contains(&shard) {
+            self.due_marks.push(shard);
+        }
+    }
+
+    /// For when all other events have been polled, so that one mark follows all of a shard's requests.
+    pub(super) fn next_mark(&mut self) -> Option<Event> {
+        while let Some(shard) = self.due_marks.pop() {
+            self.base.sessions.send_if_attached(
+                &mut self.base.rt,
+                shard,
+                Request::Attend(Attendance::Waiting),
+            );
+        }
+        self.base.rt.poll_event()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use deputy_proto::{Reply, Seq, SessionId};
+
+    use super::*;
+    use crate::api::{Call, CallId, Caller, Config};
+    use crate::fixtures::*;
+
+    /// The batches and marks that leave.
+    fn sent(client: &mut Client) -> Vec<&'static str> {
+        let describe = |event| match event {
+            Event::Send { request: Request::Batch(_), .. } => Some("batch"),
+            Event::Send { request: Request::Attend(Attendance::Waiting), .. } => Some("mark"),
+            _ => None,
+        };
+        std::iter::from_fn(|| client.poll_event()).filter_map(describe).collect()
+    }
+
+    fn send_batch(client: &mut Client) {
+        let stream = client.base.sessions[SHARD].append(&mut client.base.rt);
+        stream.push(update(FILE));
+        stream.note_work(1, false);
+        client.base.writeback().flush(SHARD);
+    }
+
+    #[test]
+    fn one_mark_follows_the_requests_of_a_client_with_a_home_for_as_long_as_a_sync_waits() {
+        for has_home in [true, false] {
+            let client = &mut Client::new(Config { has_home, ..config() });
+            client.base.rt.set_now(at(0));
+            client.base.sessions.ensure_attached(&mut client.base.rt, SHARD).unwrap_err();
+            let Some(Event::Send { server, .. }) = client.poll_event() else { panic!("no hello") };
+            let (session, lease) = (SessionId(1), Duration::from_secs(5));
+            let welcome = Reply::Welcome { sent: ms(0), session, saved: Seq(0), lease, term: 1, era: 0 };
+            client.on_reply(at(0), server, SHARD, welcome);
+            let mark = Vec::from_iter(has_home.then_some("mark"));
+
+            send_batch(client);
+            assert_eq!(sent(client), ["batch"]);
+            assert!(client.call(at(1), CallId(1), Caller::default(), Call::SyncAll).is_none());
+            assert_eq!(sent(client), mark);
+            (0..2).for_each(|_| send_batch(client));
+            assert_eq!(sent(client), [vec!["batch"; 2], mark].concat());
+
+            let saved = Reply::Saved { through: Seq(3), credit: 100, window: 100, is_overfull: false };
+            client.on_reply(at(8), server, SHARD, saved);
+            send_batch(client);
+            assert_eq!(sent(client), ["batch"]);
+            assert_eq!(client.counters().sync_waits[SyncStage::Saving as usize], Duration::from_millis(7));
+        }
+    }
+}
