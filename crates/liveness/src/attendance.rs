@@ -23,6 +23,8 @@ use crate::view::ShardView;
 const WITNESSES: usize = 2;
 /// If more sentries fall silent at one tick, other shards are not told which.
 const MAX_NAMED: usize = 8;
+/// A roll call does not wait for one session in so many. In a large farm some session is always going quiet.
+const SESSIONS_PER_STRAGGLER: usize = 50;
 
 #[derive(Default)]
 pub(crate) struct Roll {
@@ -126,9 +128,11 @@ impl Liveness {
 
     /// Hails all that are quiet. Returns whether those that can have had time to answer.
     pub(crate) fn call_roll(&mut self, now: Instant) -> bool {
+        if self.roll.quiet.len() * SESSIONS_PER_STRAGGLER > self.roll.expected {
+            self.timers.start(Timer::RollCall, now);
+        }
         while let Some(&(_, session)) = self.roll.quiet.first() {
             self.hail(session, Duration::ZERO);
-            self.timers.start(Timer::RollCall, now);
         }
         !self.timers.is_running(Timer::RollCall, now)
     }

@@ -195,6 +195,30 @@ fn clients_get_their_whole_time_to_reach_a_successor_again_only_after_three_seco
     }
 }
 
+#[test]
+fn a_crowd_is_asked_to_reach_a_successor_although_a_few_are_always_going_quiet() {
+    for (quiet_per_tick, expected) in [(2, Reachability::Reachable), (20, Reachability::Unknown)] {
+        let (mut rig, crowd) = (Rig::new(), Vec::from_iter((1..=200).map(SessionId)));
+        crowd[2..].iter().for_each(|&it| _ = rig.liveness.on_greeted(ConnId(it.0.into()), it, &rig.shard));
+        let mut poll = |tick: usize| {
+            rig.run(TICK, &crowd);
+            let reached = crowd.iter().map(|it| (it, Request::Reached { server: ServerId(1) }));
+            let quiet = crowd.iter().skip(tick * quiet_per_tick).take(quiet_per_tick);
+            for (session, request) in reached.chain(quiet.map(|it| (it, Request::Attend(Attendance::Quiet))))
+            {
+                rig.liveness.on_request(
+                    rig.now,
+                    (ConnId(session.0.into()), Principal(0)),
+                    &request,
+                    &rig.shard,
+                );
+            }
+            rig.liveness.reachability(rig.now, ServerId(1))
+        };
+        assert_eq!(Vec::from_iter((0..10).map(&mut poll)).pop(), Some(expected));
+    }
+}
+
 /// A quiet session can hold a right whose grant it never got.
 #[test]
 fn a_quiet_holder_whose_sentry_has_long_been_silent_gets_no_patience() {
