@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use deputy_proto::{INDEX_SHARD, ServerId, ShardId, probe};
 
 use crate::report::ShardReport;
+use crate::threads::Threads;
 use crate::view::View;
 
 /// A query or a search costs a leader about as much as so many changes, since it has packets of its own.
@@ -23,6 +24,12 @@ const UNEVEN_ROUNDS: u32 = 15;
 /// for as long, and twice as long each time again: with no work it may look well.
 const REST_ROUNDS: u64 = 600;
 const MAX_DOUBLINGS: u32 = 7;
+/// A thread that is busy for this share of the time has a queue.
+const FULL: f64 = 0.85;
+/// A move must leave at most this share of the load that it relieves.
+const GAIN: f64 = 0.8;
+/// After a full leader has moved, no other does for so many rounds. By then the reports show where the workers queue.
+const FULL_PAUSE_ROUNDS: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Leaders {
@@ -33,6 +40,8 @@ pub(crate) struct Leaders {
     resting: BTreeMap<ShardId, u64>,
     /// The server that a move would relieve, and for how many rounds that has been so.
     overworked: Option<(ServerId, u32)>,
+    /// No full leader moves before this round.
+    next_full_round: u64,
 }
 
 #[derive(Default)]
@@ -46,14 +55,15 @@ type Work = BTreeMap<ServerId, u64>;
 
 impl Leaders {
     /// New placements.
-    pub(crate) fn plan(&mut self, view: &View) -> Vec<(ShardId, Vec<ServerId>)> {
+    pub(crate) fn plan(&mut self, view: &View, threads: &Threads) -> Vec<(ShardId, Vec<ServerId>)> {
         self.round += 1;
         let mut work = Work::from_iter(view.running.keys().map(|&server| (server, 0)));
         view.shards.iter().for_each(|shard| *work.entry(shard.leader).or_default() += work_of(shard));
         self.note_speeds(view, work.values().sum());
         let mut moves = self.leave_slow_servers(view, &mut work);
         if moves.is_empty() {
-            moves.extend(self.relieve_the_busiest(view, &work));
+            let relief = self.relieve_a_full_thread(view, threads);
+            moves.extend(relief.or_else(|| self.relieve_the_busiest(view, &work, threads)));
         }
         let placed = |(shard, successor): (&ShardReport, ServerId)| {
             self.resting.insert(shard.shard, self.round + REST_ROUNDS);
@@ -107,7 +117,7 @@ impl Leaders {
         let mut shards = Vec::from_iter(led_slowly.copied());
         shards.sort_by_key(|shard| Reverse(work_of(shard)));
         let hand_over = |shard| {
-            let successor = self.successor(view, shard, work)?;
+            let successor = self.successors(view, shard).min_by_key(|it| work[it])?;
             probe::reached("balancer: took a lead from a slow server");
             *work.entry(successor).or_default() += work_of(shard).max(1);
             Some((shard, successor))
@@ -115,24 +125,56 @@ impl Leaders {
         shards.into_iter().filter_map(hand_over).collect()
     }
 
+    /// One full thread holds up the whole farm, however idle its server is. It moves only to a server that is quicker.
+    fn relieve_a_full_thread<'a>(
+        &mut self,
+        view: &View<'a>,
+        threads: &Threads,
+    ) -> Option<(&'a ShardReport, ServerId)> {
+        let outcome = |shard: &'a ShardReport| {
+            let by_cost =
+                |one: &ServerId, other: &ServerId| threads.cost_on(*one).total_cmp(&threads.cost_on(*other));
+            let successor = self.successors(view, shard).min_by(by_cost)?;
+            let is_quicker = threads.cost_on(successor) <= GAIN * threads.cost_on(shard.leader);
+            let is_full = threads.of_leader(shard) >= FULL && work_of(shard) >= busy_work(view);
+            (is_full && is_quicker).then_some((shard, successor))
+        };
+        let moves = self.movable(view).filter(|_| self.round >= self.next_full_round).filter_map(outcome);
+        let best =
+            moves.max_by(|one, other| threads.of_leader(one.0).total_cmp(&threads.of_leader(other.0)))?;
+        probe::reached("balancer: moved a full leader to a quicker server");
+        (self.next_full_round, self.overworked) = (self.round + FULL_PAUSE_ROUNDS, None);
+        Some(best)
+    }
+
+    /// The shards that may move for the sake of speed alone.
+    fn movable<'a>(&self, view: &View<'a>) -> impl Iterator<Item = &'a ShardReport> {
+        let rested =
+            view.shards.iter().copied().filter(|it| self.resting.get(&it.shard) <= Some(&self.round));
+        // All writers would wait for a new index. The server's other shards can make room for it instead.
+        rested.filter(|it| !(it.shard == INDEX_SHARD && it.load.has_many_searches()))
+    }
+
     fn relieve_the_busiest<'a>(
         &mut self,
         view: &View<'a>,
         work: &Work,
+        threads: &Threads,
     ) -> Option<(&'a ShardReport, ServerId)> {
         let earlier = self.overworked.take();
-        let busy = view.config.busy_queries * CHANGES_PER_QUERY * BUSY_SERVER_FACTOR;
+        let busy = busy_work(view) * BUSY_SERVER_FACTOR;
         // The greater of the two servers' loads afterwards.
         let outcome = |shard: &'a ShardReport| {
-            let (successor, before) = (self.successor(view, shard, work)?, work[&shard.leader]);
-            let after = (before - work_of(shard)).max(work[&successor] + work_of(shard));
-            (before >= busy && after <= before * 4 / 5).then_some((shard, successor, before, after))
+            let load = |server: ServerId, work: u64| (work as f64 * threads.cost_on(server)) as u64;
+            let as_leader = |server: ServerId| load(server, work[&server] + work_of(shard));
+            let successor = self.successors(view, shard).min_by_key(|&it| as_leader(it))?;
+            let before = load(shard.leader, work[&shard.leader]);
+            let after = load(shard.leader, work[&shard.leader] - work_of(shard)).max(as_leader(successor));
+            (before >= busy && after as f64 <= GAIN * before as f64)
+                .then_some((shard, successor, before, after))
         };
-        let rested = view.shards.iter().filter(|it| self.resting.get(&it.shard) <= Some(&self.round));
         let rounds_of = |shard: &ShardReport| earlier.filter(|it| it.0 == shard.leader).map_or(0, |it| it.1);
-        // All writers would wait for a new index. The server's other shards can make room for it instead.
-        let has_busy_index = |it: &ShardReport| it.shard == INDEX_SHARD && it.load.has_many_searches();
-        let moves = rested.copied().filter(|it| !has_busy_index(it)).filter_map(outcome);
+        let moves = self.movable(view).filter_map(outcome);
         let (shard, successor, ..) =
             moves.max_by_key(|&(shard, _, before, after)| (rounds_of(shard), before, Reverse(after)))?;
         if rounds_of(shard) + 1 < UNEVEN_ROUNDS {
@@ -143,10 +185,10 @@ impl Leaders {
         Some((shard, successor))
     }
 
-    /// The voter with least work that could lead `shard`. None, if the shard is on its way to a good one already.
-    fn successor(&self, view: &View, shard: &ShardReport, work: &Work) -> Option<ServerId> {
+    /// The voters that could lead `shard`. None, if the shard is on its way to a good one already.
+    fn successors(&self, view: &View, shard: &ShardReport) -> impl Iterator<Item = ServerId> {
         let is_urgent = self.servers[&shard.leader].slow_rounds >= SLOW_ROUNDS;
-        let is_fit = |server: &ServerId| {
+        let is_fit = move |server: &ServerId| {
             view.running.contains_key(server)
                 && shard.members.voters.contains(server)
                 && shard.answering.contains(server)
@@ -156,8 +198,13 @@ impl Leaders {
                 && self.servers[server].slow_rounds == 0
         };
         let is_free = !view.is_moving(shard) && !shard.members.placement.first().is_some_and(is_fit);
-        shard.members.placement.iter().copied().filter(|it| is_free && is_fit(it)).min_by_key(|it| work[it])
+        shard.members.placement.iter().copied().filter(move |it| is_free && is_fit(it))
     }
+}
+
+/// A shard with less work is never hot.
+fn busy_work(view: &View) -> u64 {
+    view.config.busy_queries * CHANGES_PER_QUERY
 }
 
 fn work_of(shard: &ShardReport) -> u64 {

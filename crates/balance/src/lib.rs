@@ -7,7 +7,8 @@
 //! | Part | What it moves | Why that does not flap |
 //! |---|---|---|
 //! | `directories` | Busy shared directories, off the shard with most queries | A directory moves once |
-//! | `leaders` | Leaders, off a slow server or the busiest one | A move must gain a fifth, and a shard then rests. A slow server is passed over for longer each time |
+//! | `leaders` | Leaders, off a slow server or the busiest one, or to a quicker one if their thread is full | A move must gain a fifth, and a shard then rests. A slow server is passed over for longer each time |
+//! | `trees` | New trees, to other shards than those whose leaders are far the busiest | Trees that are there stay |
 //! | `replicas` | The replicas of a server that has long been silent | They don't move back |
 //! | `spreading` | Followers, off the fullest server | A move must gain a tenth, for a minute |
 
@@ -18,6 +19,8 @@ mod order;
 mod replicas;
 mod report;
 mod spreading;
+mod threads;
+mod trees;
 mod view;
 
 use std::collections::BTreeMap;
@@ -31,6 +34,8 @@ use self::leaders::Leaders;
 pub use self::order::Order;
 pub use self::report::{Report, ShardReport};
 use self::spreading::Spreading;
+use self::threads::Threads;
+use self::trees::Trees;
 use self::view::{Heard, View};
 
 /// Every other time here counts these, so a balancer's own stall makes nobody silent.
@@ -58,17 +63,20 @@ pub struct Balancer {
     config: Config,
     servers: BTreeMap<ServerId, Heard>,
     calm_rounds: u32,
-    /// For so many more rounds, only directories move.
+    /// For so many more rounds, only directories and trees move.
     yields_for: u32,
     directories: Directories,
     leaders: Leaders,
     spreading: Spreading,
+    threads: Threads,
+    trees: Trees,
 }
 
 impl Balancer {
     pub fn new(config: Config) -> Balancer {
-        let (servers, calm_rounds, yields_for, directories, leaders, spreading) = Default::default();
-        Balancer { config, servers, calm_rounds, yields_for, directories, leaders, spreading }
+        let (servers, calm_rounds, yields_for, directories, leaders, spreading, threads, trees) =
+            Default::default();
+        Balancer { config, servers, calm_rounds, yields_for, directories, leaders, spreading, threads, trees }
     }
 
     /// Counts the servers that this one has been unable to reach as silent for that long. A report from one ends that.
@@ -104,10 +112,13 @@ impl Balancer {
         self.calm_rounds = if view.is_some() { self.calm_rounds.saturating_add(1) } else { 0 };
         let Some(view) = view.filter(|_| self.calm_rounds >= CALM_ROUNDS) else { return Vec::new() };
 
+        self.threads.note(&view);
         let mut orders = self.directories.plan(&view);
+        orders.extend(self.trees.plan(&view, &self.threads));
         if self.yields_for == 0 {
             let replacement = replicas::plan(&view).or_else(|| self.spreading.plan(&view));
-            let placements = replacement.map_or_else(|| self.leaders.plan(&view), |it| vec![it]);
+            let placements =
+                replacement.map_or_else(|| self.leaders.plan(&view, &self.threads), |it| vec![it]);
             orders.extend(placements.into_iter().map(|(shard, placement)| {
                 (shard, Order::Place { version: view.shard(shard).members.version, placement })
             }));

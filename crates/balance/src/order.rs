@@ -11,6 +11,8 @@ pub enum Order {
     Relocate { dir: Ino, home: ShardId },
     /// Void unless the membership still has this `version`.
     Place { version: u64, placement: Vec<ServerId> },
+    /// Clients are to move new trees to other shards for a while. From format 11 on.
+    Spare,
 }
 
 impl Order {
@@ -23,6 +25,7 @@ impl Order {
                 }
                 _ = replica.place(placement)
             }
+            Order::Spare => replica.machine_mut().on_spared(),
             Order::Place { .. } | Order::Relocate { .. } => {}
         }
     }

@@ -23,6 +23,9 @@ pub struct Report {
     /// Those that it can't join, since it keeps a copy which an override has passed over. It is sent beside the rest.
     #[serde(skip)]
     pub barred_from: Vec<ShardId>,
+    /// For how much of the time each of its replicas' threads ran or waited for a processor. It too is sent beside the rest.
+    #[serde(skip)]
+    pub busy_percent: Vec<(ShardId, u8)>,
 }
 
 impl Report {

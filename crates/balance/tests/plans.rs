@@ -41,6 +41,7 @@ impl Cluster {
             roster: 0,
             shards: Vec::new(),
             barred_from: Vec::new(),
+            busy_percent: Vec::new(),
         };
         Cluster {
             balancer: Balancer::new(Config { shards, replace_after, busy_queries }),
@@ -360,4 +361,75 @@ fn as_many_like_shards_as_servers_come_to_fill_those_alike() {
     };
     assert_eq!(spread_among(3), 0);
     assert_eq!(spread_among(36), 0, "known issue: unequal shares of the replicas");
+}
+
+impl Cluster {
+    /// Runs so many `rounds` on servers where work takes `costs` times as long, in percent.
+    fn run_timed(&mut self, rounds: u32, costs: &[u64]) -> Vec<(ShardId, Order)> {
+        let round = |_| {
+            for (id, (report, cost)) in (0..).map(ServerId).zip(self.servers.iter_mut().flatten().zip(costs))
+            {
+                let busy = |shard: &ShardReport| {
+                    // 200,000 changes a second fill a leader, and a follower has a third of its work.
+                    let role = if shard.members.placement[0] == id { 3 } else { 1 };
+                    (shard.shard, (shard.load.changes * role * cost / 600_000).min(100) as u8)
+                };
+                report.busy_percent =
+                    self.shards.iter().filter(|it| it.members.placement.contains(&id)).map(busy).collect();
+            }
+            self.round()
+        };
+        (0..rounds).flat_map(round).collect()
+    }
+}
+
+fn spared(orders: &[(ShardId, Order)]) -> BTreeSet<u16> {
+    orders.iter().filter(|(_, order)| *order == Order::Spare).map(|(shard, _)| shard.0).collect()
+}
+
+#[test]
+fn a_full_leader_moves_once_to_the_quickest_of_its_servers() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.load(&[60_000, 100_000, 60_000]);
+    assert_eq!(cluster.leaders(), [0, 1, 2]);
+    assert_eq!(cluster.run_timed(14, &[100, 200, 70]).len(), 1);
+    assert_eq!(cluster.leaders(), [0, 2, 2]);
+    let later = cluster.run_timed(5000, &[100, 200, 70]);
+    assert!(later.iter().all(|(shard, _)| *shard != ShardId(1)) && later.len() <= 1, "{later:?}");
+}
+
+#[test]
+fn a_full_leader_stays_among_servers_that_are_alike() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.load(&[60_000, 300_000, 60_000]);
+    assert_eq!(cluster.run_timed(5000, &[100, 110, 95]), []);
+}
+
+#[test]
+fn a_server_that_takes_twice_as_long_ends_with_fewer_leads() {
+    let mut cluster = Cluster::new(3, 12);
+    cluster.load(&[30_000; 12]);
+    let orders = cluster.run_timed(5000, &[100, 200, 100]);
+    assert_eq!(cluster.leaders().iter().filter(|&&it| it == 1).count(), 3);
+    assert_eq!(orders.len(), 1);
+}
+
+#[test]
+fn only_the_few_leaders_that_are_far_the_busiest_are_spared_new_trees() {
+    let mut cluster = Cluster::new(12, 12);
+    cluster.load(&[160_000; 12]);
+    assert_eq!(cluster.run_timed(100, &[100; 12]), [], "all are busy");
+    cluster.load(&[10_000; 12]);
+    cluster.run_timed(20, &[100; 12]);
+    cluster.load(&[10_000, 100_000]);
+    assert_eq!(cluster.run_timed(100, &[100; 12]), [], "it has time to spare");
+
+    cluster.load(&[10_000, 140_000, 180_000, 160_000]);
+    cluster.run_timed(40, &[100; 12]);
+    let orders = cluster.run_timed(100, &[100; 12]);
+    assert_eq!(spared(&orders), [2, 3].into());
+    assert_eq!(orders.len(), 10, "each order is repeated before it lapses, and no sooner");
+    cluster.load(&[10_000; 12]);
+    cluster.run_timed(5, &[100; 12]);
+    assert_eq!(cluster.run_timed(100, &[100; 12]), []);
 }

@@ -37,6 +37,7 @@ impl Passage {
             Reply::Recall(_) | Reply::Inquiry(_) => ReplyKind::Recall(shard),
             Reply::Saved { .. }
             | Reply::Crowded
+            | Reply::Busy
             | Reply::HandedBack { .. }
             | Reply::Prepared { .. }
             | Reply::Found { .. } => ReplyKind::Progress(shard),

@@ -61,9 +61,10 @@ pub use loan::{MAX_PACKS_TO_HOLD, PackHolds};
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;
 pub use message::{
-    AWAITED_FOR, Answer, Attendance, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
-    MAX_PREFETCH, MAX_QUERIES, MAX_TROUBLE_BYTES, MountKey, Note, Opening, Progress, Query, RANGE_SIZE,
-    ROUND, ROUTINE_WAIT, Refusal, Reply, Request, RouteNews, Seen, Space, Spaces, Usage, cut_label,
+    AWAITED_FOR, Answer, Attendance, BUSY_SHARD_TIME, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS,
+    MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES, MAX_TROUBLE_BYTES, MountKey, Note, Opening, Progress, Query,
+    RANGE_SIZE, ROUND, ROUTINE_WAIT, Refusal, Reply, Request, RouteNews, Seen, Space, Spaces, Usage,
+    cut_label,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};

@@ -15,6 +15,8 @@ use crate::{
     Seq, ServerId, SessionId, ShardId, TxnId, Volume, Vote, Whereabouts, Xattrs,
 };
 
+/// How long a [`Reply::Busy`] holds.
+pub const BUSY_SHARD_TIME: Duration = Duration::from_secs(30);
 /// Inode numbers are granted in multiples of this.
 pub const RANGE_SIZE: u64 = 1000;
 /// The most queries that a session may have unanswered.
@@ -481,6 +483,8 @@ pub enum Reply {
     },
     /// The other servers find this home slow. The client should move to another.
     SlowHome,
+    /// For [`BUSY_SHARD_TIME`], the client moves new trees to other shards. From format 11 on.
+    Busy,
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next {

@@ -56,30 +56,30 @@ fn report(
     elapsed: Duration,
 ) -> Report {
     let (answer, answers) = mpsc::channel();
-    let members = shared
-        .shards
-        .iter()
-        .enumerate()
-        .filter(|(_, it)| !matches!(it.status().role, Role::Spare | Role::Loading));
+    let members = shared.shards.iter().enumerate().filter(|(_, it)| is_member(&it.status()));
     for (thread, shard) in members {
         let answer = answer.clone();
         shard.with(move |replica| {
-            _ = answer.send((thread, ThreadTimes::own(), ShardReport::take(replica, elapsed)))
+            _ = answer.send((thread, ThreadTimes::own(), Instant::now(), ShardReport::take(replica, elapsed)))
         });
     }
     drop(answer);
+    speedometer.retain(|thread| is_member(&shared.shards[thread].status()));
     led.retain(|&thread, _| shared.shards[thread].status().role == Role::Leader);
     let deadline = Instant::now() + SHARD_PATIENCE;
-    while let Ok((thread, times, report)) =
+    while let Ok((thread, times, at, report)) =
         answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
     {
-        speedometer.note(thread, times);
+        speedometer.note(thread, times, at);
         led.insert(thread, report);
     }
     Report {
         speed: speedometer.take_percent(),
         room_bytes: shared.capacity.room().map_or(0, |room| room.bytes()),
         roster: shared.membership.roster().generation,
+        busy_percent: (speedometer.busy_percent())
+            .map(|(thread, percent)| (shared.shards[thread].status().shard, percent))
+            .collect(),
         shards: led.values().flatten().cloned().collect(),
         barred_from: shared
             .shards
@@ -91,18 +91,21 @@ fn report(
     }
 }
 
+fn is_member(replica: &Status) -> bool {
+    !matches!(replica.role, Role::Spare | Role::Loading)
+}
+
 /// Any other server that has left a shard soon erases its copy.
 fn keeps_a_copy_aside(replica: &Status) -> bool {
     replica.role == Role::Spare && replica.last_index > 0 || replica.waiting == Some(Waiting::Diverged)
 }
 
 fn frame_of(shared: &Shared, report: Report) -> PeerFrame {
-    match report.barred_from.clone() {
-        barred_from if barred_from.is_empty() || shared.formats.marked() < Format::V11 => {
-            PeerFrame::Load(report)
-        }
-        barred_from => PeerFrame::BarredLoad(report, barred_from),
+    if shared.formats.marked() < Format::V11 {
+        return PeerFrame::Load(report);
     }
+    let (barred_from, busy_percent) = (report.barred_from.clone(), report.busy_percent.clone());
+    PeerFrame::WholeLoad { report, barred_from, busy_percent }
 }
 
 fn give_orders(shared: &Shared, balancer: &mut Balancer) {
@@ -116,6 +119,7 @@ fn give_orders(shared: &Shared, balancer: &mut Balancer) {
                     warn!("cannot move a directory off a busy shard: {error:#}");
                 }
             }
+            Order::Spare if shared.formats.marked() < Format::V11 => {}
             order if leader == shared.id => obey(shared, shard, order),
             order => shared.peers.send(&mut vec![(leader, PeerFrame::Order(shard, order))]),
         }

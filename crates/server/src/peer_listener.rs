@@ -84,8 +84,8 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         }
         PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Load(report) => _ = shared.loads.try_send((peer, report)),
-        PeerFrame::BarredLoad(report, barred_from) => {
-            _ = shared.loads.try_send((peer, deputy_balance::Report { barred_from, ..report }))
+        PeerFrame::WholeLoad { report, barred_from, busy_percent } => {
+            _ = shared.loads.try_send((peer, deputy_balance::Report { barred_from, busy_percent, ..report }))
         }
         PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(deputy_replica_host::now(), peer, stamp),

@@ -1,4 +1,4 @@
-//! How much of the processor time that this server wants it gets.
+//! How much of the processor time that this server wants it gets, and how busy each shard's thread is.
 //!
 //! A process that is throttled, or whose machine is paused by its host, oversleeps. Beside other programs a sleeper wakes
 //! on time, but busy threads wait in the kernel's queue. A hot shard does neither, so it makes no server look slow.
@@ -32,9 +32,17 @@ impl ThreadTimes {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Reading {
+    total: ThreadTimes,
+    at: Instant,
+    /// Of the time since the reading before, for how much the thread ran or was queued.
+    busy_percent: u8,
+}
+
 #[derive(Default)]
 pub(crate) struct Speedometer {
-    totals: BTreeMap<usize, ThreadTimes>,
+    threads: BTreeMap<usize, Reading>,
     /// In this round: of all those threads, and of the naps.
     work: ThreadTimes,
     naps: ThreadTimes,
@@ -54,10 +62,23 @@ impl Speedometer {
         !is_stopping()
     }
 
-    pub(crate) fn note(&mut self, thread: usize, total: ThreadTimes) {
-        let before = self.totals.insert(thread, total).unwrap_or(total);
-        self.work.running += total.running.saturating_sub(before.running);
-        self.work.queued += total.queued.saturating_sub(before.queued);
+    pub(crate) fn note(&mut self, thread: usize, total: ThreadTimes, at: Instant) {
+        let (before, since) = self.threads.get(&thread).map_or((total, at), |it| (it.total, it.at));
+        let running = total.running.saturating_sub(before.running);
+        let queued = total.queued.saturating_sub(before.queued);
+        self.work.running += running;
+        self.work.queued += queued;
+        let busy_percent = (100.0 * (running + queued).div_duration_f64(at - since)).clamp(0.0, 100.0) as u8;
+        self.threads.insert(thread, Reading { total, at, busy_percent });
+    }
+
+    pub(crate) fn retain(&mut self, is_kept: impl Fn(usize) -> bool) {
+        self.threads.retain(|&thread, _| is_kept(thread));
+    }
+
+    /// By its last reading, so that a thread which is too busy to be read counts too.
+    pub(crate) fn busy_percent(&self) -> impl Iterator<Item = (usize, u8)> {
+        self.threads.iter().map(|(&thread, it)| (thread, it.busy_percent))
     }
 
     /// Ends a round.

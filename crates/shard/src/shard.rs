@@ -335,6 +335,13 @@ impl Shard {
         self.with_liveness(|liveness, _| liveness.on_relieved());
     }
 
+    /// The balancer finds this shard too busy for new trees.
+    pub fn on_spared(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_spared(&self.state, &mut self.outputs);
+        }
+    }
+
     /// The transport has just seen that the route of `conn` is slow, but works.
     pub fn on_slow_route(&mut self, conn: ConnId) {
         self.with_liveness(|liveness, shard| liveness.on_slow_route(conn, shard));

@@ -252,6 +252,7 @@ impl Paths {
             Reply::Relayed { is_taken, .. } => format!("relayed: {is_taken}"),
             Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),
+            Reply::Busy => "move new trees to other shards".to_owned(),
             Reply::AtHome { .. } => "at home".to_owned(),
             Reply::SlowHome => "slow home".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),

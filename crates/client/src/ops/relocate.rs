@@ -13,6 +13,8 @@ use crate::stream::{ENTRY_BYTES, SLOW_UPLOAD};
 
 /// A move that the balancer has ordered is given up after this.
 const REQUEST_LIFE: Duration = Duration::from_secs(4);
+/// So many shards are tried for a tree. If all are busy, the first gets it.
+const MAX_CHOICES: usize = 4;
 /// Half of what a shard lets follow a full window.
 const SMALL_RECORD_BYTES: usize = 64 << 10;
 
@@ -25,14 +27,15 @@ pub(super) fn spread(at: &mut Attempt<'_>, dir: Ino, kind: Kind) -> OpResult<Opt
     let is_anothers = entries == 0 && node.is_unchanged();
     if is_anothers || entries == 0 && top == Some(dir) {
         at.spreading.begin_tree(dir, node.parent().unwrap_or(dir), at.wb.rt.now());
-        at.wb.sessions[hashed_home(at.wb.sessions, dir, is_anothers)].foresee_use(at.wb.rt.now());
+        let home = hashed_home(at.wb.sessions, dir, is_anothers, at.now());
+        at.wb.sessions[home].foresee_use(at.wb.rt.now());
         top = Some(dir);
         at.wb.cache.set_top(dir, top);
     }
     // A directory moves only once, and only from the shard on which its tree began.
     if let Some(top) = top.filter(|top| [dir.origin(), top.origin()] == [home; 2])
         && (at.call.retries().relocates_until.is_some() || at.spreading.is_due(top, entries, kind))
-        && !try_to_relocate(at, dir, hashed_home(at.wb.sessions, top, is_anothers))?
+        && !try_to_relocate(at, dir, hashed_home(at.wb.sessions, top, is_anothers, at.now()))?
     {
         at.spreading.put_off(top);
     }
@@ -93,11 +96,16 @@ fn ensure_welcome(at: &mut Attempt<'_>, home: ShardId) -> OpResult<bool> {
 }
 
 /// A directory that another client made may be one that all use. It avoids the index's shard, which is busy too, if there are plenty.
-fn hashed_home(sessions: &Sessions, top: Ino, is_anothers: bool) -> ShardId {
+/// A shard that says that it is busy is passed over, and the hash is hashed again.
+fn hashed_home(sessions: &Sessions, top: Ino, is_anothers: bool, now: Instant) -> ShardId {
     let shards = sessions.open_shards().len() as u16;
     let first = u16::from(is_anothers && shards >= 24);
     // A client's numbers come at regular intervals, so this takes a hash that mixes well.
-    ShardId(first + (stable_hash(&top.0.to_le_bytes()) % u64::from(shards - first)) as u16)
+    let hash = |number: &u64| stable_hash(&number.to_le_bytes());
+    let shard_of = |hash: u64| ShardId(first + (hash % u64::from(shards - first)) as u16);
+    let mut choices =
+        std::iter::successors(Some(hash(&top.0)), |it| Some(hash(it))).take(MAX_CHOICES).map(shard_of);
+    choices.find(|&shard| !sessions[shard].is_busy(now)).unwrap_or(shard_of(hash(&top.0)))
 }
 
 /// No program has asked for a move, so a call waits for one only briefly.

@@ -501,6 +501,7 @@ impl Sessions {
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
             Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
             Reply::NewIndex => self.offer_again(rt, shard),
+            Reply::Busy => session.busy_until = rt.now() + deputy_proto::BUSY_SHARD_TIME,
             Reply::Shards(count) => self.on_shards(rt, shard, count),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
             Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),

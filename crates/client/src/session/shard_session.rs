@@ -50,6 +50,8 @@ pub(crate) struct Session {
     /// only to a batch whose writes linger.
     flush_at: Option<Instant>,
     steady_until: Instant,
+    /// Until then, the shard wants no new trees.
+    pub(super) busy_until: Instant,
     /// When a routine renewal should have been answered. If a cut began while the leader kept it, no packet is under way to show that.
     probe_at: Option<Instant>,
     /// What the shard last said of its space, and when. It is forgotten when this client changes that.
@@ -82,6 +84,7 @@ impl Session {
             space_lifetime: config.space_lifetime,
             flush_at: None,
             steady_until: Instant::default(),
+            busy_until: Instant::default(),
             probe_at: None,
             space: None,
             space_changed_at: None,
@@ -199,6 +202,10 @@ impl Session {
     /// The stream that `pack` belongs to, unless its session is over.
     pub(super) fn stream_of(&mut self, pack: PackId) -> Option<&mut Stream> {
         (self.id == Some(pack.session)).then_some(&mut self.stream)
+    }
+
+    pub(crate) fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
     }
 
     pub(super) fn set_crowded(&mut self, is_crowded: bool) {

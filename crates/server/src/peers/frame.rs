@@ -34,8 +34,12 @@ pub(crate) enum PeerFrame {
     Vouch,
     Endorsed,
     Bulletin(deputy_home::Bulletin),
-    /// A report, and the shards that its server is barred from. From format 11 on.
-    BarredLoad(deputy_balance::Report, Vec<ShardId>),
+    /// A report, with the fields that it skips. From format 11 on.
+    WholeLoad {
+        report: deputy_balance::Report,
+        barred_from: Vec<ShardId>,
+        busy_percent: Vec<(ShardId, u8)>,
+    },
 }
 
 impl PeerFrame {
@@ -58,7 +62,7 @@ impl PeerFrame {
                 | PeerFrame::Shards(_)
                 | PeerFrame::Founders(_)
                 | PeerFrame::Load(_)
-                | PeerFrame::BarredLoad(..)
+                | PeerFrame::WholeLoad { .. }
                 | PeerFrame::Order(..)
                 | PeerFrame::Capacity(_)
                 | PeerFrame::Stamp(_)

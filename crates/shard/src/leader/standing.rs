@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use deputy_proto::probe;
-use deputy_proto::{Instant, Reply, Seq, SessionId};
+use deputy_proto::{BUSY_SHARD_TIME, Format, Instant, Reply, Seq, SessionId};
 
 use super::Leader;
 use super::pipeline::Renewals;
@@ -25,11 +25,14 @@ impl Leader {
             self.with_liveness(state, out, |liveness, shard| liveness.on_greeted(conn, session, shard));
         self.clients.attach(conn, session, sent);
         self.news_of_shards().into_iter().for_each(|news| self.clients.send(session, news, out));
+        if self.liveness.now() < self.busy_until {
+            self.clients.send(session, Reply::Busy, out);
+        }
         let term = state.recalls().leader_number();
         let era = state.era_names().name_of(state.era());
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease, term, era }, out);
         #[cfg(feature = "next-format")]
-        if state.format() >= deputy_proto::Format::Next {
+        if state.format() >= Format::Next {
             self.intake.push(crate::entry::Command::Next);
             self.clients.send(session, Reply::Next { welcomes: state.welcomes }, out);
         }
@@ -43,6 +46,13 @@ impl Leader {
         for recall in self.arbiter.recalls().messages_to(session) {
             probe::reached("repeated a recall after a reconnect");
             self.clients.send(session, recall, out);
+        }
+    }
+
+    pub(crate) fn on_spared(&mut self, state: &State, out: &mut VecDeque<Output>) {
+        if state.format() >= Format::V11 {
+            self.busy_until = self.liveness.now() + BUSY_SHARD_TIME;
+            state.sessions().iter().for_each(|(id, _)| self.clients.send(id, Reply::Busy, out));
         }
     }
 

@@ -18,6 +18,11 @@ impl World {
         self.speeds.insert(server, speed);
     }
 
+    /// The shards whose leaders report from now on that their threads are full.
+    pub fn set_busy_shards(&mut self, shards: Vec<ShardId>) {
+        self.busy_shards = shards;
+    }
+
     /// How many directories the balancer has tried to move.
     pub fn moves_ordered(&self) -> usize {
         self.moves_ordered
@@ -41,7 +46,9 @@ impl World {
                 self.start_move(host, Call::Relocate { dir, home });
                 continue;
             }
-            self.oracle.health.note_handover(self.now());
+            if order != Order::Spare {
+                self.oracle.health.note_handover(self.now());
+            }
             if self.is_running(leader) {
                 self.with_replica(leader, shard, |replica| order.carry_out(replica));
             }
@@ -85,6 +92,11 @@ impl World {
         let speed = self.speeds.get(&server).copied().unwrap_or(100);
         let shards =
             self.shards().filter_map(|it| self.with_replica(server, it, |it| ShardReport::take(it, ROUND)));
-        Report { speed, room_bytes: u64::MAX, roster: 0, shards: shards.collect(), barred_from: Vec::new() }
+        let shards = Vec::from_iter(shards);
+        let busy_percent = shards
+            .iter()
+            .map(|it| (it.shard, if self.busy_shards.contains(&it.shard) { 100 } else { 0 }))
+            .collect();
+        Report { speed, room_bytes: u64::MAX, roster: 0, shards, barred_from: Vec::new(), busy_percent }
     }
 }

@@ -143,6 +143,7 @@ pub struct World {
     /// With the server that runs it.
     balancer: Option<(ServerId, deputy_balance::Balancer)>,
     speeds: BTreeMap<ServerId, u8>,
+    busy_shards: Vec<ShardId>,
     moves_ordered: usize,
     /// The only clients that may be refused.
     revoked: Vec<Node>,
@@ -190,6 +191,7 @@ impl World {
             founders: None,
             balancer: None,
             speeds: BTreeMap::new(),
+            busy_shards: Vec::new(),
             moves_ordered: 0,
             revoked: Vec::new(),
             movers: BTreeMap::new(),

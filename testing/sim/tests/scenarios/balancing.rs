@@ -352,3 +352,34 @@ fn disks_that_lag_in_turn_do_not_pass_the_first_shards_lead_round() {
     assert_eq!(moves_of(ShardId(1)), 1);
     assert!(moves_of(ShardId(0)) <= 2, "known issue: the balancer forgets slow servers");
 }
+
+#[test]
+fn new_trees_pass_a_busy_shard_over_until_it_has_time_again() {
+    let (mut world, maker, old) = cluster_with(sharded(6).balancing_eagerly(), |_| ());
+    let mut numbers = 0..;
+    // Each is a directory that another client has made, and `client` then writes in.
+    let mut homes_of_trees = |world: &mut World, client: &mut dyn FnMut(&mut World) -> ClientId| {
+        let plant = |number: u32| {
+            let dir = must(world, maker, async move |fs| fs.mkdir(&format!("d/{number}")).await);
+            let client = client(world);
+            must(world, client, async move |fs| {
+                fs.touch(&format!("d/{number}/f")).await.and(fs.syncfs().await)
+            });
+            dir
+        };
+        let dirs = Vec::from_iter(numbers.by_ref().take(40).map(plant));
+        std::collections::BTreeSet::from_iter(homes(world, &dirs))
+    };
+    let (all, others) = ((0..6).collect(), [0, 1, 2, 3, 5].into());
+    assert_eq!(homes_of_trees(&mut world, &mut |_| old), all);
+
+    world.set_busy_shards(vec![deputy_proto::ShardId(4)]);
+    world.run_for(secs(45));
+    assert_eq!(homes_of_trees(&mut world, &mut |_| old), others);
+    assert_eq!(homes_of_trees(&mut world, &mut World::add_client), others, "a job has a new mount");
+
+    world.set_busy_shards(Vec::new());
+    world.run_for(secs(40));
+    assert_eq!((homes_of_trees(&mut world, &mut |_| old), evictions(&mut world)), (all, 0));
+    world.audit();
+}
